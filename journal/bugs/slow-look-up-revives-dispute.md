@@ -7,9 +7,9 @@ It stayed open, with no exception.
 
 **Cause.** A fetched dispute was dated when its answer came, so the stale state seemed to follow the dismissal.
 
-**Fix.** It is dated before the request. A state outlasts a dismissal only from a later whole second, since Stripe's own
+**Fix.** It is dated [no later than the request](thin-dispute-outlasts-dismissal.md). A state outlasts a dismissal only from a later whole second, since Stripe's own
 times are no finer.
 
 **Test.** `StripeDisputesTest.aSlowLookUpDoesNotOutlastADismissal`.
 
-**Cost.** None. The node's clock is still compared with Stripe's where thin events and snapshots of one dispute mix.
+**Cost.** None.

@@ -65,9 +65,10 @@ record Envelope(String name, String type, String account, String context, boolea
         long asked = Math.max(time, ChronoUnit.MICROS.between(Instant.EPOCH, fetched));
         // Stripe's clock may be behind this node's.
         long earliest = Math.max(time, asked - SECONDS.toMicros(WebhookVerifier.TOLERANCE_SECONDS));
-        // A dispute's states are ordered by their times, and this state may be much later than the event.
+        // A dispute's states are ordered by their times, and this state may be much later than the event. A date
+        // that is too early is corrected by the state's own event. One that is too late would hide the next state for good.
         return new Envelope(name, KEPT_TYPES.contains(type) ? type : "", account, context, live,
-                kind == Sighting.Kind.DISPUTE ? asked : time, earliest, "", MissingNode.getInstance());
+                kind == Sighting.Kind.DISPUTE ? earliest : time, earliest, "", MissingNode.getInstance());
     }
 
     Envelope ofOwnAccount() {

@@ -157,6 +157,50 @@ class StripeDisputesTest extends StripeScript {
         expect("succeeded 10000");
     }
 
+    /** Each row has the status that is fetched, and that of the full event which follows it by Stripe's clock. */
+    @ParameterizedTest
+    @CsvSource({"needs_response, prevented, 10000", "lost, won, 10000", "prevented, needs_response, 7000"})
+    void norDoesAFetchedStateOutlastTheNextIfStripesClockIsBehind(String fetched, String next, long kept) {
+        Sale sale = sale().pay();
+        Dispute dispute = sale.inquire(3_000);
+        sale.step(dispute, "updated", "under_review");
+        rig.push();
+        rig.account.second = Instant.now().getEpochSecond() - 100;
+        sale.step(dispute, "updated", fetched);
+        rig.account.take();
+        rig.thin("charge.dispute.updated", dispute.getId(), Instant.ofEpochSecond(rig.account.second));
+        sale.step(dispute, "updated", next);
+        rig.push();
+        expect("succeeded " + kept);
+    }
+
+    /** The first event comes late, and fetches the last state. Then the others come, of either form. */
+    @ParameterizedTest
+    @CsvSource({"needs_response, prevented, 10000", "lost, won, 10000", "prevented, needs_response, 7000"})
+    void aStateThatWasFetchedEarlyStandsOnceItsOwnEventHasCome(String former, String last, long kept) {
+        for (boolean thin : List.of(true, false)) {
+            String key = "thin-" + thin;
+            rig.pay(key, 10_000);
+            Sale sale = rig.sale(key, 10_000).pay();
+            rig.account.second = Instant.now().getEpochSecond() - 100;
+            Dispute dispute = sale.inquire(3_000);
+            sale.step(dispute, "updated", "under_review");
+            Instant first = Instant.ofEpochSecond(rig.account.second);
+            rig.push();
+            sale.step(dispute, "updated", former);
+            List<Event> between = rig.account.take();
+            sale.step(dispute, "updated", last);
+            List<Event> own = rig.account.take();
+            rig.thin("charge.dispute.updated", dispute.getId(), first);
+            rig.send(between);
+            if (thin) rig.thin("charge.dispute.updated", dispute.getId(), Instant.ofEpochSecond(rig.account.second));
+            else
+                rig.send(own);
+            assertThat(rig.node.balance(key)).as(key).isEqualTo(kept);
+            assertThat(rig.exceptions()).as(key).isEmpty();
+        }
+    }
+
     @Test
     void oneThatTheLedgerHadBeforeItsChargesFileIsDismissedToo() {
         Sale sale = sale().pay();
