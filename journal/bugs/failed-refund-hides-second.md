@@ -16,4 +16,4 @@ or if a known refund was made in the second of its event.
 With the fix taken out again they fail. No test held its part for thin events, so `norDoesItInThinEvents` now does.
 
 **Cost.** A few bytes in the file. Without `api_key`, and if the total does not fall, an event that is dated later than its refund causes a needless exception.
-A failure in the very second of the total still explains it.
+A failure in the very second of the total is [a case of its own](retry-in-failures-second.md).

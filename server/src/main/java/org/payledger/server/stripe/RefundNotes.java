@@ -137,14 +137,15 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
                 turns);
     }
 
+    /** Stripe's times are whole seconds, so a total in the second of a failure may have followed it. */
     Stream<Total> totalsAfterAFailure() {
         long first = failures.stream().mapToLong(Failure::time).min().orElse(Long.MAX_VALUE);
-        return totals.stream().filter(total -> total.time > first);
+        return totals.stream().filter(total -> total.time >= first);
     }
 
-    /** The refunds that had been made by the time of a total, and had not failed. */
+    /** The refunds that had been made by the time of a total, and cannot have failed before it. */
     Predicate<Adjustment> standingAt(Total total) {
-        Set<String> failed = failures.stream().filter(failure -> failure.time < total.time).map(Failure::refund)
+        Set<String> failed = failures.stream().filter(failure -> failure.time <= total.time).map(Failure::refund)
                 .collect(Collectors.toSet());
         return refund -> refund.origin().created() <= total.time && !failed.contains(refund.id());
     }

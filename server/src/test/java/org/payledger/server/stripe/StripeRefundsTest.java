@@ -45,6 +45,49 @@ class StripeRefundsTest extends StripeScript {
         expect("succeeded 7000");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norOneThatIsMadeInTheSecondOfItsFailure(boolean withApi) throws IOException {
+        restart(withApi, false);
+        Sale sale = sale().pay();
+        sale.finish(sale.refund(3_000), false);
+        rig.push();
+        rig.account.second--;
+        var second = sale.refund(3_000);
+        pushOnly("charge.refunded");
+        if (!withApi) {
+            expect("succeeded 10000", "unmatched");
+            sale.finish(second, true);
+            rig.push();
+        }
+        expect("succeeded 7000");
+    }
+
+    @Test
+    void norIfBothAreMadeInThatSecond() {
+        refundFailAndRetryInOneSecond();
+        expect("succeeded 7000");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the two totals look like one event that came twice", withExceptions = AssertionError.class)
+    void whichIsListedIfStripeCannotBeAsked() throws IOException {
+        restart(false, false);
+        refundFailAndRetryInOneSecond();
+        expect("succeeded 10000", "unmatched");
+    }
+
+    private void refundFailAndRetryInOneSecond() {
+        Sale sale = sale().pay();
+        var first = sale.refund(3_000);
+        rig.account.second--;
+        sale.finish(first, false);
+        rig.push();
+        rig.account.second--;
+        sale.refund(3_000);
+        pushOnly("charge.refunded");
+    }
+
     @Test
     void norDoesItInThinEvents() {
         Sale sale = sale().pay();
