@@ -121,7 +121,7 @@ class StripeEventList implements EventList {
             public CompletableFuture<?> apply(Gateway gateway) {
                 if (event.isMissingNode()) throw Problem.invalid(StripeApi.NOT_JSON);
                 if (!hasId) throw Problem.invalid("it has no usable id");
-                return events.apply(event, new BackgroundGateway(gateway, thread));
+                return events.heal(event, new BackgroundGateway(gateway, thread));
             }
         };
     }

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import org.payledger.ledger.model.Anomaly;
 import org.payledger.server.config.StripeConfig;
 import org.payledger.server.http.Problem;
 import org.payledger.server.routing.BackgroundGateway;
@@ -61,14 +60,24 @@ final class StripeEvents {
                 Thread::startVirtualThread);
     }
 
+    /**
+     * Applies an event of Stripe's list, which also settles its thin form. A full event that is pushed does not, since it
+     * would need one more shard.
+     */
+    CompletableFuture<Void> heal(JsonNode json, BackgroundGateway ledger) {
+        return apply(json, ledger).thenCompose(_ -> ledger
+                .call(UnfetchedEvent.of(Envelope.of(json), json.at("/data/object/id").stringValue(""))::withdraw));
+    }
+
     private CompletableFuture<Result> applyThin(Sighting.Kind kind, String id, Envelope event,
             BackgroundGateway ledger) {
         // The answer is at least as new as the request, and may be much older than its own arrival.
         Envelope asked = event.thin(kind, clock.instant());
-        return api.object(kind, id, event.account()).map(fetched -> apply(kind, fetched, asked, ledger))
-                .orElseGet(() -> unfollowed(event,
-                        "it is a thin event about " + Problem.quote(id) + ", which cannot be fetched from Stripe",
-                        ledger));
+        UnfetchedEvent unfetched = UnfetchedEvent.of(event, id);
+        return api.object(kind, id, event.account())
+                .map(fetched -> apply(kind, fetched, asked, ledger)
+                        .thenCompose(result -> ledger.call(unfetched::withdraw).thenApply(_ -> result)))
+                .orElseGet(() -> ledger.call(unfetched::flag).thenApply(_ -> Result.EXCEPTION));
     }
 
     private CompletableFuture<Result> apply(Sighting.Kind kind, JsonNode object, Envelope event,
@@ -95,10 +104,5 @@ final class StripeEvents {
             return follower.follow(sighting);
         }, Thread::startVirtualThread));
         return result.whenComplete((_, _) -> turns.remove(charge, result));
-    }
-
-    private static CompletableFuture<Result> unfollowed(Envelope event, String detail, BackgroundGateway ledger) {
-        return ledger.call(gateway -> gateway.flag(Anomaly.Kind.UNFOLLOWED, "event " + event.name(), detail))
-                .thenApply(_ -> Result.EXCEPTION);
     }
 }

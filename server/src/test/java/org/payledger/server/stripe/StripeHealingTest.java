@@ -111,6 +111,22 @@ class StripeHealingTest {
         }
     }
 
+    /** A thin event and its full one have different ids. Nothing is healed of the update. */
+    @Test
+    void aThinEventThatCouldNotBeFetchedIsListedUntilItsFullOneIsHealed() {
+        String refund = rig.sale("k", 10_000).pay().refund(300).getId();
+        Instant made = Instant.ofEpochSecond(rig.account.second);
+        rig.answers = _ -> "403";
+        assertThat(rig.thin("refund.created", refund, made)).isEqualTo("200 exception");
+        assertThat(rig.thin("refund.updated", refund, made)).isEqualTo("200 exception");
+        rig.answers = rig.account::answer;
+        for (var event : list().read(new EventList.Window(0, EventList.Window.NO_END, false), null, 100).join()
+                .events())
+            rig.background.call(gateway -> event.apply(gateway).thenRun(() -> {})).join();
+        assertThat(rig.state("k")).isEqualTo("succeeded 9700");
+        assertThat(rig.exceptions()).singleElement().asString().contains("refund.updated");
+    }
+
     @Test
     void refundsOfUnknownChargesAreHealedWithinTheRateLimit() throws InterruptedException {
         List<Sale> sales = IntStream.range(0, 30).mapToObj(i -> {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -371,6 +372,23 @@ class StripeTest extends StripeScript {
         if (withApi) expect("succeeded 9700");
         else
             expect("pending 10000", "unfollowed");
+    }
+
+    @Test
+    void itIsListedOnlyUntilItHasBeenApplied() {
+        Sale sale = sale().pay();
+        rig.push();
+        String first = sale.refund(300).getId();
+        String second = sale.refund(500).getId();
+        rig.answers = _ -> "403";
+        assertThat(Stream.of(first, second).map(refund -> rig.thin("refund.created", refund)))
+                .containsOnly("200 exception");
+        rig.answers = rig.account::answer;
+        rig.thin("refund.created", first);
+        expect("succeeded 9700", "unfollowed");
+        assertThat(rig.exceptions()).singleElement().asString().contains(second);
+        rig.thin("refund.created", second);
+        expect("succeeded 9200");
     }
 
     @Test

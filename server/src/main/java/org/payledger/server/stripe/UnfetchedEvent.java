@@ -1,0 +1,28 @@
+package org.payledger.server.stripe;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.Anomaly;
+import org.payledger.server.http.Problem;
+
+/**
+ * The exception of a thin event whose object could not be fetched. The full event of the same change has another id, so
+ * it is worded by what the two share: their object, type and second.
+ */
+record UnfetchedEvent(String subject, String detail) {
+    static UnfetchedEvent of(Envelope event, String object) {
+        return new UnfetchedEvent("object " + Problem.quote(object),
+                "it cannot be fetched from Stripe for the thin event " + Problem.quote(event.type()) + " of "
+                        + Instant.EPOCH.plus(event.time(), ChronoUnit.MICROS));
+    }
+
+    CompletableFuture<Void> flag(Gateway gateway) {
+        return gateway.flag(Anomaly.Kind.UNFOLLOWED, subject, detail);
+    }
+
+    CompletableFuture<Void> withdraw(Gateway gateway) {
+        return gateway.withdraw(Anomaly.Kind.UNFOLLOWED, subject, detail);
+    }
+}
