@@ -48,10 +48,14 @@ public final class RestoreCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         List<Site> sites = nodes.sites();
         Path file = Files.isDirectory(from) ? newest() : from;
-        if (Files.notExists(file)) throw new CommandFailure("no such file or directory: " + from);
+        if (Files.notExists(file)) {
+            throw new CommandFailure(Files.isSymbolicLink(file)
+                    ? file + " is a link to a missing file"
+                    : "no such file or directory: " + file);
+        }
         if (!Vault.isBackup(file)) throw new CommandFailure(from + " is not a .backup file or a directory of them");
         Backup backup = Vault.read(file);
-        Vault vault = new Vault(file.toAbsolutePath().resolveSibling("."));
+        Vault vault = Vault.holding(file, backup);
         ClusterDirectory directory = new ClusterDirectory(dir);
         ClusterMap empty = ClusterMap.empty(LedgerOptions.replicas(replicas, sites.size()), backup.rules(),
                 backup.genesis(), backup.slots());

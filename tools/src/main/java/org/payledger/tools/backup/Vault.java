@@ -59,7 +59,17 @@ record Vault(Path root) {
         return root.resolve("payledger-files");
     }
 
-    /** Oldest first, whatever they are named. One that is damaged goes by its name, and is last if that is no time. */
+    /** The vault that has a backup's shared files. For a link, that may be at either end. */
+    static Vault holding(Path file, Backup backup) throws IOException {
+        Vault beside = new Vault(file.toAbsolutePath().resolveSibling("."));
+        boolean here = backup.shards().stream().allMatch(part -> Files.exists(beside.files().resolve(part.manifest())));
+        return here || !Files.isSymbolicLink(file) ? beside : new Vault(file.toRealPath().resolveSibling("."));
+    }
+
+    /**
+     * Oldest first, whatever they are named. One that is damaged goes by its name, or by its target's if it is a link, and is last if that
+     * is no time.
+     */
     List<Path> backups() throws IOException {
         return listed().stream().map(Listed::file).toList();
     }
@@ -78,17 +88,23 @@ record Vault(Path root) {
         return all;
     }
 
-    private static long timeOf(Path file) {
+    private static long timeOf(Path file) throws IOException {
         try {
             return read(file).timeMicros();
         } catch (DamagedStore | IOException _) {
-            String name = file.getFileName().toString();
-            try {
-                return ChronoUnit.MICROS.between(Instant.EPOCH,
-                        NAME.parse(name.substring(0, name.length() - SUFFIX.length()), Instant::from));
-            } catch (DateTimeParseException | ArithmeticException _) {
-                return UNKNOWN_TIME;
-            }
+            long time = timeInName(file);
+            return time == UNKNOWN_TIME && Files.isSymbolicLink(file) ? timeInName(Files.readSymbolicLink(file)) : time;
+        }
+    }
+
+    private static long timeInName(Path file) {
+        if (!isBackup(file)) return UNKNOWN_TIME;
+        String name = file.getFileName().toString();
+        try {
+            return ChronoUnit.MICROS.between(Instant.EPOCH,
+                    NAME.parse(name.substring(0, name.length() - SUFFIX.length()), Instant::from));
+        } catch (DateTimeParseException | ArithmeticException _) {
+            return UNKNOWN_TIME;
         }
     }
 
@@ -146,11 +162,15 @@ record Vault(Path root) {
         return file;
     }
 
-    /** Deletes all but the newest backups and those that have been renamed, and then every file that no backup needs. */
+    /** Deletes all but the newest backups and those that have been renamed or linked to, and then every file that no backup needs. */
     void prune(int keep, Consumer<String> warn) throws IOException {
         List<Listed> all = listed();
         List<Path> own = all.stream().filter(Listed::own).map(Listed::file).toList();
-        List<Path> dropped = own.subList(0, Math.max(0, own.size() - keep));
+        Set<Path> linked = targetsOfLinks(own);
+        List<Path> dropped = new ArrayList<>();
+        for (Path file : own.subList(0, Math.max(0, own.size() - keep))) {
+            if (!Files.exists(file) || !linked.contains(file.toRealPath())) dropped.add(file);
+        }
         List<Path> kept = new ArrayList<>(all.stream().map(Listed::file).toList());
         kept.removeAll(Set.copyOf(dropped));
         Set<String> needed = new HashSet<>();
@@ -172,5 +192,15 @@ record Vault(Path root) {
         for (Path file : Disk.list(files())) {
             if (known && !needed.contains(file.getFileName().toString())) Files.delete(file);
         }
+    }
+
+    /** A link that has a backup's own name only stands in for it. */
+    private Set<Path> targetsOfLinks(List<Path> own) throws IOException {
+        Set<Path> targets = new HashSet<>();
+        for (Path entry : Disk.list(root)) {
+            if (Files.isSymbolicLink(entry) && Files.exists(entry) && !own.contains(entry))
+                targets.add(entry.toRealPath());
+        }
+        return targets;
     }
 }

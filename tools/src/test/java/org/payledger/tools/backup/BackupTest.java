@@ -217,6 +217,19 @@ class BackupTest {
         }
     }
 
+    @Test
+    void aLinkRestoresWhicheverOfItsEndsIsBesideTheSharedFiles() throws Exception {
+        try (TestCluster old = TestCluster.start(root.resolve("old"), 1, 1)) {
+            backUp(old);
+        }
+        Path file = vault().backups().getFirst();
+        assertThat(restore(Files.createSymbolicLink(root.resolve("latest.backup"), file)).status()).isZero();
+
+        Disk.deleteTree(root.resolve("new"));
+        Files.createSymbolicLink(file, Files.move(file, root.resolve("moved.backup")));
+        assertThat(restore(vault().root()).status()).isZero();
+    }
+
     private void aReportMayNameAPaymentByItsLostId(TestCluster cluster, Payment lost) throws IOException {
         LedgerClient ledger = cluster.client().build();
         ledger.report(Notification.succeeded("evt", lost.id())).join().orThrow();

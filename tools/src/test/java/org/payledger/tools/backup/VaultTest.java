@@ -44,6 +44,35 @@ class VaultTest {
                 vault.root().resolve("new").toString(), "127.0.0.1:1").err()).contains("1969.backup");
     }
 
+    @Test
+    void aBackupThatALinkNamesIsNeverPruned() throws IOException {
+        Path first = add(1);
+        Path link = Files.createSymbolicLink(vault.root().resolve("before-upgrade.backup"), first.getFileName());
+        Path second = add(2);
+        Files.createSymbolicLink(vault.root().resolve("year-end"), second);
+        add(3);
+        Path newest = add(4);
+        vault.prune(1, warnings::add);
+        assertThat(vault.backups()).containsExactly(first, link, second, newest);
+        assertThat(warnings).isEmpty();
+    }
+
+    @Test
+    void aLinkToNothingStopsARestoreOnlyIfItMayBeTheNewest(@TempDir Path other) throws IOException {
+        Path first = add(1);
+        Files.createSymbolicLink(vault.root().resolve("before-upgrade.backup"), first.getFileName());
+        Files.delete(first);
+        add(2);
+        assertThat(restore(vault.root(), other.resolve("new")).out()).contains("Restored the ledger");
+
+        Path link = Files.createSymbolicLink(vault.root().resolve("away.backup"), other.resolve("unmounted"));
+        assertThat(restore(vault.root(), other.resolve("next")).err()).contains(link + " is a link to a missing file");
+    }
+
+    private static TestCluster.Run restore(Path from, Path into) {
+        return TestCluster.command("restore", "--from", from.toString(), "--dir", into.toString(), "127.0.0.1:1");
+    }
+
     private Path add(long timeMicros) throws IOException {
         return vault.add(new Backup(timeMicros, LedgerRules.defaults(1), SlotMap.even(1), SlotMap.even(1), List.of()));
     }
