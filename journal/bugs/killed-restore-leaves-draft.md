@@ -6,7 +6,7 @@
 
 **Cause.** Nothing looked for old drafts.
 
-**Fix.** A draft's name holds its process's id. Writing a cluster into that directory first deletes the drafts whose processes have ended.
+**Fix.** Writing a cluster into that directory first deletes the drafts whose processes have ended. A process id in the draft's name told that at first, which [failed in containers](killed-restore-in-container.md).
 
 **Test.** The second half of `BackupTest.aGrowthThatWaitsForANodeStopsNoBackup`.
 

@@ -2,10 +2,8 @@ package org.payledger.tools.backup;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -25,6 +23,7 @@ import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.SealedFile;
 import org.payledger.storage.lsm.CheckpointFiles;
 import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.cli.LockFile;
 
 /** A directory with a small file for each backup, which is written last, and the files that they share. */
 record Vault(Path root) {
@@ -43,15 +42,9 @@ record Vault(Path root) {
         }
         if (!Files.isDirectory(root)) throw new CommandFailure(root + " is not a directory");
         Disk.createDirectories(files());
-        FileChannel channel = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE);
-        try {
-            if (channel.tryLock() != null) return channel;
-        } catch (OverlappingFileLockException _) {
-            // The other backup runs in this process.
-        }
-        channel.close();
-        throw new CommandFailure("another backup is writing to " + root);
+        FileChannel channel = LockFile.tryLock(root.resolve("lock"));
+        if (channel == null) throw new CommandFailure("another backup is writing to " + root);
+        return channel;
     }
 
     /** Named so that no directory of the user's is mistaken for it, and pruned. */

@@ -3,38 +3,63 @@ package org.payledger.tools.cluster;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.cli.LockFile;
 
 /**
  * A new cluster's files, in a hidden directory within the one that they are for. The first node's directory is moved first: no rename
  * replaces a directory that holds something, so of two commands that write there at once, one alone gets any further.
  * {@code cluster.json} is moved last, and says that there is a cluster.
+ *
+ * @param lock shows that the draft is in use, as no process id could between containers. Its file lies beside the draft, since syncing it
+ *        with the rest would drop the lock
  */
-record Draft(ClusterDirectory files, ClusterDirectory home) implements AutoCloseable {
+record Draft(ClusterDirectory files, ClusterDirectory home, FileChannel lock) implements AutoCloseable {
     /** Lists the names that are moved between those two. */
     static final String CONTENTS = "contents";
-    private static final Pattern NAME = Pattern.compile("\\.draft-([0-9]{1,18})-[0-9]+");
+    private static final Pattern NAME = Pattern.compile("(\\.draft-[0-9-]+)(\\.lock)?");
 
     static Draft begin(ClusterDirectory home) throws IOException {
-        return new Draft(new ClusterDirectory(
-                Files.createTempDirectory(home.root(), ".draft-" + ProcessHandle.current().pid() + "-")), home);
+        Draft draft = claim(home, ".draft-" + new SecureRandom().nextLong(Long.MAX_VALUE));
+        if (draft == null) throw new CommandFailure("another command is writing a cluster in " + home.root());
+        Files.createDirectory(draft.files.root(),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        return draft;
+    }
+
+    /** Null if another command has the draft. */
+    private static @Nullable Draft claim(ClusterDirectory home, String name) throws IOException {
+        Path root = home.root().resolve(name);
+        FileChannel lock = LockFile.tryLock(lockOf(root));
+        return lock == null ? null : new Draft(new ClusterDirectory(root), home, lock);
+    }
+
+    private static Path lockOf(Path root) {
+        return root.resolveSibling(root.getFileName() + ".lock");
     }
 
     /** A command that was killed leaves its draft, which after a restore is as large as the ledger. */
     static void clearAbandoned(ClusterDirectory home) throws IOException {
         for (Path entry : Disk.list(home.root())) {
             Matcher name = NAME.matcher(entry.getFileName().toString());
-            if (!name.matches() || ProcessHandle.of(Long.parseLong(name.group(1))).isPresent()) continue;
-            var draft = new Draft(new ClusterDirectory(entry), home);
-            if (draft.isHalfMoved()) draft.moveBack();
-            draft.close();
+            Draft draft = name.matches() ? claim(home, name.group(1)) : null;
+            if (draft == null) continue;
+            // One that cannot be moved back is kept.
+            try (FileChannel _ = draft.lock) {
+                if (draft.isHalfMoved()) draft.moveBack();
+                draft.close();
+            }
         }
     }
 
@@ -70,8 +95,11 @@ record Draft(ClusterDirectory files, ClusterDirectory home) implements AutoClose
     /** The list goes first, so that what is left of a draft that was being deleted does not pass for one that was being moved. */
     @Override
     public void close() throws IOException {
-        if (Files.deleteIfExists(contents())) Disk.sync(files.root());
-        Disk.deleteTree(files.root());
+        try (lock) {
+            if (Files.deleteIfExists(contents())) Disk.sync(files.root());
+            Disk.deleteTree(files.root());
+            Files.deleteIfExists(lockOf(files.root()));
+        }
     }
 
     private boolean isHalfMoved() {

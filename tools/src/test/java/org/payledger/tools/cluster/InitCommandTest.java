@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
@@ -115,6 +117,27 @@ class InitCommandTest {
         Path pid = Files.writeString(new ClusterDirectory(dir).node(0).pid(), "");
         assertThat(init(dir, MACHINES).err()).contains("has been started");
         assertThat(pid).exists();
+    }
+
+    @Test
+    void deletesAKilledCommandsDraftWhateverProcessIdsAreInUse() throws IOException {
+        String name = ".draft-" + ProcessHandle.current().pid() + "-1";
+        Files.createDirectories(dir.resolve(name + "/node-0"));
+        Files.createFile(dir.resolve(name + ".lock"));
+        Files.createFile(dir.resolve(".draft-2.lock"));
+        assertThat(init(dir, MACHINES).status()).isZero();
+        assertThat(dir).isDirectoryNotContaining("glob:**/.draft*");
+    }
+
+    @Test
+    void sparesTheDraftOfACommandWhoseProcessItCannotSee() throws IOException {
+        String name = ".draft-" + Integer.MAX_VALUE + "-1";
+        Path written = Files.createDirectories(dir.resolve(name + "/node-0"));
+        try (var lock = FileChannel.open(Files.createFile(dir.resolve(name + ".lock")), StandardOpenOption.WRITE)) {
+            lock.lock();
+            assertThat(init(dir, MACHINES).status()).isZero();
+        }
+        assertThat(written).exists();
     }
 
     @Test
