@@ -91,7 +91,7 @@ final class ImpliedClaims {
         Digest key = RowKeys.digestOf(result.key());
         long time = claimTimeOf(result.key());
         return new Parcel.OfClaim(new KeyHash(slot, key),
-                new Claim(fingerprintOf(result.value(), recorded, key, time), territory.shard, time));
+                new Claim(fingerprintOf(result.value(), recorded, key), territory.shard, time));
     }
 
     /** Refunds, voids and reversals bear no prefix in any release, but what they name does from 0.4.0 on. */
@@ -142,12 +142,12 @@ final class ImpliedClaims {
         return new Reply.Parcels(claims, page.next());
     }
 
-    private Digest fingerprintOf(KeyResult result, Recorded recorded, Digest key, long claimTime) {
+    private Digest fingerprintOf(KeyResult result, Recorded recorded, Digest key) {
         Digest kept = result instanceof KeyResult.Tagged tagged ? tagged.fingerprint() : null;
-        return kept != null ? kept : Fingerprints.of(sha256, orderOf(recorded, key, claimTime));
+        return kept != null ? kept : Fingerprints.of(sha256, orderOf(recorded, key));
     }
 
-    private static Order orderOf(Recorded recorded, Digest key, long claimTime) {
+    private static Order orderOf(Recorded recorded, Digest key) {
         List<Entry> entries = recorded.entries();
         return switch (recorded.cause()) {
             case Cause.Payment(var metadata, var hold) -> {
@@ -166,7 +166,7 @@ final class ImpliedClaims {
                     (hold.expires() - recorded.time()) / 1_000_000, hold.metadata());
             case Cause.HoldEnd end -> new Order.Release(recorded.resolve(end.hold()));
             case Cause.Refund(var payment, String id, long amount, var metadata) -> new Order.Refund(
-                    recorded.resolve(payment), id.equals(Payments.madeUpId(key, claimTime)) ? "" : id, amount,
+                    recorded.resolve(payment), id.startsWith(Payments.madeUpPrefix(key)) ? "" : id, amount,
                     metadata);
             case Cause.Reversal reversal ->
                 new Order.Reversal(recorded.resolve(reversal.reverses()), reversal.metadata());

@@ -214,8 +214,13 @@ final class Payments {
         return applied instanceof Reply.Ok || applied instanceof Reply.Contradicted;
     }
 
-    static String madeUpId(Digest key, long claimTime) {
-        return "re_" + HexFormat.of().toHexDigits(key.high()) + HexFormat.of().toHexDigits(key.low() ^ claimTime);
+    /** How each id begins that is made up for a key's refund. The rest goes by its claim's time, which a mending may replace. */
+    static String madeUpPrefix(Digest key) {
+        return "re_" + HexFormat.of().toHexDigits(key.high());
+    }
+
+    private static String madeUpId(Digest key, long claimTime) {
+        return madeUpPrefix(key) + HexFormat.of().toHexDigits(key.low() ^ claimTime);
     }
 
     /** Most payments only ever get this one fact, which moves no money and needs no totals. */

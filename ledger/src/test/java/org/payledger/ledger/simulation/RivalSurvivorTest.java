@@ -46,6 +46,25 @@ final class RivalSurvivorTest extends ForcedLedger {
     }
 
     @Test
+    void aRefundWithNoIdStillReplaysIfItsKeysShardThenLosesThatClaim() {
+        open(RuleVersion.LATEST);
+        world.await(gateway.createAccount(bob));
+        TransactionId paid = applied(key, new Order.Payment(bob.id(), shop, 50, 0, USD, Metadata.NONE));
+        surviving = loser.entries();
+        Order refund = new Order.Refund(paid, "", 20, Metadata.NONE);
+        TransactionId refunded = applied(foreignKey, refund);
+        Runnable forceTheRival = loseAndMend();
+        applied(foreignKey, refund);
+        int unmended = world.shards.get(SURVIVOR).entries();
+        forceTheRival.run();
+        mend();
+        world.shards.get(SURVIVOR).loseAllBut(unmended);
+        mend();
+        assertThat(applied(foreignKey, refund)).isEqualTo(refunded);
+        assertThat(balance(shop)).isEqualTo(30);
+    }
+
+    @Test
     void atVersion4ItIsNamedAndWaitsForTheUpgrade() {
         TransactionId paid = loseTwice(RuleVersion.V0_4);
         mend();
