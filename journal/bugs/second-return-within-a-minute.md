@@ -8,6 +8,8 @@
 
 **Fix.** A success that is dated after the last counted return, while the refund stands as returned, counts one more return. The reviewer proposed to shorten the minute to 5 s, which would have left the same fault in a smaller window.
 
+That alone missed a third return, as the tester of that fix, a model, showed on a real node. So each return that is counted now keeps its own date.
+
 **Test.** `StripeRefundsTest.andWithinAMinuteOnceThatSuccessComes`.
 
 **Cost.** None.

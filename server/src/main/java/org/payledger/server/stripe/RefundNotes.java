@@ -72,18 +72,21 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
 
         private Turn join(Turn news) {
             Turn later = ORDER.compare(this, news) >= 0 ? this : news;
-            Stream<Long> fresh = news.dated.stream()
-                    .filter(date -> dated.stream().noneMatch(known -> Math.abs(date - known) < SAME_CHANGE_MICROS));
+            boolean again = way != Way.RETURNED && later.way == Way.RETURNED;
+            Stream<Long> fresh = news.dated.stream().filter(date -> again || !isNearADate(date));
+            int count = again ? returns() + 1 : seen;
+            // A late success shows that it has come back since its last dated return.
+            if (later.way == Way.RETURNED && news.way == Way.SUCCEEDED
+                    && dated.stream().allMatch(date -> date < news.time)) {
+                count = Math.max(seen, dated.size() + 1);
+                if (isNearADate(time)) fresh = Stream.of(time);
+            }
             return new Turn(refund, later.time, later.way,
-                    Stream.concat(dated.stream(), fresh).limit(MAX_DATES).toList(),
-                    later.way == Way.RETURNED ? seenWith(news) : seen);
+                    Stream.concat(dated.stream(), fresh).limit(MAX_DATES).toList(), count);
         }
 
-        /** If it stands as returned after the news. A late success shows that it has come back since its last dated return. */
-        private int seenWith(Turn news) {
-            if (way != Way.RETURNED) return returns() + 1;
-            boolean between = news.way == Way.SUCCEEDED && dated.stream().allMatch(date -> date < news.time);
-            return between ? Math.max(seen, dated.size() + 1) : seen;
+        private boolean isNearADate(long other) {
+            return dated.stream().anyMatch(date -> Math.abs(other - date) < SAME_CHANGE_MICROS);
         }
     }
 

@@ -211,27 +211,26 @@ class StripeRefundsTest extends StripeScript {
         }
     }
 
-    @Test
-    void andWithinAMinuteOnceThatSuccessComes() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void andWithinAMinuteOnceThatSuccessComes(int inOrder) {
         var refund = sale().pay().refund(3_000);
-        rig.account.second++;
-        refund.setStatus("requires_action");
-        rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
-        rig.push();
-        closeFirstException();
-        rig.account.second += 10;
-        refund.setStatus("succeeded");
-        rig.account.emit("refund.updated", refund);
-        List<Event> late = rig.account.take();
-        rig.account.second += 10;
-        refund.setStatus("requires_action");
-        rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
-        rig.push();
-        rig.send(late);
-        expect("succeeded 7000", "unfollowed");
-        closeFirstException();
-        rig.send(late);
-        expect("succeeded 7000");
+        for (int turn = 0; turn < 4; turn++) {
+            rig.account.second += 5;
+            refund.setStatus("succeeded");
+            rig.account.emit("refund.updated", refund);
+            List<Event> success = rig.account.take();
+            if (turn < inOrder) rig.send(success);
+            rig.account.second += 5;
+            refund.setStatus("requires_action");
+            rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
+            rig.push();
+            rig.send(success);
+            expect("succeeded 7000", "unfollowed");
+            closeFirstException();
+            rig.send(success);
+            expect("succeeded 7000");
+        }
     }
 
     @Test
