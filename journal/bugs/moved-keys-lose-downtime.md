@@ -22,7 +22,7 @@ A claim that is behind an old target's horizon when it arrives is forgotten ther
 and a plain growth from 139 shards to 140, where rounding made an old shard's share grow by a slot.
 
 - From version 5, an old shard goes without that slot, and another keeps one more (`SlotMove`). The plan differs from that of 0.4.0 only there, so no settled cluster starts to move slots.
-- A key's use outlasts its claim, and moves with its slot. So the target notes the slots whose retained claims it may have passed, and answers 503 to any key of theirs that has a use and no claim, until that retention has ended (`PassedClaims`).
+- A key's use outlasts its claim, and moves with its slot. So the target notes the slots whose retained claims it may have passed, and answers 503 to any key of theirs that has a use and no claim, until that retention has ended (`PassedClaims`). It keeps them as ranges. A row with a bit for each slot was too much work for an entry, as bare seed 24006465 showed.
   The note goes along if the slots move on. A key from before version 5 has a use only once the backfill has found it.
 
 Such a key is not replayed, and is not found by a look-up or a notice. Two ways to keep it were considered and not written:

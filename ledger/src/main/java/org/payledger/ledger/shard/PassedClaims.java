@@ -1,8 +1,10 @@
 package org.payledger.ledger.shard;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.protocol.KeyedCommand;
 import org.payledger.ledger.protocol.Move;
@@ -15,14 +17,16 @@ import org.payledger.ledger.store.Table;
  * Only its {@linkplain KeyUses use} is left of such a key, so no key that has one is new until that retention has ended.
  */
 final class PassedClaims {
-    /** @param slots a {@link BitSet} of those whose claims from before that time may be missing */
-    private record Stored(long before, byte[] slots) {}
+    private record Range(int from, int to) {}
+
+    /** @param slots those whose claims from before that time may be missing */
+    private record Stored(long before, List<Range> slots) {}
 
     private final Rows<Stored> register;
     private final LedgerRules rules;
     private final Header header;
     private final KeyUses uses;
-    private final BitSet slots;
+    private final BitSet slots = new BitSet();
     private long before;
 
     PassedClaims(Store store, LedgerRules rules, Header header, KeyUses uses) {
@@ -30,9 +34,9 @@ final class PassedClaims {
         this.rules = rules;
         this.header = header;
         this.uses = uses;
-        Stored stored = Objects.requireNonNullElse(register.get(RowKeys.PASSED_CLAIMS), new Stored(0, new byte[0]));
+        Stored stored = Objects.requireNonNullElse(register.get(RowKeys.PASSED_CLAIMS), new Stored(0, List.of()));
         before = stored.before;
-        slots = BitSet.valueOf(stored.slots);
+        stored.slots.forEach(range -> slots.set(range.from, range.to));
     }
 
     /** Notes that a move's claims from before a time are missing. Its source's gaps must have been taken. */
@@ -41,7 +45,13 @@ final class PassedClaims {
         if (!isRetained(before)) slots.clear();
         before = Math.max(before, time);
         slots.set(move.from(), move.to());
-        register.put(RowKeys.PASSED_CLAIMS, new Stored(before, slots.toByteArray()));
+        register.put(RowKeys.PASSED_CLAIMS, new Stored(before, ranges()));
+    }
+
+    private List<Range> ranges() {
+        return IntStream
+                .iterate(slots.nextSetBit(0), from -> from >= 0, from -> slots.nextSetBit(slots.nextClearBit(from)))
+                .mapToObj(from -> new Range(from, slots.nextClearBit(from))).toList();
     }
 
     /** What the target of a move must note in its turn. */
