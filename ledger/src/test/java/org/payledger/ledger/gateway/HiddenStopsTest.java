@@ -239,6 +239,17 @@ final class HiddenStopsTest extends LedgerScript {
         grown.assertApplied(capture);
     }
 
+    @Test
+    @ExpectedToFail(value = "the shard has no note of the right time", withExceptions = Unavailable.class)
+    void orThatAreAheadOnlyAtVersion5sStart() {
+        var old = new SmallLedger(RuleVersion.V0_4);
+        Order capture = old.captureOf("hold", 3600);
+        old.stop(0, 2 * DAY);
+        old.finalizeUpgrade();
+        old.stop(0, 0);
+        old.assertApplied(capture);
+    }
+
     /** Each month has two full stops and a wrong date, and the longest hold lives through all of those of its year. */
     @Test
     void whatIsKeptOfStopsAndJumpsEndsWithTheLongestHold() {
