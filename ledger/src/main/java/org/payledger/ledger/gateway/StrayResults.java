@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Ids;
@@ -24,9 +25,11 @@ import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.GuessedTags;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.Reply.MoveHistory;
 
 /**
  * Ties a forced shard's own results to their keys on other shards, so that those do not pay again. A deposed leader's last entries
@@ -106,14 +109,33 @@ final class StrayResults {
     private CompletableFuture<Boolean> adoptUnclaimed() {
         if (unclaimed.isEmpty()) return completedFuture(true);
         List<Parcel.OfClaim> all = List.copyOf(unclaimed);
-        return tagsOf(all).thenCompose(tags -> Futures.loop(0, from -> {
+        return tagsOf(all).thenCompose(tags -> lostTime.moves().thenCompose(moves -> Futures.loop(0, from -> {
             int to = Math.min(from + ADOPTED_AT_ONCE, all.size());
-            return Futures.all(all.subList(from, to), own -> Futures
-                    .all(tags.getOrDefault(own.key().digest(), List.of(own.key())),
-                            key -> adopt(new Parcel.OfClaim(key, own.claim()), false))
-                    .thenApply(_ -> unclaimed.remove(own)))
+            return Futures.all(all.subList(from, to),
+                    own -> possibleKeys(own, tags.getOrDefault(own.key().digest(), List.of()), moves)
+                            .thenCompose(keys -> Futures.all(keys,
+                                    key -> adopt(new Parcel.OfClaim(key, own.claim()), false)))
+                            .thenApply(_ -> unclaimed.remove(own)))
                     .thenApply(_ -> Optional.of(to).filter(next -> next < all.size()));
-        }));
+        })));
+    }
+
+    /**
+     * A move may have brought the {@link GuessedTags} of another shard's mending. If this shard has no other claim of the
+     * key, that may be a plain one all the same, so it is tied in each slot.
+     */
+    private CompletableFuture<List<KeyHash>> possibleKeys(Parcel.OfClaim own, List<KeyHash> tags, MoveHistory moves) {
+        if (tags.isEmpty()) return completedFuture(List.of(own.key()));
+        if (!tags.stream().allMatch(tag -> cameInAMove(tag.slot(), moves))) return completedFuture(tags);
+        return calls.read(shard, new Query.FindKey(own.key(), own.claim().time())).thenApply(reply -> {
+            boolean mayBePlain = reply instanceof Reply.Found(Tracked made) && tags.stream()
+                    .allMatch(tag -> GuessedTags.slotsOf(made.recorded()).anyMatch(slot -> slot == tag.slot()));
+            return mayBePlain ? Stream.concat(tags.stream(), Stream.of(own.key())).toList() : tags;
+        });
+    }
+
+    private boolean cameInAMove(int slot, MoveHistory moves) {
+        return moves.steps().stream().anyMatch(step -> step.move().target() == shard && step.move().covers(slot));
     }
 
     private CompletableFuture<Map<Digest, List<KeyHash>>> tagsOf(List<Parcel.OfClaim> results) {

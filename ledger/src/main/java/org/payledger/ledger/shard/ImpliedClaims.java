@@ -18,6 +18,7 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.GuessedTags;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
@@ -66,17 +67,16 @@ final class ImpliedClaims {
             int slot = row.value() instanceof KeyResult.Tagged tagged ? tagged.slot() : KeyHash.untaggedSlot(key);
             if (position > firstWithPrefix && !query.doubt().covers(slot)) continue;
             Recorded recorded = journal.read(position);
-            if (showsAPrefix(recorded)) firstWithPrefix = Math.min(firstWithPrefix, position);
+            if (!GuessedTags.arePossibleFor(recorded)) firstWithPrefix = Math.min(firstWithPrefix, position);
             if (query.doubt().forcedQuorums() == Doubt.OWN_RESULTS) {
                 long prefix = recorded.transaction().keyPrefix();
                 int told = prefix == KeyHash.NO_PREFIX ? slot : KeyHash.slotOf(prefix);
                 if (query.doubt().covers(told)) claims.add(claimOf(row, told, recorded));
                 continue;
             }
-            // Before 0.3.0 no result kept its slot. Nothing looks for a claim in a slot that is not its key's.
             // The forced shard has the claims that came before its own results, and learns their tags from them.
             IntStream tags = position < firstWithPrefix && query.doubt().shard() != territory.shard
-                    ? recorded.entries().stream().map(Entry::account).mapToInt(SlotMap::slotOf)
+                    ? GuessedTags.slotsOf(recorded)
                     : IntStream.empty();
             boolean mayHaveAnyTag = position < firstWithPrefix && row.value() instanceof KeyResult.Posted
                     && query.doubt().id() != null;
@@ -92,16 +92,6 @@ final class ImpliedClaims {
         long time = claimTimeOf(result.key());
         return new Parcel.OfClaim(new KeyHash(slot, key),
                 new Claim(fingerprintOf(result.value(), recorded, key), territory.shard, time));
-    }
-
-    /** Refunds, voids and reversals bear no prefix in any release, but what they name does from 0.4.0 on. */
-    private static boolean showsAPrefix(Recorded recorded) {
-        return KeyHash.NO_PREFIX != switch (recorded.cause()) {
-            case Cause.Refund refund -> refund.payment().keyPrefix();
-            case Cause.HoldEnd end -> end.hold().keyPrefix();
-            case Cause.Reversal reversal -> reversal.reverses().keyPrefix();
-            default -> recorded.transaction().keyPrefix();
-        };
     }
 
     /** After the results come the claims that are their own results, in slots that this shard once owned. */

@@ -30,9 +30,7 @@ final class GuessedTagTest extends ForcedLedger {
 
     private final String cy = account("cy", LOSER);
     private final String basket = account("basket", LOSER);
-    private final String tagged = name("{" + basket + "}",
-            text -> world.genesis
-                    .shardOf(KeyHash.untaggedSlot(KeyHash.of(Hashes.sha256(), text).digest())) == SURVIVOR);
+    private final String tagged = taggedWith(basket);
     private final String taggedElsewhere = "{" + account("basket", THIRD) + "}order";
 
     @Test
@@ -96,9 +94,43 @@ final class GuessedTagTest extends ForcedLedger {
     }
 
     @Test
-    @ExpectedToFail(value = "the walk takes a guessed claim for the key's tag", withExceptions = AssertionError.class)
     void alsoIfAMoveBroughtAGuess() {
         assertPaidOnceAfterAMove(true);
+    }
+
+    /** The true tag is the payer, whose slot has left and come back, so the claim looks just like a guess. */
+    @Test
+    void aTagThatMayBeAGuessStillCounts() {
+        open(RuleVersion.V0_3);
+        world.await(gateway.createAccount(new AccountDefinition(cy, AccountKind.CUSTOMER, USD, FUNDS, 0)));
+        Order transfer = new Order.Transfer(cy, shop, 100, USD, Metadata.NONE);
+        String ofPayer = taggedWith(cy);
+        TransactionId made = applied(ofPayer, transfer);
+        world.follow(RuleVersion.LATEST);
+        move(SlotMap.slotOf(cy), THIRD);
+        move(SlotMap.slotOf(cy), LOSER);
+        forceAllLater();
+        assertThat(applied(ofPayer, transfer)).isEqualTo(made);
+        assertThat(balance(cy)).isEqualTo(FUNDS - 100);
+    }
+
+    /** No move brought the first, and no search guesses for the second. */
+    @ParameterizedTest
+    @EnumSource(names = {"V0_3", "V0_4"})
+    void aTagThatCannotBeAGuessKeepsNoShardWaitingAtVersion4(RuleVersion madeBy) {
+        open(madeBy);
+        Order refund = prepare(Kind.REFUND);
+        node.grown = world.map;
+        TransactionId made = applied(taggedWith(shop), refund);
+        node.grown = null;
+        world.follow(RuleVersion.V0_4);
+        if (madeBy == RuleVersion.V0_4) {
+            move(SlotMap.slotOf(shop), THIRD);
+            move(SlotMap.slotOf(shop), LOSER);
+        }
+        forceAllLater();
+        assertThat(world.await(Janitor.hasMended(gateway, LOSER))).isTrue();
+        assertThat(applied(taggedWith(shop), refund)).isEqualTo(made);
     }
 
     @Test
@@ -158,6 +190,12 @@ final class GuessedTagTest extends ForcedLedger {
         mend();
         applied(plain, transfer);
         assertThat(balance(cy)).isEqualTo(FUNDS - 100);
+    }
+
+    /** Without its tag, the key would be the survivor's. */
+    private String taggedWith(String account) {
+        return name("{" + account + "}", text -> world.genesis
+                .shardOf(KeyHash.untaggedSlot(KeyHash.of(Hashes.sha256(), text).digest())) == SURVIVOR);
     }
 
     private String plainKey(String prefix) {
