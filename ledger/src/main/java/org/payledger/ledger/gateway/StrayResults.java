@@ -40,6 +40,10 @@ final class StrayResults {
     private static final int MOST_UNCLAIMED = 100_000;
     private static final int ADOPTED_AT_ONCE = 1000;
 
+    private interface PageStep {
+        CompletableFuture<?> take(List<Parcel.OfClaim> claims, boolean isLast);
+    }
+
     private final Calls calls;
     private final int shard;
     private final LedgerRules rules;
@@ -83,7 +87,45 @@ final class StrayResults {
     private CompletableFuture<Boolean> ofAllSlots() {
         return new Rivals(calls, shard).areRuledOut().thenCompose(ruledOut -> ruledOut
                 ? completedFuture(true)
-                : adoptAll(new Doubt(shard, Doubt.OWN_RESULTS, 0, allOf(shard), null)));
+                : adoptAll(new Doubt(shard, Doubt.OWN_RESULTS, 0, allOf(shard), null))
+                        .thenCompose(_ -> ofHiddenTags()));
+    }
+
+    /**
+     * A search gives a result that tells no tag a claim in the plain slot, and the walk then looks no further. It still meets
+     * the true claim among this shard's rows, unless a move has put a rival's in its place.
+     */
+    private CompletableFuture<Boolean> ofHiddenTags() {
+        return lostTime.moves().thenCompose(moves -> moves.steps().isEmpty()
+                ? completedFuture(true)
+                : walk(ownTags(), (claims, _) -> Futures.all(
+                        claims.stream().filter(tagged -> cameInAMove(tagged.key().slot(), moves)).toList(),
+                        this::adoptIfTakenForPlain)));
+    }
+
+    private CompletableFuture<Reply> adoptIfTakenForPlain(Parcel.OfClaim tagged) {
+        Digest digest = tagged.key().digest();
+        KeyHash plain = new KeyHash(KeyHash.untaggedSlot(digest), digest);
+        return calls.atOwner(plain.slot(), owner -> calls.read(owner, new Query.ClaimOf(plain.prefix())))
+                .thenCompose(reply -> {
+                    if (!(reply instanceof Reply.KeyClaim(KeyHash found, Claim guess)) || !found.equals(plain)
+                            || guess.shard() != shard || guess.time() == tagged.claim().time())
+                        return completedFuture(reply);
+                    return calls.read(shard, new Query.FindKey(plain, guess.time()))
+                            .thenCompose(result -> result instanceof Reply.Found(Tracked made)
+                                    && !outlivedItsKey(guess, made.recorded(), tagged.claim())
+                                            ? adopt(new Parcel.OfClaim(tagged.key(), guess), false)
+                                            : completedFuture(result));
+                });
+    }
+
+    /** A guess that was restated is later than its transaction, and may still be there when the key is used anew. */
+    private boolean outlivedItsKey(Claim guess, Recorded made, Claim latest) {
+        return guess.time() > made.time() && latest.time() > made.time() + rules.keyLifeMicros();
+    }
+
+    private Doubt ownTags() {
+        return new Doubt(shard, Doubt.OWN_TAGS, 0, allOf(shard), null);
     }
 
     private SlotMap allOf(int owner) {
@@ -91,16 +133,18 @@ final class StrayResults {
     }
 
     private CompletableFuture<Boolean> adoptAll(Doubt covered) {
+        return walk(covered, (claims, isLast) -> Futures.all(claims, own -> adopt(own, true)).thenCompose(
+                _ -> isLast || unclaimed.size() >= MOST_UNCLAIMED ? adoptUnclaimed() : completedFuture(true)));
+    }
+
+    private CompletableFuture<Boolean> walk(Doubt covered, PageStep step) {
         long until = calls.clock();
         return Futures.loop(cursors.getOrDefault(covered, new byte[0]),
                 cursor -> calls.read(shard, new Query.ImpliedClaims(covered, until, cursor)).thenCompose(reply -> {
                     cursors.put(covered, cursor);
                     Reply.Parcels page = (Reply.Parcels) reply;
                     boolean isLast = page.cursor().length == 0;
-                    return Futures.all(page.parcels(), parcel -> adopt((Parcel.OfClaim) parcel, true))
-                            .thenCompose(_ -> isLast || unclaimed.size() >= MOST_UNCLAIMED
-                                    ? adoptUnclaimed()
-                                    : completedFuture(true))
+                    return step.take(page.parcels().stream().map(Parcel.OfClaim.class::cast).toList(), isLast)
                             .thenApply(_ -> isLast ? Optional.empty() : Optional.of(page.cursor()));
                 }));
     }
@@ -141,9 +185,8 @@ final class StrayResults {
     private CompletableFuture<Map<Digest, List<KeyHash>>> tagsOf(List<Parcel.OfClaim> results) {
         Set<Digest> wanted = results.stream().map(own -> own.key().digest()).collect(Collectors.toSet());
         Map<Digest, List<KeyHash>> tags = new HashMap<>();
-        Doubt everySlot = new Doubt(shard, Doubt.OWN_TAGS, 0, allOf(shard), null);
         return Futures.loop(new byte[0],
-                cursor -> calls.read(shard, new Query.ImpliedClaims(everySlot, 0, cursor)).thenApply(reply -> {
+                cursor -> calls.read(shard, new Query.ImpliedClaims(ownTags(), 0, cursor)).thenApply(reply -> {
                     Reply.Parcels page = (Reply.Parcels) reply;
                     page.parcels().stream().map(parcel -> ((Parcel.OfClaim) parcel).key())
                             .filter(key -> wanted.contains(key.digest()))

@@ -28,7 +28,10 @@ final class GuessedTagTest extends ForcedLedger {
         REFUND, VOID, REVERSAL
     }
 
+    private static final long DAY = 86_400 * SECOND;
+
     private final String cy = account("cy", LOSER);
+    private final Order ofCy = new Order.Transfer(cy, shop, 100, USD, Metadata.NONE);
     private final String basket = account("basket", LOSER);
     private final String tagged = taggedWith(basket);
     private final String taggedElsewhere = "{" + account("basket", THIRD) + "}order";
@@ -72,20 +75,12 @@ final class GuessedTagTest extends ForcedLedger {
     @ParameterizedTest
     @EnumSource
     void aTaggedKeyThatARivalRenewedLeadsToItsFirstResult(Kind kind) {
-        open(RuleVersion.LATEST);
-        Order order = prepare(kind);
-        TransactionId made = inTwoSteps(order);
-        int unexecuted = loser.entries() - 1;
-        Runnable forceTheRival = loser.keepRival();
-        loser.loseAllBut(unexecuted);
-        mend();
-        move(SlotMap.slotOf(basket), THIRD);
-        assertThat(applied(tagged, order)).isNotEqualTo(made);
-        move(SlotMap.slotOf(basket), LOSER);
-        forceTheRival.run();
-        mend();
-        mend();
-        assertThat(applied(tagged, order)).isEqualTo(made);
+        assertRenewedKeyIsReplayed(kind, false);
+    }
+
+    @Test
+    void alsoIfAMendingTookItForAPlainKey() {
+        assertRenewedKeyIsReplayed(Kind.REFUND, true);
     }
 
     @Test
@@ -98,20 +93,26 @@ final class GuessedTagTest extends ForcedLedger {
         assertPaidOnceAfterAMove(true);
     }
 
-    /** The true tag is the payer, whose slot has left and come back, so the claim looks just like a guess. */
     @Test
     void aTagThatMayBeAGuessStillCounts() {
-        open(RuleVersion.V0_3);
-        world.await(gateway.createAccount(new AccountDefinition(cy, AccountKind.CUSTOMER, USD, FUNDS, 0)));
-        Order transfer = new Order.Transfer(cy, shop, 100, USD, Metadata.NONE);
-        String ofPayer = taggedWith(cy);
-        TransactionId made = applied(ofPayer, transfer);
-        world.follow(RuleVersion.LATEST);
-        move(SlotMap.slotOf(cy), THIRD);
-        move(SlotMap.slotOf(cy), LOSER);
+        TransactionId made = payUnderATagLikeAGuess();
         forceAllLater();
-        assertThat(applied(ofPayer, transfer)).isEqualTo(made);
+        assertThat(applied(taggedWith(cy), ofCy)).isEqualTo(made);
         assertThat(balance(cy)).isEqualTo(FUNDS - 100);
+    }
+
+    /** The first mending gives the key a claim in the plain slot, which outlives the true one. */
+    @Test
+    void itsNextUseIsNoContradiction() {
+        TransactionId made = payUnderATagLikeAGuess();
+        world.pass(20 * DAY);
+        forceAllLater();
+        world.pass(13 * DAY);
+        TransactionId next = applied(taggedWith(cy), ofCy);
+        assertThat(next).isNotEqualTo(made);
+        forceAllLater();
+        assertThat(applied(taggedWith(cy), ofCy)).isEqualTo(next);
+        assertThat(world.await(gateway.anomalies(true, null, 10)).toString()).doesNotContain("CONTRADICTION");
     }
 
     /** No move brought the first, and no search guesses for the second. */
@@ -150,6 +151,38 @@ final class GuessedTagTest extends ForcedLedger {
         world.follow(RuleVersion.LATEST);
         mend();
         assertThat(applied(taggedElsewhere, deposit)).isEqualTo(made);
+    }
+
+    private void assertRenewedKeyIsReplayed(Kind kind, boolean isGuessed) {
+        open(RuleVersion.LATEST);
+        Order order = prepare(kind);
+        TransactionId made = inTwoSteps(order);
+        int unexecuted = loser.entries() - 1;
+        if (isGuessed) {
+            world.shards.get(SURVIVOR).force();
+            mend();
+        }
+        Runnable forceTheRival = loser.keepRival();
+        loser.loseAllBut(unexecuted);
+        mend();
+        move(SlotMap.slotOf(basket), THIRD);
+        assertThat(applied(tagged, order)).isNotEqualTo(made);
+        move(SlotMap.slotOf(basket), LOSER);
+        forceTheRival.run();
+        mend();
+        mend();
+        assertThat(applied(tagged, order)).isEqualTo(made);
+    }
+
+    /** The true tag is the payer, whose slot leaves and comes back. */
+    private TransactionId payUnderATagLikeAGuess() {
+        open(RuleVersion.V0_3);
+        world.await(gateway.createAccount(new AccountDefinition(cy, AccountKind.CUSTOMER, USD, FUNDS, 0)));
+        TransactionId made = applied(taggedWith(cy), ofCy);
+        world.follow(RuleVersion.LATEST);
+        move(SlotMap.slotOf(cy), THIRD);
+        move(SlotMap.slotOf(cy), LOSER);
+        return made;
     }
 
     private void assertMendedAtVersion4(RuleVersion madeBy) {
