@@ -17,4 +17,7 @@ A refund, void or reversal is always made on the shard of what it names.
 
 - A key from before 0.4.0 pays again on another shard (`RepeatedKeysTest.alsoIfTheFirstDoesNotTellItsTag`). A fix needs the shards to exchange their suspects.
 - A tagged key's slot has moved, and a mending has given the key a claim in the plain slot, which is never suspected (`alsoIfAMendingTookItForAPlainKey`). This hides a second payment on the same shard too. Suspecting every
-  tagged key would find that one, but would read the shard's keys again for each 200,000 of them, and still miss one on another shard. Neither fix was tried.
+  tagged key would find that one, but would read the shard's keys again for each 200,000 of them, and still miss one on another shard.
+
+**What was tried.** For the first case, each shard had every other searched for its suspects. That was not working when time ran out, and is not in the code. For the second, the plan was
+to look in the plain slot for each tagged claim, and to suspect a key whose two claims differ. That was not written.

@@ -20,8 +20,14 @@ and skip it. A tag that was none of the accounts was taken for no tag, so the wa
 
 **Cost.** The walk reads the shard's claims once more for each 100,000 results that have no claim in the plain slot.
 
-**What stays.** Two bugs are open. Both were found by reading, and then shown in scripted tests, but not on real processes. No fix was tried, since there was no time left to test a change to the mending.
+**Two guesses still misled the walk.** Both were found by reading, the second by the fixer of the first, a model. Scripted tests show them, and neither was shown on real processes.
 
-- A guess that came with a move misleads the walk. A mending of the payee's home guesses that a plain key from before 0.4.0 was tagged with the payee, and that slot moves to the executing shard. If the key then loses its true claim while a rival
-  serves, the walk takes the guess for its tag, and the key pays twice (`GuessedTagTest.alsoIfAMoveBroughtAGuess`). Without the guess it pays once. By the code, a guess that 0.4.0 made does the same, but the scripted tests cannot run that release's mending.
+- A mending of the payee's home guessed that a plain key from before 0.4.0 was tagged with the payee, and that slot moved to the executing shard. The key lost its true claim while a rival served, the walk took the guess
+  for its tag, and the key paid twice (`GuessedTagTest.alsoIfAMoveBroughtAGuess`). If every tag that the shard has for a key may be such a guess, the walk now ties the key in the plain slot too.
+  A true tag that looks the same costs two log entries, and at version 4 a wait for `finalize`.
+- A mending gave a tagged refund a claim in the plain slot, which is the only guess that 0.4.0 makes. The walk looked no further, and so missed the true claim, which a rival had renewed and a move had brought back
+  (`alsoIfAMendingTookItForAPlainKey`). The walk now ends with a look in the plain slot for each tagged claim in a slot that came by a move. That costs one more reading of the claims, and a look-up for each of those.
+
+**What stays.** One bug is open. It was found by reading, and no fix was tried.
+
 - A result of 0.2.0 whose tag was on another shard has its tag nowhere on its own, so at version 4 its shard waits for `finalize` (`norDoesOneOfTheFirstReleases`). It then replays the key (`finalizingEndsThatWait`).
