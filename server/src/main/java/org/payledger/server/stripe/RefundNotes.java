@@ -73,14 +73,13 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
         private Turn join(Turn news) {
             Turn later = ORDER.compare(this, news) >= 0 ? this : news;
             boolean again = way != Way.RETURNED && later.way == Way.RETURNED;
-            Stream<Long> fresh = news.dated.stream().filter(date -> again || !isNearADate(date));
-            int count = again ? returns() + 1 : seen;
             // A late success shows that it has come back since its last dated return.
-            if (later.way == Way.RETURNED && news.way == Way.SUCCEEDED
-                    && dated.stream().allMatch(date -> date < news.time)) {
-                count = Math.max(seen, dated.size() + 1);
-                if (isNearADate(time)) fresh = Stream.of(time);
-            }
+            boolean since = later.way == Way.RETURNED && news.way == Way.SUCCEEDED
+                    && dated.stream().allMatch(date -> date < news.time);
+            int count = again ? returns() + 1 : since ? Math.max(seen, dated.size() + 1) : seen;
+            Stream<Long> fresh = (again || since) && isNearADate(later.time)
+                    ? Stream.of(later.time)
+                    : news.dated.stream().filter(date -> !isNearADate(date));
             return new Turn(refund, later.time, later.way,
                     Stream.concat(dated.stream(), fresh).limit(MAX_DATES).toList(), count);
         }
