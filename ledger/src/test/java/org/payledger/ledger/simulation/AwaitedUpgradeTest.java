@@ -2,8 +2,14 @@ package org.payledger.ledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.TransactionId;
@@ -33,6 +39,31 @@ final class AwaitedUpgradeTest extends ForcedLedger {
         mend();
         assertThat(applied(name, hadARival ? deposit : payment)).isEqualTo(paid);
         assertThat(listed()).doesNotContain("STRANDED_SLOTS");
+    }
+
+    /** The leader is paused after each step of its work in turn. */
+    @Test
+    @ExpectedToFail(value = "a shard takes the exception however late it comes", withExceptions = AssertionError.class)
+    void aLeaderThatWasPausedDoesNotListItAgain() {
+        assertThat(IntStream.range(1, 60).filter(frames -> new AwaitedUpgradeTest().isListedAgain(frames))).isEmpty();
+    }
+
+    private boolean isListedAgain(int framesBeforeThePause) {
+        open(RuleVersion.V0_4);
+        applied(key, payment);
+        loser.deposeAfter(surviving, SECOND, _ -> true);
+        mend();
+        PausingPort port = new PausingPort(world);
+        port.pauseAfter(framesBeforeThePause);
+        Janitor janitor = new Janitor(new Gateway(port, world.rules, world::map), LOSER);
+        loser.inform(janitor);
+        tend(List.of(janitor));
+        world.follow(RuleVersion.V0_5);
+        mend();
+        if (listed().contains("STRANDED_SLOTS")) throw new IllegalStateException("it was never withdrawn");
+        port.resume();
+        mend();
+        return listed().contains("STRANDED_SLOTS");
     }
 
     private int ownerOf(String name) {

@@ -11,6 +11,7 @@ final class PausingPort implements ShardPort {
     private final ShardPort port;
     private final List<Runnable> held = new ArrayList<>();
     private boolean paused;
+    private int framesLeft = Integer.MAX_VALUE;
 
     PausingPort(World world) {
         this.world = world;
@@ -19,6 +20,11 @@ final class PausingPort implements ShardPort {
 
     void pause() {
         paused = true;
+    }
+
+    /** Pauses as it sends the last of so many frames. */
+    void pauseAfter(int frames) {
+        framesLeft = frames;
     }
 
     /** New answers may overtake the old ones, so the node's clock says nothing of how old its knowledge is. */
@@ -30,6 +36,7 @@ final class PausingPort implements ShardPort {
 
     @Override
     public CompletableFuture<byte[]> send(int shard, Access access, byte[] frame) {
+        if (--framesLeft == 0) pause();
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
         port.send(shard, access, frame).whenComplete((answer, failure) -> whenAwake(() -> {
             if (failure == null) {

@@ -43,9 +43,9 @@ public record NodeDirectory(Path root) {
         return root.resolve("pid");
     }
 
-    /** The id of the process that was last given an order to force a quorum. */
-    public Path orderedPid() {
-        return root.resolve("ordered-pid");
+    /** When the process started that was last given an order to force a quorum. */
+    public Path orderedStart() {
+        return root.resolve("ordered-start");
     }
 
     /** What the last order to bring shard 0's forced quorums to this count left for the review of the API keys. */

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.time.Instant;
 import java.util.Optional;
 import org.payledger.server.config.NodeDirectory;
 
@@ -26,6 +27,11 @@ public final class PidFile {
         file.write(ByteBuffer.wrap(pid));
         file.truncate(pid.length);
         return file;
+    }
+
+    /** When the node last started. Its process id does not tell, since in a container that is the same each time. */
+    public static Instant claimedAt(NodeDirectory directory) throws IOException {
+        return Files.getLastModifiedTime(directory.pid()).toInstant();
     }
 
     /** The process that runs the directory's node, which must not be this one. */

@@ -78,9 +78,11 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
         List<Integer> held = sorted(Stream.concat(map.shardsOn(node).stream(),
                 directory.shardsHeld().stream().filter(shard -> !map.holdersOf(shard).isEmpty())));
         if (!held.containsAll(shards)) throw new CommandFailure("node " + node + " holds only the shards " + held);
-        ProcessHandle process = PidFile.holder(directory).orElseThrow(() -> new CommandFailure(
-                "node " + node + " is not running. Start it and every other survivor first, so that"
-                        + " it can check that the shards have no leader and that no peer has more of their logs"));
+        if (PidFile.holder(directory).isEmpty()) {
+            throw new CommandFailure(
+                    "node " + node + " is not running. Start it and every other survivor first, so that"
+                            + " it can check that the shards have no leader and that no peer has more of their logs");
+        }
         if (named.stream().anyMatch(other -> other == node || other < 0 || other >= map.members().size())) {
             throw new CommandFailure(
                     "--gone takes the numbers of other nodes, from 0 to " + (map.members().size() - 1));
@@ -92,16 +94,21 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
         if (map.clusterVersion() == ClusterVersions.FIRST) orders.warnOfFinalizing(gone, say);
         Integer firstShardForced = orders.forcedBefore.get(0);
         if (firstShardForced != null) say.accept(RescueKey.leaveWith(directory, firstShardForced, mapFile));
-        String pid = Long.toString(process.pid());
-        Path note = directory.orderedPid();
-        boolean restartedSinceLastOrder = Files.exists(note)
-                && Files.getLastModifiedTime(note).toInstant().plus(RECENT).isAfter(Instant.now())
-                && !Files.readString(note).equals(pid);
-        Disk.replace(note, pid.getBytes(StandardCharsets.US_ASCII));
-        if (restartedSinceLastOrder) RepeatedOrders.give(orders);
+        if (noteOrder(directory)) RepeatedOrders.give(orders);
         else
             orders.order(gone, Duration.ZERO);
         return node;
+    }
+
+    /** Notes which start of the node gets this order, and returns whether a recent order went to another. */
+    static boolean noteOrder(NodeDirectory directory) throws IOException {
+        String start = PidFile.claimedAt(directory).toString();
+        Path note = directory.orderedStart();
+        boolean restarted = Files.exists(note)
+                && Files.getLastModifiedTime(note).toInstant().plus(RECENT).isAfter(Instant.now())
+                && !Files.readString(note).equals(start);
+        Disk.replace(note, start.getBytes(StandardCharsets.US_ASCII));
+        return restarted;
     }
 
     /** Clients no longer have the URL of a node that was leaving. Lists it in the {@code cluster.json} beside it, if any. */
@@ -170,8 +177,8 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
 
     @Override
     public Duration uptime() throws IOException {
-        Instant now = Instant.now();
-        return Duration.between(PidFile.holder(directory).flatMap(it -> it.info().startInstant()).orElse(now), now);
+        if (PidFile.holder(directory).isEmpty()) return Duration.ZERO;
+        return Duration.between(PidFile.claimedAt(directory), Instant.now());
     }
 
     @Override

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.Outcome;
@@ -37,6 +38,7 @@ import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Placement;
+import org.payledger.server.host.ClusterVersions;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cli.MapAnswers;
 import org.payledger.tools.cluster.ClusterDirectory;
@@ -189,11 +191,33 @@ class BackupTest {
 
     @Test
     void norDoesOneThatIsLostAsItsFirstSlotsAreAboutToLeave() throws Exception {
+        List<String> accounts = backUpBesideALostShard(ClusterVersions.THIS_RELEASE.newest());
+        assertThat(restore(vault().root()).status()).isZero();
+        try (TestCluster restored = TestCluster.start(root.resolve("new"))) {
+            restored.run("cluster", "wait");
+            LedgerClient ledger = restored.client().build();
+            assertThat(ledger.snapshot().partitions()).isEqualTo(2);
+            Map<String, BigInteger> balances = balances(ledger, ledger.snapshot().asOf());
+            assertThat(accounts).map(balances::get).containsOnly(BigInteger.valueOf(700));
+        }
+    }
+
+    /** That release's {@code restore} copies a part for each shard. */
+    @Test
+    @ExpectedToFail(value = "the lost shard has no part", withExceptions = AssertionError.class)
+    void theReleaseBeforeCanRestoreThatBackupUntilTheUpgradeIsFinalized() throws Exception {
+        backUpBesideALostShard(ClusterVersions.FIRST);
+        Backup backup = Vault.read(vault().backups().getLast());
+        assertThat(backup.shards()).hasSize(backup.slots().shards());
+    }
+
+    /** Returns the accounts. */
+    private List<String> backUpBesideALostShard(int version) throws Exception {
         int port = LocalCluster.freePorts(4);
         var unplaced = new Placement(List.of(), null, List.of());
         new ClusterDirectory(root.resolve("old")).found(
                 new ClusterMap(ClusterMap.FORMAT, "grown", 1, 1, LedgerRules.defaults(1), SlotMap.even(1),
-                        SlotMap.even(1), null, List.of(), List.of(unplaced, unplaced)),
+                        SlotMap.even(1), null, List.of(), List.of(unplaced, unplaced)).atClusterVersion(version),
                 List.of(Site.parse("127.0.0.1:" + port), Site.parse("127.0.0.1:" + (port + 2))),
                 new ClusterDirectory.Security(false, null), "-Xmx256m\n", null);
         List<String> accounts = IntStream.range(0, 20).mapToObj(number -> "customer-" + number).toList();
@@ -207,14 +231,7 @@ class BackupTest {
                 Thread.sleep(50);
             backUp(old);
         }
-        assertThat(restore(vault().root()).status()).isZero();
-        try (TestCluster restored = TestCluster.start(root.resolve("new"))) {
-            restored.run("cluster", "wait");
-            LedgerClient ledger = restored.client().build();
-            assertThat(ledger.snapshot().partitions()).isEqualTo(2);
-            Map<String, BigInteger> balances = balances(ledger, ledger.snapshot().asOf());
-            assertThat(accounts).map(balances::get).containsOnly(BigInteger.valueOf(700));
-        }
+        return accounts;
     }
 
     @Test

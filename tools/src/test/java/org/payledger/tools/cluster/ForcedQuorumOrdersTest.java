@@ -8,7 +8,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,6 +45,16 @@ class ForcedQuorumOrdersTest {
         var order = new ForceOrder(NODE, false, null, null);
         assertThatThrownBy(() -> ForcedQuorumOrders.leave(new NodeDirectory(directory), 1, order))
                 .hasMessageContaining("replica of shard 1 holds nothing");
+    }
+
+    @Test
+    void aRestartIsSeenThoughTheProcessIdIsTheSame(@TempDir Path root) throws IOException {
+        var directory = new NodeDirectory(root);
+        Files.setLastModifiedTime(Files.writeString(directory.pid(), "1\n"), FileTime.fromMillis(0));
+        assertThat(ForcedQuorumOrders.noteOrder(directory)).isFalse();
+        assertThat(ForcedQuorumOrders.noteOrder(directory)).isFalse();
+        Files.writeString(directory.pid(), "1\n");
+        assertThat(ForcedQuorumOrders.noteOrder(directory)).isTrue();
     }
 
     @Test

@@ -19,13 +19,14 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.Marker;
 import org.slf4j.helpers.FormattingTuple;
 import org.slf4j.helpers.MessageFormatter;
+import org.slf4j.helpers.SubstituteLoggerFactory;
 
 /** What one run does and what its nodes log, and the rare states that it reaches. While open, it takes its thread's log. */
 final class Diary implements AutoCloseable {
     private static final ThreadLocal<Diary> OPEN = new ThreadLocal<>();
 
     static {
-        ((LoggerContext) LoggerFactory.getILoggerFactory()).addTurboFilter(new TurboFilter() {
+        loggers().addTurboFilter(new TurboFilter() {
             @Override
             public FilterReply decide(Marker marker, Logger logger, Level level, @Nullable String format,
                     Object[] arguments, @Nullable Throwable cause) {
@@ -97,5 +98,12 @@ final class Diary implements AutoCloseable {
                 || thrown instanceof IllegalArgumentException || thrown instanceof IndexOutOfBoundsException
                 || thrown instanceof ClassCastException || thrown instanceof ArithmeticException
                 || thrown instanceof NoSuchElementException || thrown instanceof ConcurrentModificationException;
+    }
+
+    /** While another test's thread sets the logging up, SLF4J hands out a stand-in. */
+    private static LoggerContext loggers() {
+        while (LoggerFactory.getILoggerFactory() instanceof SubstituteLoggerFactory)
+            Thread.onSpinWait();
+        return (LoggerContext) LoggerFactory.getILoggerFactory();
     }
 }
