@@ -129,6 +129,19 @@ final class History {
         return named == null ? hasFailure() : named.failed;
     }
 
+    /**
+     * Whether a row that reverses a charge fits its amount, if the ledger was told that. A failure takes back all that was
+     * booked, and a partial capture releases less than all.
+     */
+    boolean mayHaveReversed(Row row) {
+        boolean failure = row.category() == Category.CHARGE_FAILURE;
+        if (!areNamed() || !(failure || row.category() == Category.PARTIAL_CAPTURE_REVERSAL)) return true;
+        long amount = Math.abs(row.amount());
+        Charge named = charges.get(row.source());
+        return (named == null ? charges.values() : List.of(named)).stream().anyMatch(one -> one.claimed == 0
+                || (failure ? amount == one.claimed || amount == one.captured : amount < one.claimed));
+    }
+
     private boolean areNamed() {
         return !charges.isEmpty() && !charges.containsKey("");
     }

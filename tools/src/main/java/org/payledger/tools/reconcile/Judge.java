@@ -129,9 +129,11 @@ record Judge(long from, long to, long lateness) {
     /**
      * Whether the rows fit the steps from one up to another. A refund may come back and be paid again, which is no step.
      * Its rows may begin with such a return only if it was confirmed before the period, or they may lack its payout.
+     * Nor may the ledger have heard of a further failure just after the period, since the return may be that one.
      */
     private boolean fits(Story story, int start, int end) {
         return story.isBookedBy(start, end) || (story.part == Part.REFUND && start <= before(story, Step::last, from)
+                && story.returnedBetween(end, before(story, Step::first, to + lateness)) == 0
                 && isDatedWithin(story) && story.isPaidInTurns(start, end));
     }
 
@@ -143,6 +145,7 @@ record Judge(long from, long to, long lateness) {
         }
         if (category == Category.CHARGE_FAILURE && !history.hasFailure(row.source()))
             return "the ledger has heard of no failure";
+        if (!history.mayHaveReversed(row)) return "a row has another amount";
         // Only a charge is booked in pieces, and only a dispute comes back in part.
         if (story.known && story.part != Part.CHARGE && (category == Category.DISPUTE_REVERSAL
                 ? row.amount() > story.amount

@@ -201,10 +201,8 @@ final class Reconciliation {
         progress.add(1);
         if (isOutOfScope(clues)) return;
         List<Difference> differences = judge.judge(clues);
-        // A request may yet be paired with the notice of another refund.
         boolean sure = wholeLedger || (differences.isEmpty() && clues.stream().anyMatch(Clue.Made.class::isInstance)
-                && clues.stream().noneMatch(
-                        clue -> clue instanceof Clue.Learned fact && fact.news() == Clue.News.REFUND_REQUESTED));
+                && clues.stream().noneMatch(Reconciliation::mayDependOnLaterNews));
         if (sure) {
             differences.forEach(found);
             return;
@@ -215,6 +213,12 @@ final class Reconciliation {
             whole.addAll(timeline(clues.getFirst().payment()));
             if (!isOutOfScope(whole)) judge.judge(whole).forEach(found);
         });
+    }
+
+    /** A request may yet be paired with the notice of another refund, and a refund's return may yet be heard of. */
+    private static boolean mayDependOnLaterNews(Clue clue) {
+        return (clue instanceof Clue.Learned fact && fact.news() == Clue.News.REFUND_REQUESTED)
+                || (clue instanceof Row row && row.category() == Clue.Category.REFUND_FAILURE);
     }
 
     private boolean isOutOfScope(List<Clue> clues) {

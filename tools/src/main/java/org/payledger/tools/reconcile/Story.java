@@ -69,7 +69,7 @@ final class Story {
     /** Whether the rows are what the steps from one up to another would have booked. Rows that cancel need steps that do. */
     boolean isBookedBy(int start, int end) {
         long failures = attempt ? rows.stream().filter(row -> row.category() == Category.CHARGE_FAILURE).count() : 0;
-        if (failures > (netAfter(end) == 0 ? 1 : 0)) return false;
+        if (failures > (end > start && netAfter(end) == 0 ? 1 : 0)) return false;
         long net = rows.stream().mapToLong(Row::amount).sum();
         long returned = rows.stream().mapToLong(row -> Math.max(0, row.amount())).sum();
         return netAfter(end) - netAfter(start) == net

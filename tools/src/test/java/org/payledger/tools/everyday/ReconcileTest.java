@@ -198,6 +198,22 @@ class ReconcileTest {
     }
 
     @Test
+    void aRefundsReturnIsJudgedByNewsFromAfterThePeriodToo() throws IOException, InterruptedException {
+        notify("refund.succeeded", "re_1", 300);
+        Instant paid = start.truncatedTo(ChronoUnit.SECONDS);
+        String[] rows = {CHARGE, "refund,re_1,-3.00,nok,#," + paid,
+                "refund_failure,re_1,3.00,nok,#," + paid.plusSeconds(1),
+                "refund,re_1,-3.00,nok,#," + paid.plusSeconds(2)};
+        while (!now().isAfter(paid.plusSeconds(2))) {
+            Thread.sleep(100);
+        }
+        Instant edge = now();
+        assertThat(until(edge, rows)).isEqualTo("0");
+        notify("refund.failed", "re_1", 300);
+        assertThat(until(edge, rows)).startsWith("4; differs refund");
+    }
+
+    @Test
     void aRowOfTheWrongKindNeverStandsInForTheCharge() throws IOException {
         succeed(id);
         assertThat(since(start, CHARGE, "fee,,-1.00,nok,#", "payout,po,-99.00,nok")).isEqualTo("0");

@@ -361,6 +361,81 @@ class JudgeTest {
         assertThat(judge(heard, out(150), back(160)) + judge(AFTER, heard, out(250))).doesNotContain("differs");
     }
 
+    @Test
+    void itsReturnIsNotAlsoTheFailureThatWasHeardOfJustAfterThePeriod() {
+        for (long paid : new long[]{150, 203}) {
+            List<Clue> heard = List.of(OLD, collected(2), refunded(paid), refundCameBack(205));
+            assertThat(judge(heard, out(150), back(160), out(170))).isEqualTo("refund differs");
+            assertThat(judge(heard, out(150), back(160), out(170), back(180))).isEqualTo("refund excused");
+        }
+        assertThat(judge(OLD, collected(2), refunded(50), refundCameBack(205), back(160), out(170)))
+                .isEqualTo("refund differs");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the rows are also those of a payout that was missed", withExceptions = AssertionError.class)
+    void itMayFailForGoodJustAfterThePeriod() {
+        List<Clue> heard = List.of(OLD, collected(2), refunded(150), refundCameBack(205));
+        assertThat(judge(heard, out(150), back(160), out(170)) + judge(AFTER, heard, back(204)))
+                .doesNotContain("differs");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the rows are also those of a report that lacks one", withExceptions = AssertionError.class)
+    void itsFirstPayoutMayBeHeardOfJustAfterTheStart() {
+        List<Clue> heard = List.of(OLD, collected(2), refunded(105));
+        assertThat(judge(BEFORE, heard, charge(1000), out(99)) + judge(heard, back(160), out(170)))
+                .doesNotContain("differs");
+    }
+
+    @Test
+    @ExpectedToFail(value = "only their dates put the rows in order", withExceptions = AssertionError.class)
+    void twoOfItsRowsMayShareASecond() {
+        assertThat(judge(OLD, collected(2), refunded(150), out(150), back(160), out(160))).isEmpty();
+    }
+
+    @Test
+    void aChargesRowsThatCancelMustHaveItsAmount() {
+        List<Clue> heard = List.of(NEW, begun(120), of("ch", News.PAYMENT_FAILED, 0, 1000, 150));
+        assertThat(judge(heard, dated("ch", 1000), dated("ch", -1000))).isEmpty();
+        assertThat(judge(heard, dated("ch", 9999), dated("ch", -9999))).isEqualTo("charge differs");
+        assertThat(judge(heard, dated("", 900), dated("", -900))).isEqualTo("charge differs");
+        assertThat(judge(OLD, begun(2), heard.getLast(), dated("ch", 900), dated("ch", -900)))
+                .isEqualTo("charge differs");
+    }
+
+    @Test
+    void andLieInThePeriodOfItsFailure() {
+        Function<Long, String> pair = failed -> judge(OLD, of("ch", News.PAYMENT_FAILED, 0, 1000, failed),
+                dated("ch", 1000), dated("ch", -1000));
+        assertThat(pair.apply(150L)).isEmpty();
+        assertThat(pair.apply(205L)).isEqualTo("charge excused");
+        assertThat(pair.apply(50L)).isEqualTo("charge differs");
+        assertThat(pair.apply(250L)).isEqualTo("charge differs");
+    }
+
+    @Test
+    void aReleaseOfAWholeChargeHidesNoRepeatedRow() {
+        assertThat(judge(NEW, of("ch", News.PAYMENT_SUCCEEDED, 800, 200, 120), dated("ch", 1000), charge(-200)))
+                .isEmpty();
+        assertThat(judge(NEW, of("ch", News.PAYMENT_SUCCEEDED, 1000, 0, 120), dated("ch", 1000), dated("ch", 1000),
+                charge(-1000))).isEqualTo("charge differs");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a release is no fact", withExceptions = AssertionError.class)
+    void norDoesASmallerOneHideAFalseRow() {
+        assertThat(judge(NEW, of("ch", News.PAYMENT_SUCCEEDED, 1000, 0, 120), dated("ch", 1000), dated("ch", 200),
+                charge(-200))).isEqualTo("charge differs");
+    }
+
+    @Test
+    @ExpectedToFail(value = "such a charge has no steps of its own", withExceptions = AssertionError.class)
+    void rowsThatCancelAreCheckedThoughTheirChargeHasNoId() {
+        assertThat(judge(OLD, learned(News.PAYMENT_FAILED, "", 0, 1000, 50), dated("", 9999), dated("", -9999)))
+                .isEqualTo("charge differs");
+    }
+
     private static Clue out(long booked) {
         return refund(-300, booked);
     }
