@@ -21,14 +21,16 @@ The fixer, a model, found this with a test of the next part.
 A claim that is behind an old target's horizon when it arrives is forgotten there. The tester of the first fix showed two ways to an old target on real nodes, besides stray slots: a source that is down for a key's life during a growth,
 and a plain growth from 139 shards to 140, where rounding made an old shard's share grow by a slot.
 
-- From version 5, an old shard goes without that slot, and another keeps one more (`SlotMove`). The plan differs from that of 0.4.0 only there, so no settled cluster starts to move slots.
-- A key's use outlasts its claim, and moves with its slot. So the target notes the slots whose retained claims it may have passed, and answers 503 to any key of theirs that has a use and no claim, until that retention has ended (`PassedClaims`). It keeps them as ranges. A row with a bit for each slot was too much work for an entry, as bare seed 24006465 showed.
-  The note goes along if the slots move on. A key from before version 5 has a use only once the backfill has found it.
+A key's use outlasts its claim, and moves with its slot. So the target notes the slots whose retained claims it may have passed, and answers 503 to any key of theirs that has a use and no claim, until that retention has ended (`PassedClaims`). It keeps them as ranges. A row with a bit for each slot was too much work for an entry, as bare seed 24006465 showed.
+The note goes along if the slots move on. A key from before version 5 has a use only once the backfill has found it.
 
 Such a key is not replayed, and is not found by a look-up or a notice. Two ways to keep it were considered and not written:
 
 - The move could wait until such claims have left their retention. A source that stops during a growth is usually in a move, so that wait would hold up every mending for up to a retention, or keep slots paused if it came after the handover.
 - The target could keep such claims in rows that do not expire. Those that it had copied before the stop would have to be sent again, and every reader of claims would have to look in both places.
+
+A third way was written, and undone. From version 5 it let an old shard go without the slot that rounding gave it, which worked on 142 real shards. But the two versions then planned different moves, and a forced survivor goes by the plan to
+decide whom to ask about its last entries. Its tester, a model, saw by reading that one which had missed a move of version 4 might ask nobody. That was not shown, but a second payment would be worse than the 503 that the change prevented.
 
 ## Version 4
 
@@ -40,7 +42,7 @@ and would give 503 to expired keys for up to a key's life after every growth.
 
 ## Tests and cost
 
-**Tests.** `SlotMoveTest` and `MovedKeysTest`, whose `alsoAStopDuringAGrowthAtVersion4` and `alsoIfTheOldTargetsHorizonHasPassedTheKey` are expected to fail.
+**Tests.** `MovedKeysTest`, whose `alsoAStopDuringAGrowthAtVersion4` and `alsoIfTheOldTargetsHorizonHasPassedTheKey` are expected to fail.
 
 **Cost.** One row for each new shard, up to 16 bytes in an old target's header, and one more parcel for each move. Any key of a target lasts longer, and may get 503 meanwhile, if one of the target's sources was down for longer than the key's own shard.
-At version 4 that holds for any shard's downtime, and each move costs one more read of every shard. A target that has passed retained claims has a row of up to 2 KB, and no expired key of those slots can be used again meanwhile.
+At version 4 that holds for any shard's downtime, and each move costs one more read of every shard. A target that has passed retained claims has one more row, and no expired key of those slots can be used again meanwhile.

@@ -141,11 +141,6 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         return moving == null ? slots : slots.assign(moving.from(), moving.to(), moving.target());
     }
 
-    /** The slots as they will be when all moves have ended. */
-    public SlotMap slotsWhenEven() {
-        return SlotMove.afterAll(slotsAfterMove(), placements.size(), clusterVersion());
-    }
-
     /** The slots after the present move, among all the shards that a move which this map has not heard of could reach. */
     public SlotMap slotsAmongFounded() {
         SlotMap next = slotsAfterMove();
@@ -160,8 +155,7 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
     }
 
     public int slotsToMove() {
-        return Arrays.stream(SlotMove.surpluses(slots, placements.size(), clusterVersion()))
-                .filter(surplus -> surplus > 0).sum();
+        return Arrays.stream(SlotMove.surpluses(slots, placements.size())).filter(surplus -> surplus > 0).sum();
     }
 
     public List<Integer> neighboursOf(int node) {

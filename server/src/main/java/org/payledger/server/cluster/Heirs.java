@@ -14,7 +14,7 @@ import org.payledger.server.host.Tails;
 
 /**
  * Names the shards that a {@link TailCheck} must ask. A growth moves slots to shards that were added later, apart from
- * one that rounding may give to an earlier shard at version 4. So shards that are forced together do not wait for each other in a circle.
+ * one that rounding may give to an earlier shard. So shards that are forced together do not wait for each other in a circle.
  */
 record Heirs(ClusterContext node) implements Tails {
     @Override
@@ -27,7 +27,7 @@ record Heirs(ClusterContext node) implements Tails {
     public boolean missesMoves(int shard, SlotMap own) {
         if (!areChecked()) return false;
         ClusterMap map = node.map();
-        SlotMap grown = map.slotsWhenEven();
+        SlotMap grown = SlotMove.afterAll(map.slotsAfterMove(), map.placements().size());
         return Stream.concat(own.ranges().stream(), grown.ranges().stream()).map(SlotMap.Range::from)
                 .anyMatch(slot -> (own.shardOf(slot) == shard) != (grown.shardOf(slot) == shard));
     }
@@ -58,7 +58,7 @@ record Heirs(ClusterContext node) implements Tails {
         ClusterMap map = node.map();
         int shard = tail.shard();
         SlotMap next = map.slotsAfterMove();
-        SlotMap grown = map.slotsWhenEven();
+        SlotMap grown = SlotMove.afterAll(next, map.placements().size());
         List<Integer> unsure = Vouchers.unsure(map, node.self());
         var vouchers = new Vouchers(map, node.self(), reports);
         List<Integer> later = IntStream.range(shard + 1, map.placements().size())

@@ -56,7 +56,7 @@ public final class SlotSpreader {
      */
     private ClusterMap announced(ClusterMap map) {
         if (map.moving() != null) return map;
-        return SlotMove.next(map.slots(), map.placements().size(), map.clusterVersion(), size::slotsFor)
+        return SlotMove.next(map.slots(), map.placements().size(), size::slotsFor)
                 .filter(move -> map.placements().get(move.target()).members().size() >= map.replicas())
                 .filter(move -> move.target() < map.slots().shards()
                         || (rollCall.isKnown(map, move.target()) && tails.areGone(map)))

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
+import org.payledger.server.cluster.SlotMove;
 import org.payledger.server.routing.Layout;
 import org.payledger.server.routing.Routing;
 
@@ -77,6 +78,6 @@ public final class MapChart implements Routing.Chart {
                 new Layout(map.members().stream().filter(node -> node.state() == Member.State.ACTIVE)
                         .map(node -> new Layout.Node(node.id(), node.zone(), node.cell(), leaders.contains(node.id())))
                         .toList(), map.replicas()),
-                map.areSlotsEven() ? null : map.slotsWhenEven()::shardOf);
+                map.areSlotsEven() ? null : SlotMove.afterAll(map.slotsAfterMove(), map.placements().size())::shardOf);
     }
 }

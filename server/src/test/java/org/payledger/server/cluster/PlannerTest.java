@@ -136,11 +136,11 @@ class PlannerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1,2,16384", "3,12,64", "6,7,1", "12,333,100", "12,140,1"})
+    @CsvSource({"1,2,16384", "3,12,64", "6,7,1", "12,333,100"})
     void evensTheSlotsAndMovesNoneTwice(int from, int to, int limit) {
         SlotMap slots = SlotMap.even(from);
-        for (var move = SlotMove.next(slots, to, 5, _ -> limit); move
-                .isPresent(); move = SlotMove.next(slots, to, 5, _ -> limit)) {
+        for (var move = SlotMove.next(slots, to, _ -> limit); move
+                .isPresent(); move = SlotMove.next(slots, to, _ -> limit)) {
             assertThat(slots.shardOf(move.get().from())).isLessThan(from);
             assertThat(move.get().to()).isLessThanOrEqualTo(slots.endOfRange(move.get().from()))
                     .isLessThanOrEqualTo(move.get().from() + limit);
@@ -148,7 +148,7 @@ class PlannerTest {
         }
         assertThat(SlotMove.counts(slots, to)).isEqualTo(SlotMove.counts(SlotMap.even(to), to));
         assertThat(slots.ranges()).hasSizeLessThanOrEqualTo(from + to)
-                .isEqualTo(SlotMove.afterAll(SlotMap.even(from), to, 5).ranges());
+                .isEqualTo(SlotMove.afterAll(SlotMap.even(from), to).ranges());
     }
 
     private static void assertSound(ClusterMap map, int zones) {

@@ -87,7 +87,7 @@ final class ForcedAtVersion4Test {
             IntStream.range(6, 9).forEach(id -> script.add(0, id, null));
             script.awaitWell();
             SlotMap before = cluster.map().slots();
-            SlotMap after = SlotMove.afterAll(before, 3, 4);
+            SlotMap after = SlotMove.afterAll(before, 3);
             var bob = new OpenAccount(
                     Script.accountIn("bob", slot -> before.shardOf(slot) == 1 && after.shardOf(slot) == 2), "customer",
                     "USD", 50, 0);

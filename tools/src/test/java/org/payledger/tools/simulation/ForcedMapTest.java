@@ -253,7 +253,7 @@ final class ForcedMapTest {
             script.awaitWell();
             int survivor = cluster.leadersOf(0).getFirst();
             int[] lost = cluster.map().holdersOf(0).stream().filter(id -> id != survivor).mapToInt(id -> id).toArray();
-            SlotMap grown = SlotMove.afterAll(cluster.map().slots(), 2, 5);
+            SlotMap grown = SlotMove.afterAll(cluster.map().slots(), 2);
             var late = new OpenAccount(Script.accountIn("late", slot -> grown.shardOf(slot) == 1), "customer", "USD", 5,
                     0);
             script.kill(3);

@@ -28,7 +28,7 @@ final class GrowingPastATailTest {
             IntStream.range(6, 9).forEach(id -> script.add(0, id, null));
             script.awaitWell();
             SlotMap before = cluster.map().slots();
-            SlotMap after = SlotMove.afterAll(before, 3, 5);
+            SlotMap after = SlotMove.afterAll(before, 3);
             String payer = Script.accountIn("payer", slot -> before.shardOf(slot) == 1 && after.shardOf(slot) == 2
                     && after.shardOf(slot - 500) == 1);
             String shop = Script.accountIn("shop", slot -> before.shardOf(slot) == 1 && after.shardOf(slot) == 1);

@@ -36,7 +36,7 @@ final class ReplacedSurvivorTest {
         IntStream.range(6, 9).forEach(id -> script.add(0, id, null));
         script.awaitWell();
         SlotMap before = cluster.map().slots();
-        SlotMap after = SlotMove.afterAll(before, 3, 5);
+        SlotMap after = SlotMove.afterAll(before, 3);
         IntPredicate moves = slot -> before.shardOf(slot) == 1 && after.shardOf(slot) == 2;
         String payer = Script.accountIn("payer", moves);
         shop = Script.accountIn("shop", slot -> before.shardOf(slot) == 1 && after.shardOf(slot) == 1);
