@@ -173,6 +173,7 @@ final class Desk implements AutoCloseable {
             }
             case Question.Settle(long job, int shard) -> {
                 byte[] last = progress(shard, inspection(job, shard));
+                inspection(job, shard).heldBack().forEach(replicaFindings.apply(shard)::add);
                 replicaFindings.apply(shard).clearUnconfirmed(inspection(job, shard).mark(),
                         EnumSet.allOf(Finding.Kind.class));
                 yield last;
@@ -185,6 +186,9 @@ final class Desk implements AutoCloseable {
         if (!question.inspected() && !known.hasCheckedJournal()) return false;
         // A divergence is kept by the node that found it, whichever replica it names.
         if (known.all().stream().anyMatch(finding -> finding.kind() != Finding.Kind.DIVERGENCE)) return false;
+        if (inspections.entrySet().stream()
+                .anyMatch(any -> any.getKey().shard() == question.shard() && !any.getValue().heldBack().isEmpty()))
+            return false;
         Findings disagreements = known.fresh();
         try (StoreView view = site.view(question.shard()).join()) {
             for (int peer : question.others()) {
@@ -202,7 +206,8 @@ final class Desk implements AutoCloseable {
 
     private byte[] progress(int shard, Inspection inspection) {
         Inspection.Progress progress = inspection.progress();
-        progress.findings().stream().filter(finding -> finding.kind() != Finding.Kind.DISAGREEMENT)
+        progress.findings().stream()
+                .filter(finding -> finding.kind() != Finding.Kind.DISAGREEMENT && !finding.mayAwaitMending())
                 .forEach(replicaFindings.apply(shard)::add);
         return Codec.of(Inspection.Progress.class).encode(progress);
     }

@@ -27,6 +27,11 @@ public record Finding(Kind kind, int node, int shard, String subject, String det
         STATE
     }
 
+    /** Whether a correct ledger can show this while a forced quorum has yet to be mended. */
+    boolean mayAwaitMending() {
+        return kind == Kind.RIGHTS || kind == Kind.KEY;
+    }
+
     public String sentence() {
         return "Node " + node + ", shard " + shard + ": " + subject + " " + detail + ".";
     }

@@ -82,6 +82,11 @@ final class Inspection {
                 List.copyOf(uncompared), failure);
     }
 
+    /** What it has found that a mending could explain, and that so does not stand until the verification has ended. */
+    List<Finding> heldBack() {
+        return findings.all().stream().filter(Finding::mayAwaitMending).toList();
+    }
+
     boolean abandoned() {
         return System.nanoTime() - askedNanos > PATIENCE.toNanos();
     }

@@ -78,7 +78,7 @@ sealed interface Question {
     @Tag(14)
     record Rebuild(int shard, long time) implements Question {}
 
-    /** Tells a replica that another has found a row of its to differ. {@link Done} answers it. */
+    /** Tells a replica of a finding against it that only another node can establish. {@link Done} answers it. */
     @Tag(15)
     record Blame(Finding finding) implements Question {}
 

@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -27,7 +26,6 @@ final class Verification {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(20);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
     private static final int MENDING_WAITS = 5;
-    private static final Set<Finding.Kind> MENDABLE = Set.of(Finding.Kind.RIGHTS, Finding.Kind.KEY);
     private static final int MAX_REPORTED = 1000;
     private static final Progress NOT_BEGUN = new Progress(false, 0, 0, 0, Long.MIN_VALUE, List.of(), List.of(), null);
 
@@ -81,7 +79,7 @@ final class Verification {
         return new Report(reached, progress.size(), total(Progress::records), total(Progress::accounts),
                 total(Progress::keys),
                 progress.values().stream().flatMap(state -> state.findings().stream())
-                        .filter(finding -> !metMending || !MENDABLE.contains(finding.kind())).limit(MAX_REPORTED)
+                        .filter(finding -> !metMending || !finding.mayAwaitMending()).limit(MAX_REPORTED)
                         .toList(),
                 gaps);
     }
@@ -110,8 +108,17 @@ final class Verification {
             unchecked.add("The verification stopped: " + e + ".");
         } finally {
             if (!unchecked.isEmpty()) noteForcedSince(forcedBefore);
+            if (!metMending) confirmFindings();
             stage = Stage.DONE;
         }
+    }
+
+    /** A replica holds back what a mending could explain, since only this knows whether there was one. */
+    private void confirmFindings() {
+        progress.values().stream().flatMap(state -> state.findings().stream()).filter(Finding::mayAwaitMending)
+                .map(finding -> peers.ask(finding.node(), new Question.Blame(finding), Question.Done.class)
+                        .exceptionally(_ -> new Question.Done(false)))
+                .toList().forEach(CompletableFuture::join);
     }
 
     /** Until a forced quorum has been mended, the rows may lack things in ways that no check of them shows. */

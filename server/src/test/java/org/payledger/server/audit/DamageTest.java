@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -113,8 +114,7 @@ class DamageTest {
         Verification.Report report = rig.verify();
         assertThat(report.findings()).isEmpty();
         assertThat(report.unchecked()).isEmpty();
-        assertThat(rig.nodes).allSatisfy(node -> assertThat(node.localShards())
-                .allSatisfy(shard -> assertThat(node.known(shard).all()).isEmpty()));
+        assertThat(standingFindings()).isEmpty();
     }
 
     private void change(int node, int shard, Consumer<Store> change) {
@@ -170,6 +170,53 @@ class DamageTest {
         Verification.Report report = rig.verify();
         assertThat(report.findings()).isEmpty();
         assertThat(report.unchecked()).containsExactly("Shard 1: it is still being mended after a forced quorum.");
+        assertThat(standingFindings()).isEmpty();
+    }
+
+    @Test
+    void norAreThoseOfAShardThatIsForcedDuringTheCheck() {
+        forgetOpenSubAccounts();
+        var first = new AtomicBoolean(true);
+        rig.nodes.getFirst().viewLife = () -> {
+            if (first.getAndSet(false)) rig.ledger.force(1);
+            return Integer.MAX_VALUE;
+        };
+        assertThat(rig.verify().unchecked()).contains("Shard 1: its quorum may have been forced during the check.");
+        assertThat(standingFindings()).isEmpty();
+    }
+
+    @Test
+    void wrongRightsStandThoughANodeIsDownAndOutlastALaterMending() {
+        forgetOpenSubAccounts();
+        rig.nodes.get(2).down = true;
+        List<Finding> found = rig.verify().findings();
+        assertThat(standingFindings()).isNotEmpty().containsExactlyInAnyOrderElementsOf(found);
+
+        rig.nodes.get(2).down = false;
+        found = rig.verify().findings();
+        assertThat(standingFindings()).containsExactlyInAnyOrderElementsOf(found);
+
+        rig.call(gateway -> gateway.compareAndSet(1, Mended.REGISTER, 0,
+                Mended.set(Register.UNSET, Mended.DUE).value()));
+        assertThat(rig.verify().findings()).isEmpty();
+        assertThat(standingFindings()).containsExactlyInAnyOrderElementsOf(found);
+    }
+
+    @Test
+    void aMajorityWhoseRightsAreWrongHasNoReplicaRebuilt() {
+        int home = rig.call(gateway -> gateway.home("m")).orElseThrow().shard();
+        byte[] key = RowKeys.account("m");
+        byte[] right = Objects.requireNonNull(rig.nodes.get(2).stores.get(home).get(Table.SPANS, key));
+        forgetOpenSubAccounts();
+        change(2, home, store -> store.put(Table.SPANS, key, right));
+        assertThat(rig.verify().findings()).map(Finding::kind).containsOnly(Kind.RIGHTS, Kind.DIVERGENCE);
+        assertThat(rig.nodes).allMatch(node -> node.rebuilt.isEmpty());
+    }
+
+    private List<Finding> standingFindings() {
+        return rig.nodes.stream()
+                .flatMap(node -> node.localShards().stream().flatMap(shard -> node.known(shard).all().stream()))
+                .toList();
     }
 
     @Test
