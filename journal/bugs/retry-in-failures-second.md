@@ -13,4 +13,5 @@
 **What stays.** Without `api_key`, if the first refund was also made in that second, the two `charge.refunded` have the same total and time, and pass for one (`whichIsListedIfStripeCannotBeAsked`, which is expected to fail).
 Listing every such total would leave a false exception for each refund that fails at once. Keeping each event's id would tell them apart, but changes the file's format, and was not tried.
 
-**Cost.** One look-up for a refund that fails in the second of its `charge.refunded`. Without `api_key` that is a needless exception, if the event is dated later than its refund.
+**Cost.** One look-up for a refund that fails in the second of its `charge.refunded`. Without `api_key` that is a needless exception, if the event is dated later than its refund
+(`aLoneRefundThatFailsInTheSecondOfItsTotalIsNotListed`, which is expected to fail). The fix stays, since a refund that nobody counts is worse.

@@ -12,6 +12,9 @@ Stripe's guide to [duplicate snapshot and thin events](https://docs.stripe.com/w
 
 **Tests.** `StripeTest.itIsListedOnlyUntilItHasBeenApplied` and `StripeHealingTest.aThinEventThatCouldNotBeFetchedIsListedUntilItsFullOneIsHealed` fail without the fix.
 
+**What failed.** At first the event waited for that write, so it got 503 while a shard was down that it did not need. The tester of the fix, a model, showed that on five nodes. It now waits for at most 2 s, and succeeds
+either way (`StripeTest.aThinEventNeedsNoMoreShardsThanItsFullOne`).
+
 **Cost.** Each thin or healed event takes one more write, perhaps on another shard. A full event that is pushed is spared that, and withdraws nothing.
 If Stripe dates the two forms in different seconds, or healing has passed the full one for the last time, the exception stays until the thin event is sent again.
 The exceptions for an event that cannot be read, or that healing gave up on, are still for an operator to close, since their text holds the failure of that attempt.

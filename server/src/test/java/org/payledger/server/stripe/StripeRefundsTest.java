@@ -77,6 +77,24 @@ class StripeRefundsTest extends StripeScript {
         expect("succeeded 10000", "unmatched");
     }
 
+    @Test
+    @ExpectedToFail(value = "that total may be of a retry", withExceptions = AssertionError.class)
+    void aLoneRefundThatFailsInTheSecondOfItsTotalIsNotListed() throws IOException {
+        restart(false, false);
+        Sale sale = sale().pay();
+        rig.push();
+        var refund = sale.refund(3_000);
+        List<Event> events = rig.account.take();
+        events.stream().filter(event -> event.getType().equals("charge.refunded"))
+                .forEach(event -> event.setCreated(refund.getCreated() + 1));
+        sale.finish(refund, false);
+        List<Event> failure = rig.account.take();
+        failure.forEach(event -> event.setCreated(refund.getCreated() + 1));
+        rig.send(events);
+        rig.send(failure);
+        expect("succeeded 10000");
+    }
+
     private void refundFailAndRetryInOneSecond() {
         Sale sale = sale().pay();
         var first = sale.refund(3_000);

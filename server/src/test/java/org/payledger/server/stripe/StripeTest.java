@@ -13,6 +13,7 @@ import com.stripe.net.Webhook;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -103,6 +104,25 @@ class StripeTest extends StripeScript {
         IntStream.range(0, 8)
                 .forEach(_ -> new Sale(rig.account, 10_000, "usd", Map.of("payledger_payment", id)).submitDebit());
         assertThat(rig.push()).allMatch(answer -> answer.startsWith("200"));
+    }
+
+    @Test
+    void aThinEventNeedsNoMoreShardsThanItsFullOne() {
+        var payment = rig.background.call(gateway -> gateway.findByKey("k")).join().orElseThrow();
+        int other = 1 - ((Outcome.Applied<Tracked>) payment).value().recorded().shard();
+        List<String> thin = new ArrayList<>();
+        for (int round = 0; round < 12; round++) {
+            rig.ledger.down().clear();
+            Sale sale = new Sale(rig.account, 10_000, "usd", Map.of("payledger_payment", id)).authorize();
+            rig.push();
+            String refund = sale.pay().refund(1).getId();
+            List<Event> full = rig.account.take();
+            rig.send(full);
+            rig.ledger.down().add(other);
+            if (rig.send(List.of(full.getLast())).getFirst().startsWith("200"))
+                thin.add(rig.thin("refund.updated", refund));
+        }
+        assertThat(thin).isNotEmpty().allMatch(answer -> answer.startsWith("200"));
     }
 
     @Test
