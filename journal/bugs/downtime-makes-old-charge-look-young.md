@@ -6,8 +6,11 @@
 
 **Cause.** A charge is doubted if it was made over half a key's life before its payment. The shard left its own downtime out of that, since it may have been a jump of the date.
 
-**Fix.** The processor dates both the charge and its refund or dispute. From cluster version 5, the time between those, less the payment's age by the calendar, also counts. A wrong date on the ledger's side cannot lengthen that by jumping ahead.
+**Fix.** From cluster version 5 the key's owner judges it too, by the calendar, if the key has had an earlier use. So a wrong date can cast doubt only on a key that has been reused.
+
+**What failed.** The first fix took the charge's age from the time of its refund or dispute. The tester of that fix, a model, showed on a real node that it did not hold: the charge's own notice has no such time,
+so it was applied, and the refund followed it when its event came again. That fix is undone.
 
 **Test.** `ReusedKeysTest.norDoesOneOfItsChargeThoughThePaymentsShardHasBeenDown`, with seven stops.
 
-**Cost.** None on a payment's path. A notice of the charge itself has no second time, and is judged as before.
+**Cost.** One or two more reads for a notice of an old charge that names a key. If a capture reuses a key, and its hold was charged over half a key's life earlier, that charge is `unmatched` until it names the payment by id.

@@ -8,6 +8,7 @@ import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.protocol.Claim;
 
 /**
  * Tells a notice that names a key from one that may be meant for an earlier use of that key. The ledger knows at most
@@ -36,7 +37,14 @@ final class KeyReuse {
 
     /** On the key's owner: whether the notice could as well be about a use of the key that has expired. */
     boolean isAmbiguous(KeyHash key, Notice notice) {
-        return isAgeless(notice) && uses.hasEnded(key, keys.claim(RowKeys.key(key)));
+        if (isAgeless(notice)) return uses.hasEnded(key, keys.claim(RowKeys.key(key)));
+        Charge charge = Notice.chargeOf(notice);
+        if (charge == null || !header.follows(RuleVersion.V0_5)) return false;
+        // The payment's shard leaves its downtime out of a charge's age. A key that has been used before gets no such benefit.
+        long longAfter = charge.created() + rules.keyLifeMicros() / 2;
+        if (header.clock <= longAfter) return false;
+        Claim claim = keys.claim(RowKeys.key(key));
+        return (claim == null || claim.time() > longAfter) && uses.hasEnded(key, claim);
     }
 
     /** @param listed the time before which the processor's list puts the notice, or 0 */
@@ -80,16 +88,9 @@ final class KeyReuse {
         Cause.Earlier hold = ((Cause.Payment) payment.cause()).hold();
         long amount = PaymentTerms.of(payment).amount();
         boolean sameAmount = charge.amount() == amount || charge.captured() == amount;
-        long began = payment.time() - (hold == null ? 0 : hold.micros());
-        long longest = rules.keyLifeMicros() / 2;
-        return lead(charge.created(), began) > (sameAmount ? longest : rules.windowMicros())
-                || leadByEvent(charge.created(), eventTime, began) > longest;
-    }
-
-    /** Like {@link #lead}, but it counts this shard's downtime too, as far as the processor's own times show that it has passed. */
-    private long leadByEvent(long created, long eventTime, long ledgerTime) {
-        if (!header.follows(RuleVersion.V0_5) || eventTime == 0) return 0;
-        return eventTime - created - (Math.max(header.clock, leaps.latestDate()) - ledgerTime);
+        return lead(charge.created(), payment.time() - (hold == null ? 0 : hold.micros())) > (sameAmount
+                ? rules.keyLifeMicros() / 2
+                : rules.windowMicros());
     }
 
     /** Had such a fact come at once, it would have been given up before the payment came. */

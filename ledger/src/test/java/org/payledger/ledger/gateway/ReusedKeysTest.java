@@ -69,8 +69,11 @@ final class ReusedKeysTest extends LedgerScript {
         }
         sweepAfter((33 - 3 * stops) * DAY);
         assertThat(submit(key, payment(cy, shop, 100, 0)).replayed()).isFalse();
-        assertIsOnlyListed(
-                new Notice.Refund(new Charge("", "ch", USD, 100, 100, created, true), REFUND, "", daysAgo(0)));
+        var charge = new Charge("", "ch", USD, 100, 100, created, true);
+        assertIsOnlyListed(new Notice.Refund(charge, REFUND, "", daysAgo(0)));
+        assertThat(send(new Notice.Captured(charge))).isEqualTo(Delivery.UNKNOWN_PAYMENT);
+        assertThat(send(new Notice.Captured(new Charge("", "new", USD, 100, 100, daysAgo(7), true))))
+                .isEqualTo(Delivery.APPLIED);
     }
 
     @Test
