@@ -18,7 +18,7 @@ final class Amounts {
     private static final Pattern WITH_POINT = number("\\.", ",");
     private static final Pattern WITH_COMMA = number(",", "\\.");
     private static final Pattern SCIENTIFIC = Pattern.compile("[-+]?\\d+([.,]\\d+)?[eE][-+]?\\d{1,2}");
-    private static final Pattern SIGN_AND_POINT = Pattern.compile("^\\D*\\p{Sc}\\p{Zs}*\\.\\d");
+    private static final Pattern SIGN_AND_MARK = Pattern.compile("^\\D*\\p{Sc}\\D*[.,]\\d");
     private static final int MAX_LENGTH = 64;
 
     private Amounts() {}
@@ -44,9 +44,9 @@ final class Amounts {
      */
     static long parse(String cell, int decimals, char usualMark) {
         if (cell.length() > MAX_LENGTH) throw new NumberFormatException("is too long for a number");
-        if (SIGN_AND_POINT.matcher(cell).find()) {
+        if (SIGN_AND_MARK.matcher(cell).find()) {
             throw new NumberFormatException(
-                    "has a point right after its currency sign, so it is ambiguous; drop the point, or put a 0 before it");
+                    "has a point or comma right after its currency sign, so it is ambiguous; drop that, or put a 0 before it");
         }
         String text = bare(cell);
         if (EITHER_MARK.matcher(text).matches()) {

@@ -76,9 +76,9 @@ class SpreadsheetCsvTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"₹.100", "€.50", "-$ .5"})
+    @ValueSource(strings = {"₹.100", "€.50", "-$ .5", "₹,100", "₹+.100", "₹'.100"})
     void aPointRightAfterASignMayEndAnAbbreviation(String cell) {
-        refuses("row_id;amount\na;" + cell, "has a point right after its currency sign");
+        refuses("row_id;amount\na;" + cell, "has a point or comma right after its currency sign");
     }
 
     @ParameterizedTest
