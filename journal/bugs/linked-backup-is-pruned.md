@@ -13,4 +13,6 @@ and the message names it. `restore` takes the shared files from beside the targe
 
 **Tests.** `VaultTest.aBackupThatALinkNamesIsNeverPruned` and `aLinkToNothingStopsARestoreOnlyIfItMayBeTheNewest`, and `BackupTest.aLinkRestoresWhicheverOfItsEndsIsBesideTheSharedFiles`.
 
+The tester of this fix, a model, found that `--verify` still called a link to another directory's backup damaged, and that `restore` refused a link whose own name lacks `.backup`. Both now follow the link.
+
 **Cost.** None. A link from another directory cannot be seen, and so protects nothing.

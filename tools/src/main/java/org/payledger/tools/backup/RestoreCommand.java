@@ -53,7 +53,8 @@ public final class RestoreCommand implements Callable<Integer> {
                     ? file + " is a link to a missing file"
                     : "no such file or directory: " + file);
         }
-        if (!Vault.isBackup(file)) throw new CommandFailure(from + " is not a .backup file or a directory of them");
+        if (!Vault.isBackup(file) && !Vault.isBackup(file.toRealPath()))
+            throw new CommandFailure(from + " is not a .backup file or a directory of them");
         Backup backup = Vault.read(file);
         Vault vault = Vault.holding(file, backup);
         ClusterDirectory directory = new ClusterDirectory(dir);

@@ -120,13 +120,16 @@ record Vault(Path root) {
 
     /** Reads every file of every backup, each once. */
     void verifyAll() throws IOException {
-        Set<String> sound = new HashSet<>();
+        Set<Path> sound = new HashSet<>();
         for (Path file : backups()) {
             try {
-                for (Backup.Part part : read(file).shards()) {
-                    CheckpointFiles cut = filesOf(part);
+                Backup backup = read(file);
+                Vault holder = holding(file, backup);
+                for (Backup.Part part : backup.shards()) {
+                    CheckpointFiles cut = holder.filesOf(part);
                     for (String name : cut.names()) {
-                        if (sound.add(name)) cut.verify(name, files().resolve(name));
+                        Path shared = holder.files().resolve(name);
+                        if (sound.add(shared)) cut.verify(name, shared);
                     }
                 }
             } catch (DamagedStore e) {
@@ -170,9 +173,10 @@ record Vault(Path root) {
         boolean known = true;
         for (Path file : kept) {
             try {
-                for (Backup.Part part : read(file).shards()) {
+                Backup backup = read(file);
+                for (Backup.Part part : backup.shards()) {
                     needed.add(part.manifest());
-                    needed.addAll(filesOf(part).names());
+                    needed.addAll(holding(file, backup).filesOf(part).names());
                 }
             } catch (DamagedStore e) {
                 warn.accept(file + " is damaged, so no shared file is deleted while it is kept: " + e.getMessage());

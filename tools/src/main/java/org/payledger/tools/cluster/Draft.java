@@ -28,10 +28,11 @@ import org.payledger.tools.cli.LockFile;
 record Draft(ClusterDirectory files, ClusterDirectory home, FileChannel lock) implements AutoCloseable {
     /** Lists the names that are moved between those two. */
     static final String CONTENTS = "contents";
-    private static final Pattern NAME = Pattern.compile("(\\.draft-[0-9-]+)(\\.lock)?");
+    private static final Pattern NAME = Pattern.compile("(\\.draft-[0-9]+-[0-9]+)(\\.lock)?");
 
     static Draft begin(ClusterDirectory home) throws IOException {
-        Draft draft = claim(home, ".draft-" + new SecureRandom().nextLong(Long.MAX_VALUE));
+        Draft draft = claim(home,
+                ".draft-" + ProcessHandle.current().pid() + "-" + new SecureRandom().nextLong(Long.MAX_VALUE));
         if (draft == null) throw new CommandFailure("another command is writing a cluster in " + home.root());
         Files.createDirectory(draft.files.root(),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));

@@ -243,6 +243,10 @@ class BackupTest {
         assertThat(restore(Files.createSymbolicLink(root.resolve("latest.backup"), file)).status()).isZero();
 
         Disk.deleteTree(root.resolve("new"));
+        assertThat(restore(Files.createSymbolicLink(root.resolve("year-end"), file)).status()).isZero();
+        new Vault(root).verifyAll();
+
+        Disk.deleteTree(root.resolve("new"));
         Files.createSymbolicLink(file, Files.move(file, root.resolve("moved.backup")));
         assertThat(restore(vault().root()).status()).isZero();
     }

@@ -124,9 +124,17 @@ class InitCommandTest {
         String name = ".draft-" + ProcessHandle.current().pid() + "-1";
         Files.createDirectories(dir.resolve(name + "/node-0"));
         Files.createFile(dir.resolve(name + ".lock"));
-        Files.createFile(dir.resolve(".draft-2.lock"));
+        Files.createFile(dir.resolve(".draft-2-2.lock"));
         assertThat(init(dir, MACHINES).status()).isZero();
         assertThat(dir).isDirectoryNotContaining("glob:**/.draft*");
+    }
+
+    @Test
+    void sparesAUsersDirectoryWhoseNameOnlyBeginsLikeADrafts() throws IOException {
+        Path numbered = Files.createDirectory(dir.resolve(".draft-1"));
+        Path dated = Files.createDirectory(dir.resolve(".draft-2027-01-08"));
+        assertThat(init(dir, MACHINES).status()).isZero();
+        assertThat(List.of(numbered, dated)).allMatch(Files::exists);
     }
 
     @Test
