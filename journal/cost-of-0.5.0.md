@@ -70,3 +70,10 @@ After those, each log entry notes its moment for a later witness, and the keys' 
 |---|---|---|---|
 | Before them (b79f531b) | 298.9\*, 310.0, 298.8 | 10.1\*, 9.4, 7.4 | 51.2\*, 24.3, 17.0 |
 | With them (92543bb3) | 302.0, 301.4, 311.2 | 8.3, 8.1, 9.7 | 19.4, 17.7, 26.2 |
+
+Last, a new key is checked against the slots whose claims a shard has passed. The first run before that shared its host's cores. These show no change either.
+
+| Version | Server CPU for a payment, µs | p50, ms | p99, ms |
+|---|---|---|---|
+| Before it (92543bb3) | 290.8\*, 306.4, 312.7 | 9.8\*, 10.2, 9.1 | 44.6\*, 25.0, 24.3 |
+| With it (8814b315) | 307.0, 302.3, 303.3 | 9.1, 8.9, 8.2 | 23.0, 21.2, 18.3 |
