@@ -174,6 +174,25 @@ final class RivalSurvivorTest extends ForcedLedger {
                 .containsOnlyOnce("its key had paid again");
     }
 
+    /** Each exception is kept by the shard of its subject's slot. */
+    @Test
+    @ExpectedToFail(value = "only the rival's mending lists them", withExceptions = AssertionError.class)
+    void allStayListedIfTheOtherShardsThenLoseThatMending() {
+        open(RuleVersion.LATEST);
+        List<String> keys = IntStream.range(0, 8).mapToObj(i -> key("order" + i)).toList();
+        keys.forEach(each -> applied(each, deposit));
+        Runnable forceTheRival = loseAndMend();
+        move(SlotMap.slotOf(shop), THIRD);
+        keys.forEach(each -> world.await(world.newGateway().submit(each, deposit)));
+        List<Integer> unmended = world.shards.stream().map(SimulatedShard::entries).toList();
+        forceTheRival.run();
+        mend();
+        var listed = world.await(gateway.anomalies(true, null, 100)).data();
+        IntStream.of(SURVIVOR, THIRD).forEach(shard -> world.shards.get(shard).loseAllBut(unmended.get(shard)));
+        mend();
+        assertThat(world.await(gateway.anomalies(true, null, 100)).data()).hasSameSizeAs(listed);
+    }
+
     /** Its caller was told that nothing had moved. */
     @Test
     void soIsWhatWasRefusedOnAnotherShard() {
