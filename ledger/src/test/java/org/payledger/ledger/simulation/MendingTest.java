@@ -253,6 +253,24 @@ final class MendingTest extends ForcedLedger {
         assertThat(balance(bob.id())).isEqualTo(58);
     }
 
+    /** The account is then older than all that its home has lost. */
+    @Test
+    void orIfItsNewHomeThenLosesThatMending() {
+        open(RuleVersion.LATEST);
+        world.await(gateway.createAccount(bob));
+        move(SlotMap.slotOf(bob.id()), THIRD);
+        world.await(world.newGateway().submit("{" + ann + "}gift",
+                new Order.Transfer(ann, bob.id(), 7, USD, Metadata.NONE)));
+        mend();
+        int unmended = world.shards.get(THIRD).entries();
+        loser.loseAllBut(surviving);
+        mend();
+        world.shards.get(THIRD).loseAllBut(unmended);
+        mend();
+        assertThat(world.await(gateway.createAccount(bob))).isEqualTo(new Outcome.Applied<>(bob, false));
+        assertThat(balance(bob.id())).isEqualTo(57);
+    }
+
     @Test
     void aKeyThatWasTaggedWithAnAccountBeforeResultsKeptTheirSlotsIsReplayed() {
         payUnderATagOfTheFirstReleases(shop);
