@@ -405,6 +405,14 @@ class JudgeTest {
     }
 
     @Test
+    @ExpectedToFail(value = "an intent's amount is taken for its charge's", withExceptions = AssertionError.class)
+    void thoughItsIntentHasSinceBeenRaised() {
+        Clue failed = new Learned("p", "", true, News.PAYMENT_FAILED, "", "", 0, 0, "ch", 1050, 0, 0,
+                List.of(new Net("c", 1000)), 150);
+        assertThat(judge(NEW, begun(120), failed, dated("ch", 1000), dated("ch", -1000))).isEmpty();
+    }
+
+    @Test
     void andLieInThePeriodOfItsFailure() {
         Function<Long, String> pair = failed -> judge(OLD, of("ch", News.PAYMENT_FAILED, 0, 1000, failed),
                 dated("ch", 1000), dated("ch", -1000));

@@ -1,0 +1,11 @@
+# `reconcile` fails a right report of a bounce whose intent was given another amount (open)
+
+**Found by** the tester of the last fixes, a model.
+
+**How it shows.** A debit of 100.00 bounces, and the shop raises its PaymentIntent to 105.00 for the next try. An event of the intent then comes before `charge.failed`. The right rows get "a row has another amount". No money is wrong.
+
+**Cause.** The intent's present amount is taken for the charge's, and [a failure's row must now have that amount](reconcile-passes-cancelling-charge-rows.md).
+
+**Why it stays.** Undoing that check would pass false rows in silence, which is worse than a false alarm. Accepting any amount that a fact gave would help only if the debit was first heard of as pending, and was not tried.
+
+**Test.** `JudgeTest.thoughItsIntentHasSinceBeenRaised`, which is expected to fail.
