@@ -10,11 +10,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.shard.RuleVersion;
 import tools.jackson.databind.JsonNode;
 
@@ -270,6 +272,25 @@ class StripeBouncesTest extends StripeScript {
         rig.push();
         assertThat(rig.state("again")).isEqualTo("pending 10000");
         assertThat(rig.exceptionKinds()).containsExactly("unmatched");
+    }
+
+    @Test
+    @ExpectedToFail(value = "an intent's event does not tell its charge's age", withExceptions = AssertionError.class)
+    void norDoesAnOldChargeThatOnlyItsIntentsLateSuccessTellsOfCollectOne() {
+        rig.pay("again", 10_000);
+        Sale old = rig.sale("again", 10_000).submitDebit();
+        rig.account.take();
+        rig.ledger.skip(Duration.ofDays(33));
+        rig.account.second += Duration.ofDays(33).toSeconds();
+        // A shard forgets a key only once an entry has moved its clock.
+        IntStream.range(0, 9).forEach(i -> rig.pay("later" + i, 1));
+        rig.node.keyed("/v1/transfers", "funds",
+                "{'from':'funding:USD','to':'c-again','amount':10000,'currency':'USD'}");
+        rig.node.keyed("/v1/payments", "again",
+                "{'customer':'c-again','merchant':'again','amount':10000,'fee':0,'currency':'USD'}");
+        old.succeed();
+        pushOnly("payment_intent.succeeded");
+        assertThat(rig.state("again")).isEqualTo("pending 20000");
     }
 
     @Test
