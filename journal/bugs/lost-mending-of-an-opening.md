@@ -1,4 +1,4 @@
-# An opening balance stayed lost if a second forced quorum took the first one's mending
+# An opening balance stays lost if a second forced quorum takes the first one's mending (open)
 
 **Found by** the stories of the mending, in seed 27005195.
 
@@ -7,8 +7,9 @@ then got 201 as a replay, and paid nothing.
 
 **Cause.** The walk [looked for the opening](moved-account-loses-opening.md) only if the account had been opened in the lost time. This one was older than that.
 
-**Fix.** It looks for the opening of every account that it meets, as it already did when no committed time was known.
+**What failed.** We had the walk look for the opening of every account that it meets. That passed the test and 12,000 seeds. But its tester, a model, showed a worse result on real nodes: an account whose opening 0.4.0 had lost,
+and which the operator had made good by a transfer, was paid again after any later forced quorum. With 100,000 accounts the mending also took two or three times as long. So it is undone. The walk still does that if no committed time is known.
 
-**Tests.** `MendingTest.orIfItsNewHomeThenLosesThatMending`, and that seed.
+**What is left to try.** The walk could look at older accounts only if the lost time overlaps an earlier mending.
 
-**Cost.** Every mending makes a few more reads for each account that has an opening balance and several parts. Nothing changes on a payment's path.
+**Test.** `MendingTest.orIfItsNewHomeThenLosesThatMending`, which is expected to fail.

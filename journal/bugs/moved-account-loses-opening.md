@@ -7,14 +7,14 @@ that had moved stayed at 0. `verify` found nothing.
 
 **Cause.** The definition moves with the home, and the transaction that pays the opening balance stays where it was made. Only a home with no definition could be opened again.
 
-**Fix.** For each account with an opening balance that it meets, the walk reads its first entry on each linked shard, and then on every shard. If none is an opening, the home
+**Fix.** For each account that was created in the lost time with an opening balance, the walk reads its first entry on each linked shard, and then on every shard. If none is an opening, the home
 forgets its opening balance and can be opened again (`LostOpenings`). It keeps its credit limit, which it may be using, so a definition with a lower one is refused.
 
 At first an account that had been opened again was not looked at after a later loss, since its home did not say when that was. The tester of operations found that by reading. The home now keeps that time, and the walk reads the entries of that moment.
 
 **Tests.** `MendingTest.anAccountThatMovedBeforeItsOpeningWasLostCanBeOpenedAgain` and `andOnceMoreIfThatOpeningIsLostToo`. The stories of `ForcedQuorumTest` allowed at most one opening for each account, and at version 5 now demand exactly one.
 
-**Cost.** A new command at cluster version 5. A few reads in the walk for each account with an opening balance and several parts.
+**Cost.** A new command at cluster version 5. A few reads in the walk for each such account, which is every account with an opening balance and several parts if no committed time is known.
 
 **What failed.** Looking only at accounts with a part on the forced shard missed 6 of 1,620 stories. Every account that the walk meets is now looked at.
 

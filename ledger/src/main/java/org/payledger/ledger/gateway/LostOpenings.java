@@ -23,7 +23,8 @@ final class LostOpenings {
 
     private final Calls calls;
     private final int shard;
-    private boolean applies;
+    /** Accounts that are older than this lost no opening. */
+    private long after = Long.MAX_VALUE;
 
     LostOpenings(Calls calls, int shard) {
         this.calls = calls;
@@ -32,18 +33,16 @@ final class LostOpenings {
 
     /** Call it before a walk. A shard with no password is at cluster version 4, where no account can be opened again. */
     CompletableFuture<?> prepare() {
-        return calls.doubts(shard).thenAcceptBoth(new LostTime(calls, shard).exists(),
-                (state, exists) -> applies = exists && state.password() != null);
+        LostTime lostTime = new LostTime(calls, shard);
+        return calls.doubts(shard).thenCombine(lostTime.exists(), (state, exists) -> exists && state.password() != null)
+                .thenCompose(applies -> applies ? lostTime.start() : completedFuture(Long.MAX_VALUE))
+                .thenAccept(start -> after = start);
     }
 
-    /**
-     * An account of any age is looked at, since the loss may include an earlier mending of it.
-     *
-     * @param since when the gateway began to read the home
-     */
+    /** @param since when the gateway began to read the home */
     CompletableFuture<Reply> check(HomeView home, long since) {
         long created = home.home().created();
-        if (!applies || created == 0 || home.home().openingBalance() == 0) return completedFuture(Reply.OK);
+        if (home.home().openingBalance() == 0 || home.home().opened() <= after) return completedFuture(Reply.OK);
         List<Integer> linked = Stream.concat(Stream.of(home.shard()), home.links().stream().map(Link::shard)).toList();
         // A home that is being mended may have yet to hear of some part.
         return isOnAny(home, linked)

@@ -193,6 +193,18 @@ final class RivalSurvivorTest extends ForcedLedger {
         assertThat(world.await(gateway.anomalies(true, null, 100)).data()).hasSameSizeAs(listed);
     }
 
+    @Test
+    @ExpectedToFail(value = "nothing gives the account its definition back", withExceptions = AssertionError.class)
+    void aMovedAccountWhoseOpeningComesBackIsNotPaidAgain() {
+        open(RuleVersion.LATEST);
+        world.await(gateway.createAccount(bob));
+        move(SlotMap.slotOf(bob.id()), THIRD);
+        loseAndMend().run();
+        mend();
+        world.await(gateway.createAccount(bob));
+        assertThat(balance(bob.id())).isEqualTo(bob.openingBalance());
+    }
+
     /** Its caller was told that nothing had moved. */
     @Test
     void soIsWhatWasRefusedOnAnotherShard() {

@@ -1,0 +1,12 @@
+# An opening balance is paid twice after a rival survivor brings the first back (open)
+
+**Found by** the tester of lost openings, a model.
+
+**How it shows.** Accounts were opened, and a growth moved six of them. Their first shard was forced on a copy that lacked the openings, and then on one that had them. All balances were right. Opening the accounts again,
+as the runbook says, paid the six a second time. `verify` exits 0, and nothing is listed.
+
+**Cause.** The first mending [lets the account be opened again](moved-account-loses-opening.md), and the second does not take that back.
+
+**Why it stays.** A fix needs a command that gives a home its definition back from an opening that has returned. There was no time to try that.
+
+**Test.** `RivalSurvivorTest.aMovedAccountWhoseOpeningComesBackIsNotPaidAgain`, which is expected to fail.
