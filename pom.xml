@@ -14,6 +14,7 @@
   </licenses>
 
   <modules>
+    <module>testkit</module>
     <module>runtime</module>
     <module>ledger</module>
     <module>storage</module>
@@ -85,6 +86,12 @@
       <dependency>
         <groupId>org.payledger</groupId>
         <artifactId>payledger-simulator</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>org.payledger</groupId>
+        <artifactId>payledger-testkit</artifactId>
         <version>${project.version}</version>
         <scope>test</scope>
       </dependency>

@@ -37,5 +37,9 @@
       <artifactId>logback-classic</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.payledger</groupId>
+      <artifactId>payledger-testkit</artifactId>
+    </dependency>
   </dependencies>
 </project>

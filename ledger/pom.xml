@@ -23,5 +23,9 @@
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.payledger</groupId>
+      <artifactId>payledger-testkit</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -71,5 +71,9 @@
       <groupId>org.payledger</groupId>
       <artifactId>payledger-simulator</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.payledger</groupId>
+      <artifactId>payledger-testkit</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -59,6 +59,10 @@
       <groupId>org.payledger</groupId>
       <artifactId>payledger-simulator</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.payledger</groupId>
+      <artifactId>payledger-testkit</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs seeds of the whole-node simulation on every core. Build with `./mvnw -DskipTests package` first.
 # Usage: simulate.sh FIRST COUNT, where a count of 1 prints that seed's log, or simulate.sh syncs MOST_SEEDS [PATTERN].
-# JAVA_OPTS goes to each JVM, and STEP is the distance between seeds.
+# JAVA_OPTS goes to each JVM, CORES is how many run at once, and STEP is the distance between seeds.
 set -eu
 root=$(cd "$(dirname "$0")/../.." && pwd)
 classes=$root/tools/target/test-classes:$root/tools/target/classes:$root/simulator/target/classes
@@ -13,7 +13,7 @@ java=("${JAVA_HOME:+$JAVA_HOME/bin/}java" -XX:ActiveProcessorCount=1 -XX:+UseSer
 
 # Each core has its own JVM, since freeing memory outside the heap stops all of a JVM's threads. Killed stores leave some of
 # that memory behind, so a JVM runs at most 600 seeds.
-cores=$(getconf _NPROCESSORS_ONLN)
+cores=${CORES:-$(getconf _NPROCESSORS_ONLN)}
 chunk=$((($2 + cores - 1) / cores))
 chunk=$((chunk > 600 ? 600 : chunk < 20 ? 20 : chunk))
 for ((at = 0; at < $2; at += chunk)); do
