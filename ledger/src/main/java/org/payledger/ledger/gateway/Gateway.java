@@ -41,6 +41,8 @@ public final class Gateway {
     public static final int ALL_SWITCHED_ON = Integer.MAX_VALUE;
     /** The {@link #clusterVersion} at which the rules of release 0.5.0 are on. */
     public static final int VERSION_5 = 5;
+    /** The {@link #clusterVersion} at which the rules of release 0.6.0 are on. */
+    public static final int VERSION_6 = 6;
 
     private static final int REGISTERS_SHARD = 0;
 
