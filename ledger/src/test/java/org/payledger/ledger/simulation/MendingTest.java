@@ -105,12 +105,12 @@ final class MendingTest extends ForcedLedger {
 
     @Test
     void aHeldBackStepPaysNothingThoughTheLostClocksWereAhead() {
-        holdBackAStepOfLaterClocks(RuleVersion.V0_5);
+        holdBackAStepOfLaterClocks(RuleVersion.LATEST);
     }
 
     @Test
     void aHeldBackPageOfALostMoveReplacesNoHome() {
-        holdBackAPageOfAMove(RuleVersion.V0_5);
+        holdBackAPageOfAMove(RuleVersion.LATEST);
     }
 
     @Test
