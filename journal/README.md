@@ -80,6 +80,7 @@ its test. Those that are still open say so.
 | [Pacing](pacing.md) | Links take turns for a node's packets, and a client sends to followers |
 | [Slow leaders](slow-leaders.md) | When a leader moves off a machine |
 | [Seeking windows](seeking-windows.md) | Crashes aimed at rare moments of a disk, and what 800,000 seeds found |
+| [Histories that look the same](indistinguishable-histories.md) | Five wrong answers that no system can avoid, and the attempts to refute each |
 | [Loosened tests](loosened-tests.md) | Which excuses in the fault tests are gone, and why the others are sound |
 | [Removed fixes](removed-fixes.md) | Scripted tests find all 27 fixes to forced quorums when they are taken out, and the seeds 10 |
 | [Power loss](power-loss.md) | Why a request waited 155 s after every node lost power |

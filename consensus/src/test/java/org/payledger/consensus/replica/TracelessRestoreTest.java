@@ -7,9 +7,9 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.simulator.disk.SimulatedDisk.Snapshot;
+import org.payledger.testkit.KnownIssue;
 
 /** A whole machine goes back by a moment, with the kernel's own record of its files, so that nothing on it shows that. */
 class TracelessRestoreTest {
@@ -70,21 +70,23 @@ class TracelessRestoreTest {
         assertThat(group.node(group.leader()).diary().lines()).containsAll(lines);
     }
 
+    /** The two that are left would be just the same if the entry had never left the leader. */
     @Test
-    @ExpectedToFail(value = "No replica can tell this from a restart", withExceptions = AssertionError.class)
+    @KnownIssue(symptom = "\\[a leader\\] Expecting value to be false but was true")
     void theRestoredMachineElectsNobodyWhoIsBehind() {
         loseLastEntry();
         group.assertNoLeader();
     }
 
+    /** A commit reaches the disk after its answer, so the leader cannot tell that it gave one. */
     @Test
-    @ExpectedToFail(value = "A commit reaches the disk after its answer", withExceptions = AssertionError.class)
+    @KnownIssue(symptom = "\\[the old leader's phase\\] expected: HALTED but was: FOLLOWING")
     void aLeaderThatDiedAsItAnsweredKeepsThatEntry() {
         int leader = loseLastEntry();
         group.write(1);
         group.start(leader);
         group.runFor(5_000);
-        assertThat(group.status(leader).phase()).isEqualTo(Phase.HALTED);
+        assertThat(group.status(leader).phase()).as("the old leader's phase").isEqualTo(Phase.HALTED);
     }
 
     /** Returns the leader, which is stopped and alone holds an entry that it acknowledged. */
@@ -92,13 +94,14 @@ class TracelessRestoreTest {
         int leader = group.leader();
         int behind = group.followers().getFirst();
         int restored = group.followers().getLast();
-        group.kill(behind);
+        List.of(leader, restored).forEach(node -> group.simulation.network().cut(behind, node));
         Snapshot disk = group.machine(restored).disk().snapshot();
         Snapshot memory = group.machine(restored).memory().snapshot();
         group.write(1);
+        group.machine(leader).losePower();
         group.kill(leader, restored);
         rewind(restored, disk, memory);
-        group.start(behind);
+        group.simulation.network().heal();
         return leader;
     }
 

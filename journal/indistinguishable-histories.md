@@ -1,0 +1,87 @@
+# Histories that look the same
+
+Five known wrong answers were said to be beyond any system, since each comes from a pair of histories that look the same and need
+different answers. Before they became the manual's limits, a reviewer tried to refute each. The reviewer was a model, and worked by reading
+the code and the tests of 0.5.0. It asked three things. Does any trace tell the two apart? Can both be refused at a fair price? Is the
+test's history the impossible one, or a wider one?
+
+| Pair | Verdict |
+|---|---|
+| A machine that is put back with its memory | Stands. Both tests were wider than the argument, and one shows a price and not an impossibility |
+| Nodes that are destroyed, or out of reach | Stands |
+| A stop during which the clocks go back | Stands only if they go back by no more than the stop. **Its test was refuted** |
+| A refund with no id, and a notice of its amount | Stands |
+| A key that expired under 0.3.0 | Stands |
+
+## A machine that is put back with its memory
+
+A follower acknowledges an entry and is put back to before it, or it never got the entry. Then the leader dies. The two that are left are
+the same in both. Serving loses a payment in the first history. Waiting means, in the second, that no crash of a leader is survived.
+
+| Attempt | Result |
+|---|---|
+| The witness, the boot id, the clocks and the peers' memory of what each replica has synced | All are used already. The machine takes the first three back with it, and the third replica has heard nothing since the snapshot |
+| In `TracelessRestoreTest` both survivors had restarted, so an election could wait whenever no voter has run throughout | That refuses the test's history, and not the pair. The third replica is now only cut off, and the test fails as before. The other's restart stands in for its memory, which the simulator cannot copy |
+| A quorum of all three, or a counter outside the machines | The first survives no crash. The second is a fourth voter by another name |
+| Callers bring the last id that they saw | Only a caller that was told of the lost entry can, and others are served meanwhile |
+| The hypervisor's generation id | It narrows the pair where there is one, and a restore need not change it |
+| The old leader halts when it returns, and keeps the entry | This is possible. It must record each commit before it answers |
+
+So `aLeaderThatDiedAsItAnsweredKeepsThatEntry` shows a choice. Its leader was only killed, and a write with no sync would have outlived that. It now
+loses power, where the record takes a second fsync before every answer. That would raise an alarm after the loss and prevent nothing, so it is not paid.
+
+## Nodes that are destroyed, or out of reach
+
+A survivor and the operator's map both know three nodes. The other two are destroyed, or they grew the cluster and are now silent, with all
+the nodes that they added. An order must be obeyed in the first history and declined in the second.
+
+| Attempt | Result |
+|---|---|
+| A growth waits until every node has recorded it | It does. The test's survivor was drained while it was down. Forbidding that would let one dead node stop growth for good, and an old copy of a disk would still not know |
+| The test's nodes are stopped and not destroyed, and their machines refuse connections | So does a machine that has lost its disk |
+| An id names its shard, so a request can show that there are more | Only such a request does. A retry under a key names none |
+| The later nodes call the earlier ones | They do, once they run. In the test none does |
+| Never force | Then one dead node beside one that has rebooted costs a restore, which loses more |
+
+The test has exactly the pair: no node that knows of the growth answers, and the order's map is older than the growth.
+
+## A stop during which the clocks go back
+
+A shard stops for an hour while its clocks go back an hour, or it restarts at once. A hold of a minute must be refused in the first
+history, and should be captured in the second.
+
+| Attempt | Result |
+|---|---|
+| The test stopped for 40 s and set the clocks back by a day | **That leaves a trace.** The date is almost a day behind the last entry's, which no history with right clocks shows. The stop's length is then unknown, so every hold from before it can get 503. That costs nothing while the clocks are right |
+| A step back that is no longer than the stop | No trace. The date has moved forward, as in a shorter stop |
+| The machine's monotonic clock runs on while only the process is stopped | A trace, unless every machine has rebooted. The witness notes the boot and the date, but not that clock |
+| Doubt every hold after every full stop | Each power cut would then end all open holds, with right clocks too |
+| Ask the callers or the processor for the date | That is one more clock, and the fault is that most are wrong |
+
+The limit is a step back of at most the stop's length, while no replica's stopwatch runs. The test must stop for as long as its clocks go back.
+
+## A refund with no id, and a notice of its amount
+
+A request for 300 is followed by a notice of 300. The notice is the request's own, and 300 have left, or it is another refund's, and 600 will have.
+
+| Attempt | Result |
+|---|---|
+| The notice's time | A caller may ask the processor before or after the ledger, so either order fits both |
+| The label that carries the ledger's id | It decides when it is there. Its absence says nothing, since a caller need not set it |
+| Answer the notice with 503 | In the usual history no second notice ever comes, so the wait has no end |
+| Demand an id in each request | That is exact, and open to any caller today. As a rule it would break those that ask the ledger first and set no label |
+
+Moving nothing is right in the usual history, and the second notice puts the other right. The test looks only between the two notices.
+
+## A key that expired under 0.3.0
+
+An old payment was made under a key that has since paid again, or under another key. A refund that names the key is in doubt in the first history, and plain in the second.
+
+| Attempt | Result |
+|---|---|
+| The old journal record, or its id | In 0.3.0 neither has any part of the key. An id is a shard, a position and some bits of a time |
+| The expired claim in the store's files, the log or a backup | Merges drop it and the log is cut. A backup need not exist |
+| The test's two payments have the same accounts and amount | So do two months of a subscription under different keys |
+| Refuse only on a ledger that has a payment whose key is unknown | That is exact, and narrower than refusing on all. But on such a ledger it refuses every refund and dispute by key for good, for the sake of callers who reuse keys |
+
+The test has exactly the pair: its key had expired before any later release saw it.
