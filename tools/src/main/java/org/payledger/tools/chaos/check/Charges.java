@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Listed.Matter;
 import org.payledger.tools.chaos.check.PaymentState.Terms;
 import org.payledger.tools.chaos.history.Fact;
+import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.Channel.Stripe;
 import org.payledger.tools.chaos.history.Operation.Notify;
 import org.payledger.tools.chaos.history.Operation.Refund;
@@ -48,7 +49,7 @@ final class Charges {
     private final Terms terms;
     private final Map<String, Charge> charges = new TreeMap<>();
     private final List<Long> requests = new ArrayList<>();
-    private final Map<Object, Window> sent = new HashMap<>();
+    private final Map<Operation, Window> sent = new HashMap<>();
 
     Charges(Terms terms) {
         this.terms = terms;
@@ -67,6 +68,23 @@ final class Charges {
     void add(Refund request, Window window) {
         requests.add(request.amount());
         sent.put(request, window);
+    }
+
+    /** Each notice and each accepted refund, with when it arrived. */
+    Map<Operation, Window> sent() {
+        return sent;
+    }
+
+    /** The payment as it is if only these have arrived. */
+    Charges only(Set<Operation> arrived) {
+        var part = new Charges(terms);
+        sent.forEach((event, window) -> {
+            if (!arrived.contains(event)) return;
+            if (event instanceof Refund request) part.add(request, window);
+            if (event instanceof Notify notify && notify.channel() instanceof Stripe stripe)
+                part.add(notify, stripe, window);
+        });
+        return part;
     }
 
     /** Whether a refund that carries out a request may have been reported as failed by the end of a window. */

@@ -74,9 +74,13 @@ final class PaymentState {
 
     /** The exception for what refunds and disputes ask beyond the captured amount, if they do. */
     List<Listed.Matter> excess(Terms terms) {
-        long excess = uncaptured + sum(refunds, "succeeded") + sum(disputes, "open") + sum(disputes, "lost")
-                - terms.amount();
+        long excess = beyond(terms);
         return excess <= 0 || status.equals("failed") ? List.of() : List.of(Listed.Matter.of("excess", "by " + excess));
+    }
+
+    /** How much that is. It is negative while there is room. */
+    long beyond(Terms terms) {
+        return uncaptured + sum(refunds, "succeeded") + sum(disputes, "open") + sum(disputes, "lost") - terms.amount();
     }
 
     /** What the merchant can still give back. */

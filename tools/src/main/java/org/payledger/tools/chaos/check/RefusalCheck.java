@@ -28,9 +28,6 @@ import org.payledger.tools.chaos.history.Window;
 /** A refusal stands for ever, so its reason must have held at some instant between the request and its answer. */
 record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingCheck endings, Lapses lapses,
         Findings findings) {
-    private static final List<String> TAKING = List.of("payment.failed", "refund.requested", "refund.succeeded",
-            "dispute.opened", "dispute.lost");
-
     void run() {
         for (Outcome outcome : outcomes.keyed()) {
             Operation operation = outcome.operation();
@@ -101,18 +98,7 @@ record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingChe
             return (charges != null && charges.mayHaveFailed(id, window)) || payment.facts().entrySet().stream()
                     .anyMatch(fact -> id.equals(fact.getKey().refund()) && !window.before(fact.getValue()));
         }
-        if (charges != null) return true;
-        // The least was refundable if every fact that takes money had arrived, and none that gives it back but the certain.
-        PaymentState worst = payment.stateFrom(fact -> fact.before(window));
-        payment.facts().forEach((fact, sent) -> {
-            if (!window.before(sent) && TAKING.contains(fact.type()))
-                worst.join(fact);
-        });
-        boolean couldBeFailed = payment.facts().entrySet().stream()
-                .anyMatch(fact -> fact.getKey().type().equals("payment.failed") && !window.before(fact.getValue()))
-                && payment.facts().entrySet().stream().noneMatch(
-                        fact -> fact.getKey().confirms() && fact.getValue().before(window));
-        return couldBeFailed || worst.refundable(payment.terms()) < refund.amount();
+        return new Refundable(payment, charges, refund).couldFallShort(window);
     }
 
     /** Whether a refund of an amount may have been reported that no request is certain to have taken. */
