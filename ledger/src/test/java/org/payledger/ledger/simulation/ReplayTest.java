@@ -1,5 +1,7 @@
 package org.payledger.ledger.simulation;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -10,13 +12,16 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +43,7 @@ import org.payledger.ledger.store.Table;
  */
 final class ReplayTest {
     private static final Path RELEASES = Path.of("src/test/releases");
+    private static final Path STORIES = Path.of("src/test/stories/0.5.0.gz");
     private static final int SEEDS = 60;
     private static final Codec<Release> CODEC = Codec.of(Release.class);
 
@@ -45,6 +51,11 @@ final class ReplayTest {
 
     public record Recording(long seed, int shard, LedgerRules rules, SlotMap genesis, List<SimulatedShard.LogEntry> log,
             List<String> hashes) {}
+
+    /** What the release made of a story, in one go and with a restart before each entry. */
+    public record Played(ShardStory story, ShardStory.Result straight, ShardStory.Result restarting) {}
+
+    public record Stories(List<Played> played) {}
 
     static List<Path> releases() throws IOException {
         try (Stream<Path> files = Files.list(RELEASES)) {
@@ -62,6 +73,31 @@ final class ReplayTest {
             RuleVersion version = RuleVersion.valueOf("V" + release[0] + "_" + release[1]);
             recordings.forEach(then -> replay(then, version));
         }
+    }
+
+    /** The stories of each of 0.5.0's test classes. journal/trials/story-tap made them. */
+    static Stream<Named<List<Played>>> stories() throws IOException {
+        try (InputStream in = new GZIPInputStream(Files.newInputStream(STORIES))) {
+            return Codec.of(Stories.class).decode(in.readAllBytes()).played().stream()
+                    .collect(groupingBy(then -> then.story.test().replaceFirst("\\..*", ""), TreeMap::new, toList()))
+                    .entrySet().stream().map(test -> Named.of(test.getKey(), test.getValue()));
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("stories")
+    void theLogsOfTheLastReleasesTestsMakeTheSameRowsAndReplies(List<Played> stories) {
+        for (Played then : stories) {
+            assertSame(then.story, then.straight, then.story.play(false));
+            assertSame(then.story, then.restarting, then.story.play(true));
+        }
+    }
+
+    private static void assertSame(ShardStory story, ShardStory.Result then, ShardStory.Result now) {
+        int parted = Arrays.mismatch(then.trace(), now.trace());
+        assertThat(now.hashes()).as(() -> "shard " + story.shard() + " of " + story.test()
+                + (parted < 0 ? "" : ", by entry " + parted + ": " + story.log().get(parted)))
+                .containsAll(then.hashes());
     }
 
     /** Run it with {@code -Drelease=VERSION} when a release is made. */

@@ -1,0 +1,10 @@
+# The tap that recorded 0.5.0's stories
+
+It made `ledger/src/test/stories/0.5.0.gz`. [The journal entry](../../version-4.md) says why. To record another release:
+
+1. In a copy of the release, put `Tap.java` beside `Shard.java`, and apply `shard.patch`.
+2. With `STORIES` naming an empty directory, run the tests of `ledger` and of `server.stripe`, and `BareShardsTest`, `DeposedLeaderTest`,
+   `ForcedGrowthTest`, `LedgerTimeTest` and `LongJumpTest`.
+3. Compile `Pick.java`, `ShardStory` and `ReplayTest` against the release's own, unpatched jar, and run `Pick "$STORIES" FILE 3000`.
+
+The tap supplies only the logs. All expected hashes come from step 3.
