@@ -189,6 +189,11 @@ public final class Gateway {
         return notices.deliverByKey(key, notice, listedMicros, Errands.ALWAYS);
     }
 
+    /** Whether a key has expired before, so that it names no payment for a notice. It is false before cluster version 6. */
+    public CompletableFuture<Boolean> hasEndedUse(String key) {
+        return clusterVersion() < VERSION_6 ? completedFuture(false) : notices.hasEndedUse(key);
+    }
+
     /** Lists a notice whose payment id does not parse. */
     public CompletableFuture<Delivery> notifyUnknown(String id, Notice notice) {
         return flag(Anomaly.Kind.UNKNOWN_PAYMENT, id, notice.describe()).thenApply(_ -> Delivery.UNKNOWN_PAYMENT);

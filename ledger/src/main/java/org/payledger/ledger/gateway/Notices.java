@@ -78,6 +78,12 @@ final class Notices {
                 });
     }
 
+    CompletableFuture<Boolean> hasEndedUse(String text) {
+        KeyHash key = KeyHash.of(sha256, text);
+        return calls.atOwner(key.slot(), shard -> calls.write(shard, new Command.CheckKey(key)))
+                .thenApply(reply -> delivery(reply) == Delivery.UNKNOWN_PAYMENT);
+    }
+
     CompletableFuture<Reply> flag(Anomaly.Kind kind, String subject, String detail) {
         Command.Flag flag = flagOf(kind, subject, detail);
         return calls.start(calls.shardOf(SlotMap.slotOf(flag.subject())), flag).thenCompose(this::refer);

@@ -59,6 +59,11 @@ public sealed interface Command {
     @Tag(101)
     record DeliverByKey(String key, long claimTime, Notice notice, long listed, List<Aid> aids) implements Command {}
 
+    /** Asks a key's shard whether a notice may name its payment by that key. The reply is Absent if a use of it has ended. */
+    @Tag(213)
+    @Since(6)
+    record CheckKey(KeyHash key) implements Command {}
+
     /** A copy of another shard's parked notices: to the shard that the claim names, or with time 0 to the key's. */
     @Tag(102)
     record Park(ParkedPage page, long claimTime) implements Command {}

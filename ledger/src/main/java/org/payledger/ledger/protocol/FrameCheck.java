@@ -75,6 +75,7 @@ public final class FrameCheck {
                 time(park.page().since());
                 arrivals(park.page());
             }
+            case Command.CheckKey check -> key(check.key());
             case Command.ForgetParked forget -> key(forget.key());
             case Command.ReviewParked review -> aids(review.aids());
             case Command.Dated dated -> command((Command) dated.command());

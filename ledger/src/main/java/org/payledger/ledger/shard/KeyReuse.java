@@ -1,5 +1,6 @@
 package org.payledger.ledger.shard;
 
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
@@ -9,10 +10,12 @@ import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.store.Store;
 
 /**
- * Tells a notice that names a key from one that may be meant for an earlier use of that key. The ledger knows at most
- * that there was one, so it can go only by the notice's own times and amounts.
+ * Keeps a notice that names a key from a payment that it may not be meant for. From version 6, a key with a use that has
+ * ended names no payment. The earliest releases left no trace of a use, so a notice's own times and amounts can veto a
+ * match too.
  */
 final class KeyReuse {
     private final LedgerRules rules;
@@ -20,13 +23,15 @@ final class KeyReuse {
     private final Leaps leaps;
     private final KeyBook keys;
     private final KeyUses uses;
+    private final EarlierUses earlier;
 
-    KeyReuse(LedgerRules rules, Header header, Leaps leaps, KeyBook keys, KeyUses uses) {
+    KeyReuse(Store store, LedgerRules rules, Header header, Leaps leaps, KeyBook keys, KeyUses uses) {
         this.rules = rules;
         this.header = header;
         this.leaps = leaps;
         this.keys = keys;
         this.uses = uses;
+        earlier = new EarlierUses(store, header, keys, uses);
     }
 
     /** Whether a notice can move money, and says nothing of its payment's age. */
@@ -37,6 +42,23 @@ final class KeyReuse {
 
     /** On the key's owner: whether the notice could as well be about a use of the key that has expired. */
     boolean isAmbiguous(KeyHash key, Notice notice) {
+        return header.follows(RuleVersion.V0_6) ? hasEndedUse(key) : wasAmbiguousAtVersion5(key, notice);
+    }
+
+    /** For a command on the key's owner, from version 6. */
+    boolean hasEndedUse(KeyHash key) {
+        return mayHaveForgottenAKey() && earlier.existFor(key);
+    }
+
+    /** Null if no notice of the next entry is expected to search. */
+    EarlierUses.@Nullable Foresight foresight() {
+        boolean version6 = header.follows(RuleVersion.V0_6);
+        return version6 && !mayHaveForgottenAKey()
+                ? null
+                : new EarlierUses.Foresight(uses.past(), keys.horizon(), version6);
+    }
+
+    private boolean wasAmbiguousAtVersion5(KeyHash key, Notice notice) {
         if (isAgeless(notice)) return uses.hasEnded(key, keys.claim(RowKeys.key(key)));
         Charge charge = Notice.chargeOf(notice);
         if (charge == null || !header.follows(RuleVersion.V0_5)) return false;

@@ -3,9 +3,10 @@ package org.payledger.ledger.shard;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Since;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.protocol.Claim;
@@ -27,8 +28,37 @@ final class KeyUses {
     private static final int ROW_BYTES = 12;
     private static final int ROWS_PER_PAGE = 1000;
 
-    /** @param periods those that have rows, in the order of their first. A row names its period by the index here */
-    private record Stored(List<Long> periods) {}
+    private record Stored(List<Long> periods, @Since(6) @Nullable Long backfilled) {}
+
+    /**
+     * Where a key's uses are looked for. It never changes, so any thread may use it.
+     *
+     * @param periods those that have rows, in the order of their first. A row names its period by the index here
+     * @param backfilled when a use of an old period was last added, from version 6; otherwise 0
+     */
+    record Past(LedgerRules rules, List<Long> periods, long backfilled) {
+        /** @param claim the key's present one */
+        boolean hasEnded(KeyHash key, @Nullable Claim claim, Predicate<byte[]> hasRow) {
+            long oldPeriod = oldPeriodMicros(rules);
+            long presentSince = claim == null ? Long.MAX_VALUE : claim.time() - oldPeriod / 2;
+            int own = claim == null ? -1 : periods.indexOf(periodOf(rules, claim.time()));
+            boolean isAccountedFor = claim == null;
+            for (int index = 0; index < periods.size(); index++) {
+                long period = periods.get(index);
+                if (index == own || (period < 0 && -period * oldPeriod > presentSince)) continue;
+                if (!hasRow.test(rowOf(key, index))) continue;
+                if (period < 0 || isAccountedFor) return true;
+                isAccountedFor = true;
+            }
+            // A claim that was renewed may have its row in an earlier period than its own.
+            return isAccountedFor && own >= 0 && hasRow.test(rowOf(key, own));
+        }
+
+        private byte[] rowOf(KeyHash key, int index) {
+            return key(index, key.slot(),
+                    (periods.get(index) < 0 ? KeyHash.firstWith(key.prefix()) : key).digest().high());
+        }
+    }
 
     private final Rows<Rows.Present> rows;
     private final Rows<Stored> register;
@@ -36,7 +66,7 @@ final class KeyUses {
     private final Header header;
     private final byte[] row = new byte[ROW_BYTES];
     private final ByteBuffer rowWriter = ByteBuffer.wrap(row);
-    private List<Long> periods;
+    private Past past;
     /** The index of the period that was written last. */
     private int latest;
 
@@ -45,7 +75,8 @@ final class KeyUses {
         register = new Rows<>(store, Table.REGISTERS, Stored.class);
         this.rules = rules;
         this.header = header;
-        periods = Objects.requireNonNullElse(register.get(RowKeys.PERIODS), new Stored(List.of())).periods;
+        Stored stored = Objects.requireNonNullElse(register.get(RowKeys.PERIODS), new Stored(List.of(), null));
+        past = new Past(rules, stored.periods, Objects.requireNonNullElse(stored.backfilled, 0L));
     }
 
     boolean areKept() {
@@ -54,58 +85,53 @@ final class KeyUses {
 
     /** The period of the use that begins with a claim of this time. */
     long periodOf(long claimTime) {
+        return periodOf(rules, claimTime);
+    }
+
+    private static long periodOf(LedgerRules rules, long claimTime) {
         return claimTime / rules.keyLifeMicros();
     }
 
     /** A use from before version 5, from the time of its claim or of its payment. */
     Parcel.OfUse old(long keyPrefix, long time) {
         KeyHash key = KeyHash.firstWith(keyPrefix);
-        return new Parcel.OfUse(key.slot(), key.digest().high(), ~(time / oldPeriodMicros()));
+        return new Parcel.OfUse(key.slot(), key.digest().high(), ~(time / oldPeriodMicros(rules)));
     }
 
     /** An earlier use's payment is more than the retention before a claim, so its period ends over one period before. */
-    private long oldPeriodMicros() {
+    private static long oldPeriodMicros(LedgerRules rules) {
         return Math.ceilDiv(rules.retentionMicros(), 2);
     }
 
     /** Every payment comes here, so this allocates nothing. */
     void add(int slot, long keyHigh, long period) {
-        if (periods.isEmpty() || periods.get(latest) != period) {
-            if (!periods.contains(period)) {
-                periods = Stream.concat(periods.stream(), Stream.of(period)).toList();
-                register.put(RowKeys.PERIODS, new Stored(periods));
+        if (past.periods.isEmpty() || past.periods.get(latest) != period) {
+            if (!past.periods.contains(period)) {
+                save(Stream.concat(past.periods.stream(), Stream.of(period)).toList(), past.backfilled);
             }
-            latest = periods.indexOf(period);
+            latest = past.periods.indexOf(period);
+        }
+        if (period < 0 && past.backfilled < header.clock && header.follows(RuleVersion.V0_6)) {
+            save(past.periods, header.clock);
         }
         write(rowWriter.clear(), latest, slot, keyHigh);
         rows.putEncoded(row);
     }
 
-    /** All that the next entry may look in, since the first may end with it. */
-    List<Long> periods() {
-        return periods;
+    Past past() {
+        return past;
     }
 
     /** @param claim the key's present one */
     boolean hasEnded(KeyHash key, @Nullable Claim claim) {
         // Nothing is read until a period has passed.
-        if (periods.size() == 1 && periods.getFirst() == periodOf(header.clock)) return false;
-        long presentSince = claim == null ? Long.MAX_VALUE : claim.time() - oldPeriodMicros() / 2;
-        int others = claim == null ? 0 : -1;
-        for (int index = 0; index < periods.size(); index++) {
-            long period = periods.get(index);
-            if (period < 0 && -period * oldPeriodMicros() > presentSince) continue;
-            if (rows.get(rowOf(key, index, period)) != null && (period < 0 || ++others > 0)) return true;
-        }
-        return false;
+        if (past.periods.size() == 1 && past.periods.getFirst() == periodOf(header.clock)) return false;
+        return past.hasEnded(key, claim, use -> rows.get(use) != null);
     }
 
-    static Stream<byte[]> rowsOf(KeyHash key, List<Long> periods) {
-        return IntStream.range(0, periods.size()).mapToObj(index -> rowOf(key, index, periods.get(index)));
-    }
-
-    private static byte[] rowOf(KeyHash key, int index, long period) {
-        return key(index, key.slot(), (period < 0 ? KeyHash.firstWith(key.prefix()) : key).digest().high());
+    private void save(List<Long> periods, long backfilled) {
+        past = new Past(rules, periods, backfilled);
+        register.put(RowKeys.PERIODS, new Stored(periods, backfilled == 0 ? null : backfilled));
     }
 
     /** Where the uses of a move's slots begin, or empty if there are none. */
@@ -122,12 +148,12 @@ final class KeyUses {
         Rows.Page<Rows.Present> page = rows.page(cursor,
                 key -> ByteBuffer.wrap(key).getChar() == index && move.covers(slotOf(key)), ROWS_PER_PAGE);
         return new Reply.Parcels(page.map(use -> new Parcel.OfUse(slotOf(use.key()),
-                ByteBuffer.wrap(use.key()).getLong(2 * Character.BYTES), periods.get(index))),
+                ByteBuffer.wrap(use.key()).getLong(2 * Character.BYTES), past.periods.get(index))),
                 page.isLast() ? cursor(move, index + 1) : page.next());
     }
 
     private byte[] cursor(Move move, int index) {
-        return index < periods.size() ? key(index, move.from(), 0) : RowKeys.FIRST;
+        return index < past.periods.size() ? key(index, move.from(), 0) : RowKeys.FIRST;
     }
 
     /** The period comes first, so that a row is known to be absent from the files of all others. */

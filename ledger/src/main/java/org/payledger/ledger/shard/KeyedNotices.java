@@ -40,9 +40,7 @@ final class KeyedNotices {
     Reply deliver(Command.DeliverByKey command) {
         KeyHash key = KeyHash.of(sha256, command.key());
         Reply known = keyed.find(key, command.claimTime());
-        boolean asOwner = command.claimTime() == 0
-                && !(known instanceof Reply.Moved || known instanceof Reply.Doubting);
-        if (asOwner && reuse.isAmbiguous(key, command.notice())) {
+        if (command.claimTime() == 0 && isOwners(known) && reuse.isAmbiguous(key, command.notice())) {
             return anomalies.unmatched(key.slot(), command.key(), command.notice());
         }
         if (known instanceof Reply.Located(long position, _)) {
@@ -59,6 +57,17 @@ final class KeyedNotices {
             case Reply.Absent _ -> park(key, command);
             case Reply elsewhere -> elsewhere;
         };
+    }
+
+    Reply check(Command.CheckKey command) {
+        Reply known = keyed.find(command.key(), 0);
+        if (!isOwners(known)) return known;
+        return reuse.hasEndedUse(command.key()) ? Reply.ABSENT : Reply.OK;
+    }
+
+    /** Whether a look-up was answered by a shard that can speak for the key. */
+    private static boolean isOwners(Reply known) {
+        return !(known instanceof Reply.Moved || known instanceof Reply.Doubting);
     }
 
     private Reply park(KeyHash key, Command.DeliverByKey command) {

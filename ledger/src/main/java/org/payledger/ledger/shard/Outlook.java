@@ -1,9 +1,9 @@
 package org.payledger.ledger.shard;
 
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.protocol.SuccessNotice;
 
 /**
@@ -12,15 +12,16 @@ import org.payledger.ledger.protocol.SuccessNotice;
  * @param parked whether any key has notices waiting for it
  * @param holds whether any hold may be open
  * @param overduePosition up to where payments may be listed as overdue
- * @param periods in which a key's uses are looked for
+ * @param uses where a key's earlier uses are looked for, if they are
  * @param owes whether any account of a slot may owe
  * @param pending whether a notice is known to read nothing
  * @param idle whether a tick is known to have nothing to do
  */
-record Outlook(Territory.Tenure tenure, boolean parked, boolean holds, long overduePosition, List<Long> periods,
+record Outlook(Territory.Tenure tenure, boolean parked, boolean holds, long overduePosition,
+        EarlierUses.@Nullable Foresight uses,
         IntPredicate owes, Predicate<SuccessNotice> pending, BooleanSupplier idle) {
     /** The same for another thread, which must not ask the shard. */
     Outlook forWorker(boolean anyDebts) {
-        return new Outlook(tenure, parked, holds, overduePosition, periods, _ -> anyDebts, _ -> false, () -> false);
+        return new Outlook(tenure, parked, holds, overduePosition, uses, _ -> anyDebts, _ -> false, () -> false);
     }
 }

@@ -32,7 +32,7 @@ public final class Prefetcher {
     private final Moves moves;
     private final Debts debts;
     private final Holds holds;
-    private final KeyUses uses;
+    private final KeyReuse reuse;
     private final IntPredicate owes;
     private final Predicate<SuccessNotice> pending;
     private final BooleanSupplier idle;
@@ -40,7 +40,7 @@ public final class Prefetcher {
     private @Nullable ReadSet readSet;
 
     Prefetcher(Shard shard, StoreReader store, GuardedStore guard, Header header, Territory territory,
-            Journal journal, Moves moves, Debts debts, Holds holds, OverduePayments overdue, KeyUses uses) {
+            Journal journal, Moves moves, Debts debts, Holds holds, OverduePayments overdue, KeyReuse reuse) {
         this.territory = territory;
         this.shard = shard;
         this.guard = guard;
@@ -48,7 +48,7 @@ public final class Prefetcher {
         this.moves = moves;
         this.debts = debts;
         this.holds = holds;
-        this.uses = uses;
+        this.reuse = reuse;
         owes = debts::anyIn;
         pending = notice -> journal.isPending(notice) && notice.position > header.overduePosition
                 && journal.expectNotice(notice.position);
@@ -114,7 +114,7 @@ public final class Prefetcher {
 
     private Outlook outlook() {
         return new Outlook(territory.tenure(), header.parkedKeys > 0, holds.mayBeOpen(), header.overduePosition,
-                uses.periods(), owes, pending, idle);
+                reuse.foresight(), owes, pending, idle);
     }
 
     /** Whether a copy may answer a frame. A few queries use or change what only this replica remembers. */

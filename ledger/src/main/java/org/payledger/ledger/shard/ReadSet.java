@@ -230,8 +230,9 @@ final class ReadSet {
             case Command.DeliverByKey deliver -> {
                 KeyHash hash = KeyHash.of(sha256, deliver.key());
                 add(deliver.aids());
-                if (deliver.claimTime() == 0 && KeyReuse.isAgeless(deliver.notice())) {
-                    KeyUses.rowsOf(hash, outlook.periods()).forEach(use -> rows.add(Table.KEY_USES, use));
+                EarlierUses.Foresight uses = deliver.claimTime() == 0 ? outlook.uses() : null;
+                if (uses != null && (uses.forEveryNotice() || KeyReuse.isAgeless(deliver.notice()))) {
+                    uses.name(rows, hash);
                 }
                 long position = rows.positionOf(hash, deliver.claimTime());
                 if (position != 0) return foresee(position, null, deliver.notice());
@@ -239,6 +240,11 @@ final class ReadSet {
                 boolean passedOn = claim != null && claim.claim().shard() != outlook.tenure().shard();
                 return passedOn || (areMattersResident() && store.isResident(Table.NOTICES)
                         && store.isResident(Table.PARKED));
+            }
+            case Command.CheckKey(KeyHash hash) -> {
+                rows.add(Table.CLAIMS, RowKeys.key(hash));
+                EarlierUses.Foresight uses = outlook.uses();
+                if (uses != null) uses.name(rows, hash);
             }
             case Command.Create create -> {
                 add(create.aids());

@@ -116,7 +116,7 @@ public final class Shard {
         oldParked = new OldParkedFacts(store, header, anomalies);
         KeyUses uses = new KeyUses(store, rules, header);
         backfill = new Backfill(store, header, journal, keys, uses, payments);
-        KeyReuse reuse = new KeyReuse(rules, header, leaps, keys, uses);
+        KeyReuse reuse = new KeyReuse(store, rules, header, leaps, keys, uses);
         early = new EarlyNotices(rules, header, territory, journal, keys, new ParkedNotices(store, header, oldParked),
                 oldParked, payments, anomalies, lost, reuse);
         orders = new Orders(header, book, journal, postings, holds, payments);
@@ -128,7 +128,7 @@ public final class Shard {
         accounts = new AccountReads(territory, book, history, holds, lost);
         replies = new Replies(header, journal, payments, holds);
         prefetcher = new Prefetcher(this, rows, store, header, territory, journal, moves, postings.debts, holds,
-                overdue, uses);
+                overdue, reuse);
     }
 
     public Prefetcher prefetcher() {
@@ -365,6 +365,7 @@ public final class Shard {
                 admit(aids) ? payments.notify(payment, notice, aids) : fences.refusal();
             case Command.DeliverByKey deliver ->
                 admit(deliver.aids()) ? keyedNotices.deliver(deliver) : fences.refusal();
+            case Command.CheckKey check -> keyedNotices.check(check);
             case Command.ReviewParked review ->
                 admit(review.aids()) ? early.review(review) : fences.refusal();
             case Command.Park park -> early.receive(park);

@@ -28,8 +28,10 @@ public enum Table {
     PAYMENT_PARTS(false),
     /** Each key that has notices waiting for its payment, and each such notice by arrival and by digest. */
     NOTICES(false),
-    /** Period, slot and half a key hash (12 bytes) for each use of a key, from cluster version 5. One insert per keyed request; seldom read. */
-    KEY_USES(false);
+    /** Period, slot and half a key hash (12 bytes) for each use of a key, from cluster version 5. One insert per keyed request. */
+    KEY_USES(false),
+    /** Slot and key hash to whether the key has been used before, from cluster version 6. One insert per key that notices name, once keys expire. */
+    KEY_FINDINGS(true);
 
     private final boolean expires;
 

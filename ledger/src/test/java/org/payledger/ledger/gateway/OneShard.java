@@ -36,6 +36,8 @@ final class OneShard implements ShardPort {
     /** The work that reading any one record takes, as it does among large ones, and the most that one frame of queries took. */
     long recordWork;
     long mostWork;
+    /** How many rows of keys' uses it has looked for. */
+    int useReads;
 
     private final Shard shard = new Shard(0, RULES, SlotMap.even(1), new WeighedStore());
     private final Deque<Runnable> tasks = new ArrayDeque<>();
@@ -141,6 +143,7 @@ final class OneShard implements ShardPort {
         @Override
         public byte @Nullable [] get(Table table, byte[] key) {
             byte[] value = rows.get(table, key);
+            if (table == Table.KEY_USES) useReads++;
             storeBytes += key.length + (value == null ? 0 : value.length);
             return value;
         }

@@ -2,11 +2,13 @@ package org.payledger.ledger.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Charge;
@@ -16,6 +18,7 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
@@ -54,10 +57,31 @@ final class ReusedKeysTest extends LedgerScript {
         assertThat(balance(shop)).isLessThan(200);
     }
 
+    static List<Notice> noticesThatFitTheNewPayment() {
+        var charge = new Charge("", "ch", USD, 100, 100, Long.MAX_VALUE / 2, true);
+        return List.of(Notice.of(Fact.SUCCEEDED), new Notice.Processing(charge), new Notice.Captured(charge),
+                new Notice.Failed(charge), new Notice.Refund(charge, REFUND, "", 0),
+                new Notice.Dispute(charge, new Fact(Fact.Type.DISPUTE_OPENED, "d", 40), 0, 0));
+    }
+
+    @ParameterizedTest
+    @MethodSource("noticesThatFitTheNewPayment")
+    void aKeyWithAnEndedUseNamesNoPaymentForAnyKindOfNotice(Notice notice) {
+        pay();
+        assertThat(send(Notice.of(Fact.SUCCEEDED))).isEqualTo(Delivery.APPLIED);
+        sweepAfter(33 * DAY);
+        assertThat(send(notice)).as("before the key is used again").isEqualTo(Delivery.UNKNOWN_PAYMENT);
+        Recorded second = pay();
+        assertIsOnlyListed(notice);
+        assertThat(world.await(gateway.find(second.id())).orElseThrow().view()).isEqualTo(PaymentView.NONE);
+        assertThat(world.await(gateway.hasEndedUse(key))).isTrue();
+        assertThat(world.await(gateway.notify(second.id(), notice, Errands.ALWAYS))).isEqualTo(Delivery.APPLIED);
+    }
+
     /** The key's shard has run for a key's life, and the payment's has not. */
     @ParameterizedTest
     @ValueSource(ints = {1, 7})
-    void norDoesOneOfItsChargeThoughThePaymentsShardHasBeenDown(int stops) {
+    void noChargeGoesToAReusedKeyThoughThePaymentsShardHasBeenDown(int stops) {
         String cy = customer(3, 1000);
         long created = daysAgo(0);
         pay();
@@ -73,7 +97,7 @@ final class ReusedKeysTest extends LedgerScript {
         assertIsOnlyListed(new Notice.Refund(charge, REFUND, "", daysAgo(0)));
         assertThat(send(new Notice.Captured(charge))).isEqualTo(Delivery.UNKNOWN_PAYMENT);
         assertThat(send(new Notice.Captured(new Charge("", "new", USD, 100, 100, daysAgo(7), true))))
-                .isEqualTo(Delivery.APPLIED);
+                .isEqualTo(Delivery.UNKNOWN_PAYMENT);
     }
 
     @Test
@@ -90,7 +114,7 @@ final class ReusedKeysTest extends LedgerScript {
     }
 
     @Test
-    void norDoesOneThatComesJustBeforeTheKeyIsUsedAgain() {
+    void aRefundThatComesJustBeforeItsKeyIsUsedAgainDoesNotWait() {
         pay();
         sweepAfter(33 * DAY);
         assertThat(send(Notice.of(REFUND))).isEqualTo(Delivery.UNKNOWN_PAYMENT);
@@ -99,7 +123,7 @@ final class ReusedKeysTest extends LedgerScript {
     }
 
     @Test
-    void norDoesARefundWhoseChargeHasNoKnownAge() {
+    void aRefundWhoseChargeHasNoKnownAgeDoesNotGoToAReusedKey() {
         pay();
         sweepAfter(33 * DAY);
         pay();
@@ -121,7 +145,7 @@ final class ReusedKeysTest extends LedgerScript {
     }
 
     @Test
-    void soDoesOneThatComesWhileTheSlotIsBeingCopied() {
+    void aUseThatBeginsWhileItsSlotIsBeingCopiedGoesWithIt() {
         HoldingPort port = new HoldingPort(world.newPort());
         CompletableFuture<Runnable> copied = port.hold(1, Command.Pack.class::isInstance);
         var move = new Gateway(port, LedgerRules.defaults(1), () -> SlotMap.even(4)).moveSlots(SlotMap.SLOTS / 4,

@@ -66,9 +66,9 @@ final class RowComparison {
         this.findings = findings;
         this.shard = findings.shard();
         uncompared = new TreeSet<>(absent);
-        // Release 0.4.0 cannot be asked for a table that it does not know.
-        if (site.ask(gateway -> completedFuture(gateway.clusterVersion())).join() < RuleVersion.V0_5.number()) {
-            tables.remove(Table.KEY_USES);
+        // Release 0.5.0 cannot be asked for a table that it does not know.
+        if (site.ask(gateway -> completedFuture(gateway.clusterVersion())).join() < RuleVersion.V0_6.number()) {
+            tables.remove(Table.KEY_FINDINGS);
         }
         dissent = new Dissent(peers, shard, site.holders(shard), origins);
     }

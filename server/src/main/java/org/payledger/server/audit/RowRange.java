@@ -10,6 +10,7 @@ import org.payledger.ledger.codec.MalformedException;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.shard.ClaimRow;
+import org.payledger.ledger.shard.EarlierUses;
 import org.payledger.ledger.shard.Header;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -64,9 +65,12 @@ record RowRange(Table table, byte[] from, byte @Nullable [] before) {
     private boolean hasExpired(byte[] key, byte[] value, long horizon) {
         if (!table.expires()) return false;
         try {
-            return (table == Table.CLAIMS
-                    ? ClaimRow.CODEC.decode(value).claim().time()
-                    : ByteBuffer.wrap(key).getLong()) < horizon;
+            long time = switch (table) {
+                case CLAIMS -> ClaimRow.CODEC.decode(value).claim().time();
+                case KEY_FINDINGS -> EarlierUses.Finding.CODEC.decode(value).since();
+                default -> ByteBuffer.wrap(key).getLong();
+            };
+            return time < horizon;
         } catch (MalformedException _) {
             return false;
         }

@@ -146,8 +146,7 @@ final class Naming {
             Tracked named = find(file.payment).isPresent() ? null : find(payment).orElse(null);
             if (named == null) return contradict(first, name, "");
             // The first id was lost, and leads nowhere.
-            Charge bound = named.view().charge();
-            boolean agrees = (bound != null && bound.id().equals(file.id))
+            boolean agrees = hasThisCharge(named)
                     || contradict(first, name, "; it follows that one, since the first is lost");
             moveTo(name, payment);
             return agrees;
@@ -207,17 +206,22 @@ final class Naming {
     }
 
     /**
-     * The id of the payment that a name means, or empty. A charge that may be from an earlier use of a key is not bound
-     * by it. Its notices then name the key, and the ledger judges them.
+     * The id of the payment that a name means, or empty. A key that has been used before means only a payment that is bound
+     * to this very charge. The notices of a charge that is not bound name the key, and the ledger judges them.
      */
     private String resolve(PaymentName name, long chargeTime) {
         if (!name.byKey()) return ids.parse(Ids.PAYMENT, name.text()) == null ? "" : present(name.text());
-        return ledger.call(gateway -> gateway.findByKey(name.text())
-                .thenApply(outcome -> outcome.orElse(null) instanceof Outcome.Applied<Tracked>(Tracked found, _)
-                        && isPayment(found) && found.recorded().time() - gateway.rules().windowMicros() <= chargeTime
-                                ? ids.format(found.recorded())
-                                : ""))
-                .join();
+        var outcome = ledger.call(gateway -> gateway.findByKey(name.text())).join().orElse(null);
+        if (!(outcome instanceof Outcome.Applied<Tracked>(Tracked found, _)) || !isPayment(found)) return "";
+        boolean means = hasThisCharge(found)
+                || (found.recorded().time() - ledger.gateway().rules().windowMicros() <= chargeTime
+                        && !ledger.call(gateway -> gateway.hasEndedUse(name.text())).join());
+        return means ? ids.format(found.recorded()) : "";
+    }
+
+    private boolean hasThisCharge(Tracked payment) {
+        Charge bound = payment.view().charge();
+        return bound != null && !file.id.isEmpty() && bound.id().equals(file.id);
     }
 
     private static boolean isPayment(Tracked found) {

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.shard.RuleVersion;
 import tools.jackson.databind.JsonNode;
 
@@ -274,9 +273,10 @@ class StripeBouncesTest extends StripeScript {
         assertThat(rig.exceptionKinds()).containsExactly("unmatched");
     }
 
-    @Test
-    @ExpectedToFail(value = "an intent's event does not tell its charge's age", withExceptions = AssertionError.class)
-    void norDoesAnOldChargeThatOnlyItsIntentsLateSuccessTellsOfCollectOne() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anOldChargeThatOnlyItsIntentsLateSuccessTellsOfCollectsNoNewPayment(boolean withApi) throws IOException {
+        restart(withApi, false);
         rig.pay("again", 10_000);
         Sale old = rig.sale("again", 10_000).submitDebit();
         rig.account.take();
@@ -291,6 +291,7 @@ class StripeBouncesTest extends StripeScript {
         old.succeed();
         pushOnly("payment_intent.succeeded");
         assertThat(rig.state("again")).isEqualTo("pending 20000");
+        assertThat(rig.exceptionKinds()).containsExactly("unmatched");
     }
 
     @Test

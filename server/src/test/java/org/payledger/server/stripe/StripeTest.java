@@ -74,9 +74,21 @@ class StripeTest extends StripeScript {
         assertThat(rig.push()).containsOnly("200 exception");
         expect("pending 20000", "unmatched");
 
-        sale().pay().refund(100);
+        Sale fresh = sale().pay();
+        fresh.refund(100);
+        List<Event> byKey = rig.account.take();
+        assertThat(rig.send(byKey)).containsOnly("200 ignored", "200 exception");
+        expect("pending 20000", "unmatched");
+
+        fresh.charge.setMetadata(Map.of("payledger_payment", rig.node.get("/v1/payments?key=k").text("id")));
+        rig.account.emit("charge.updated", fresh.charge);
         rig.push();
         expect("succeeded 19900", "unmatched");
+        assertThat(rig.exceptions()).asString().doesNotContain(fresh.charge.getId());
+
+        rig.replaceFile(fresh, ChargeFile.Stored.EMPTY);
+        assertThat(rig.send(byKey)).as("a charge that its payment is bound to").containsOnly("200 ignored",
+                "200 applied");
     }
 
     @Test

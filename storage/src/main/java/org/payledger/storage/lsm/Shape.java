@@ -47,7 +47,7 @@ record Shape(String name, Use use, boolean expires) {
 
     private static Shape of(Table table) {
         Use use = switch (table) {
-            case CLAIMS -> Use.RANDOM;
+            case CLAIMS, KEY_FINDINGS -> Use.RANDOM;
             case RESULTS -> Use.TIMED;
             case STATES -> Use.RECENT;
             case MARKS, KEY_USES -> Use.RANGES;

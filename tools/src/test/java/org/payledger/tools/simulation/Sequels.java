@@ -97,14 +97,15 @@ record Sequels(BareShards ledger, Callers callers, RandomGenerator random) {
                 if (!reply.succeeded() || reply.replayed()) return;
                 ledger.diary().reached.add(Rare.KEY_EXPIRED);
                 callers.send(new Notify("late", null, again.key(), Fact.ofRefund("succeeded", "late", 8)));
-                sendDatedFacts(again.key());
+                sendFacts(again.key());
                 Pay fresh = pay("after " + again.key(), 7);
-                callers.whenApplied(fresh, _ -> sendDatedFacts(fresh.key()));
+                callers.whenApplied(fresh, _ -> sendFacts(fresh.key()));
             }));
         }
     }
 
-    private void sendDatedFacts(String key) {
+    private void sendFacts(String key) {
+        callers.send(new Notify("confirmed", null, key, Fact.SUCCEEDED));
         for (Instant time : List.of(Machine.START, Machine.START.plus(Duration.ofHours(1)))) {
             callers.send(new Notify("dated", null, key, Fact.ofRefund("succeeded", "at" + time.getEpochSecond(), 1),
                     new Operation.Channel.Dated(time)));

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
@@ -115,11 +114,12 @@ final class Payments {
         return notify.paymentKey() == null ? withId(notify.payment()) : withKey(notify.paymentKey(), time);
     }
 
-    /** Whether a fact that can move money names a key in its second life, and no charge that could tell them apart. */
+    /** Whether a fact names a key whose first life has ended. Such a key names no payment. */
     boolean isAmbiguous(Notify notify, long time) {
         String key = notify.paymentKey();
-        return key != null && !notify.fact().equals(Fact.SUCCEEDED) && !(notify.channel() instanceof Stripe)
-                && !Objects.equals(outcomes.ofKey(key, time), outcomes.ofKey(key, 0));
+        Outcome first = key == null ? null : outcomes.ofKey(key, 0);
+        return key != null && first != null
+                && (!first.equals(outcomes.ofKey(key, time)) || rules.mustForget(first.window(), time));
     }
 
     /** A ledger that has forgotten keys also doubts a fact which names one, and is too large or too old for its payment. */

@@ -12,6 +12,8 @@ import static org.payledger.tools.chaos.check.Story.shown;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.tools.chaos.history.Fact;
 import org.payledger.tools.chaos.history.Listing;
 import org.payledger.tools.chaos.history.Operation;
@@ -79,18 +81,19 @@ final class ExceptionCheckTest {
         breaks(ONE_RESULT, new Story().pass(33 * DAY, 0).ask(Story.PAY, Story.replayed(Story.created("pay_1"))));
     }
 
-    /** No fact that could move money names the key, so nothing else has shown that it expired. */
+    @ParameterizedTest
+    @ValueSource(ints = {DAY, 32 * DAY})
+    void noSuccessReachesAKeysSecondPaymentWhateverItsDate(int dated) {
+        breaks(FACTS, confirmedAgain(paidAgain(31, 31), dated));
+        Supplier<Story> refused = () -> paidAgain(31, 31).ask(success(dated), refused(404, "payment_not_found"));
+        ListedException overdue = open("pending_too_long", "pay_1", "no notification");
+        holds(listing(refused.get(), open("unmatched", "k1", "payment.succeeded"), overdue));
+        breaks(EXCEPTIONS, listing(refused.get(), overdue));
+    }
+
     @Test
-    void aDatedSuccessReachesAKeysSecondPaymentOnlyIfItIsNotMuchOlder() {
-        Supplier<Story> second = () -> paidAgain(31, 31);
-        holds(confirmedAgain(second.get(), 32 * DAY));
-        breaks(FACTS, confirmedAgain(second.get(), DAY));
-        Reply refusal = refused(404, "payment_not_found");
-        holds(listing(second.get().ask(success(DAY), refusal), open("unmatched", "k1", "payment.succeeded"),
-                open("pending_too_long", "pay_1", "no notification")));
-        breaks(FACTS,
-                listing(second.get().ask(success(32 * DAY), refusal), open("unmatched", "k1", "payment.succeeded"),
-                        open("pending_too_long", "pay_1", "no notification")));
+    void noFactIsTakenUnderAKeyThatHasExpired() {
+        breaks(FACTS, confirmed().pass(33 * DAY, 0).ask(success(DAY), accepted(200)));
     }
 
     private static Notify success(int dated) {
