@@ -3,6 +3,7 @@ package org.payledger.server.api;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.server.http.Header;
 import org.payledger.server.http.Problem;
@@ -14,15 +15,17 @@ import org.payledger.server.http.Request;
  * a spelling is refused wherever it arrives, unless the ledger already has an answer under it. It is never normalised,
  * since the retry of a request that was recorded as spelled would then pay again.
  *
- * @param source where it came from, for errors
+ * @param objection why the request is refused unless the ledger has an answer under the key, or null if it is not
  */
-record IdempotencyKey(String text, boolean ambiguous, String source) {
+record IdempotencyKey(String text, @Nullable String objection) {
     private static final Pattern QUOTED = Pattern.compile("\"(?:[^\"\\\\]++|\\\\[\"\\\\])*+\"");
 
     /** A key in a body or a query. */
     static IdempotencyKey of(String text, String source) {
         Syntax.key(text, source);
-        return new IdempotencyKey(text, text.startsWith(" ") || text.endsWith(" ") || text.startsWith("\""), source);
+        return text.startsWith(" ") || text.endsWith(" ") || text.startsWith("\"")
+                ? ambiguous(text, source)
+                : new IdempotencyKey(text, null);
     }
 
     /** A request's own key. The header is bare, or exactly one RFC 9651 string. */
@@ -31,18 +34,24 @@ record IdempotencyKey(String text, boolean ambiguous, String source) {
         if (field != null) return of(field, "'key'");
         String header = request.header(Header.IDEMPOTENCY_KEY);
         if (header == null) throw Problem.invalid("the header Idempotency-Key is required");
-        IdempotencyKey key = of(unquote(header), "the header Idempotency-Key");
+        String source = "the header Idempotency-Key";
+        IdempotencyKey key = of(unquote(header), source);
         boolean misquoted = header.startsWith("\"") && !QUOTED.matcher(header).matches();
-        return misquoted ? new IdempotencyKey(key.text, true, key.source) : key;
+        return misquoted ? ambiguous(key.text, source) : key;
+    }
+
+    private static IdempotencyKey ambiguous(String text, String source) {
+        return new IdempotencyKey(text,
+                source + " could be read in two ways: a key may not begin or end with a space, nor"
+                        + " begin with a double quote, and nothing may follow a header's closing quote");
     }
 
     /** Does what the request asks, if this spelling may be used. */
     <T> CompletableFuture<T> ifUsable(Gateway gateway, Supplier<CompletableFuture<T>> action) {
-        if (!ambiguous) return action.get();
+        if (objection == null) return action.get();
         return gateway.findByKey(text).thenCompose(recorded -> {
             if (recorded.isPresent()) return action.get();
-            throw Problem.invalid(source + " could be read in two ways: a key may not begin or end with a space, nor"
-                    + " begin with a double quote, and nothing may follow a header's closing quote");
+            throw Problem.invalid(objection);
         });
     }
 

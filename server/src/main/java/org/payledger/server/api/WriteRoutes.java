@@ -12,6 +12,7 @@ import org.payledger.ledger.model.Refusal;
 import org.payledger.server.http.Fields;
 import org.payledger.server.http.Json;
 import org.payledger.server.http.Permission;
+import org.payledger.server.http.Problem;
 import org.payledger.server.http.Query;
 import org.payledger.server.http.Request;
 import org.payledger.server.http.Routes;
@@ -65,8 +66,15 @@ final class WriteRoutes {
         }
         for (Orders kind : ORDERS) {
             if (!kind.path().equals(path)) continue;
-            submit(kind, Query.decodeSegment(id), id, IdempotencyKey.of(fields.string("key"), "'key'"),
-                    fields.object("body"), answers, item);
+            IdempotencyKey key = IdempotencyKey.of(fields.string("key"), "'key'");
+            String decoded = id;
+            try {
+                decoded = Query.decodeSegment(id);
+            } catch (Problem malformed) {
+                // Releases before 0.5.0 took such a path as it is, and their answers must replay.
+                key = new IdempotencyKey(key.text(), malformed.getMessage());
+            }
+            submit(kind, decoded, id, key, fields.object("body"), answers, item);
             return;
         }
         throw fields.invalid("path", "must be /v1/accounts or the path of a keyed request, such as /v1/payments");
@@ -139,7 +147,7 @@ final class WriteRoutes {
     }
 
     private static void submit(Gateway gateway, IdempotencyKey key, Order order, Submitter attempt) {
-        if (!key.ambiguous() && !Precedents.areNeeded(order) && !StandIns.mayConcern(gateway, order)) {
+        if (key.objection() == null && !Precedents.areNeeded(order) && !StandIns.mayConcern(gateway, order)) {
             gateway.submit(key.text(), order, attempt);
             return;
         }

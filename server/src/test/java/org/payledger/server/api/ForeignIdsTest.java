@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.server.http.Wire.Answer;
 import tools.jackson.databind.JsonNode;
 
@@ -91,8 +90,7 @@ class ForeignIdsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the path is refused before its key is looked at", withExceptions = AssertionError.class)
-    void alsoIfItsEscapeIsMalformed() {
+    void aKeyThatABatchOnceBoundToAMalformedEscapeReplays() {
         ledger.announce(4);
         voidAlone("k", "%25zz");
         assertThat(voidInABatch("k", "%zz").path("status").asInt()).isEqualTo(404);
