@@ -80,3 +80,12 @@ Another reviewer that wrote none of them, a model, read each change to an existi
 | `ForcedMapTest.unlessNoOtherNodeIsLeft` no longer started its three nodes together | It plays both ways |
 | `ArchitectureTest` lets `server.http` use `runtime` | It stays. Other layers have that edge, and it is no fault test |
 | `MovedNoticesTest` waits 0.7 of a day, where it waited 0.9 | It stays. The old timing relied on a notice that outlived its day, and `eachFactKeepsItsOwnDayThroughAMove` covers the overdue case |
+
+## 0.6.0: `root` goes off after a forced quorum
+
+| Test | Change | Reason |
+|---|---|---|
+| `LastCopyTest`, the scenarios that force a quorum, and `EarlierReleasesTest` for the two archives with a forced quorum | The operator turns `root` on with the rescue key before going on. No check of money changed | [The rule](bugs/root-revoked-for-good-returns.md) turns it off |
+| `AdminKeyAfterLossTest`: three cases that expected 200 for `root` or 401 for the rescue key | They expect 401 for `root`, and the rescue key works at once | The same. Fewer old keys work than before |
+| Three cases in which the other shards keep the keys on | They hand over a rescue, as every order since 0.5.0 does | Without one, the keys now go off |
+| `KeysAfterLossTest`: two cases of a lost or late review, and the one in which the operator shows the revoked key; `ForcedMapTest.theKeysAreMarkedForReviewBeforeShardZeroHasASecondCopy` | Deleted | The review no longer reads that register, the number of copies or the operator's key, so each had become the same as a case that stays |

@@ -11,3 +11,7 @@
 - **Test.** `KeysAfterLossTest.aQuorumThatLostTheFirstReviewIsReviewedUnlessItHasBeenRepaired` and
   `aRevokedKeyStaysOffThoughTheQuorumWasRepairedBeforeAnyReview`; `ForcedMapTest.theKeysAreMarkedForReviewBeforeShardZeroHasASecondCopy` and `MapRecoveryTest`.
 - **Cost.** A forced cluster that is upgraded while shard 0 still has one copy has its keys reviewed.
+- **In 0.6.0** one rule replaces all that: a review is due while the key table counts fewer forced quorums than shard 0. The separate register and the question to the leader are deleted,
+  and a read of the keys takes two queries in place of three. A quorum that a release before 0.5.0 forced is thus reviewed at the upgrade, even if 0.5.0 passed it over. It has no rescue, and it
+  may be older than the other shards' lists of revocations, so those vouch for nothing and every key goes off. The tests are `KeysAfterLossTest.aKeyThatAReleaseBefore050BroughtBackIsTurnedOffByTheUpgrade`
+  and `listsThatWereBegunAfterAnOldReleasesForcedQuorumVouchForNoKey`, and `EarlierReleasesTest` on real directories.

@@ -12,4 +12,4 @@
 - **Cost.** After shard 0 is forced in a small cluster, every key but root gets 401 until an admin turns it on. If root was revoked, the
   operator must give the nodes a new one. A node that restarts while shard 0 is down gets no lease from shards that were ever forced. Each
   read of a list has a second small query.
-- **What stays.** A quorum that an earlier release forced [and repaired](first-review-misses-force.md) is not reviewed.
+- **Later.** 0.6.0 also reviews a quorum that an earlier release forced [and repaired](first-review-misses-force.md), and turns [root](root-revoked-for-good-returns.md) off too.

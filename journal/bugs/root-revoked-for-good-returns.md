@@ -7,10 +7,13 @@
 - **Fix.** The command gives the operator [a new key](force-leaves-no-admin-key.md), so root can be turned off like the rest. It stays on only with evidence
   that it was never revoked. The survivor must know of no other admin key, without which root cannot be revoked, and the operator must have shown root to the command.
   `keys revoke` notes beside `cluster.json` that the key in that file no longer counts.
-- **What stays, and why no fix is possible.** Let the survivor miss both the admin key's creation and the revocation, let that be sent without the operator's directory, and let the
+- **What stayed in 0.5.0.** Let the survivor miss both the admin key's creation and the revocation, let that be sent without the operator's directory, and let the
   operator then show the revoked key. Every disk and every input is now the same as in a cluster that only ever had root. There root must work, since the scripts that follow
   0.4.0's runbook go on with it. Such a revocation never got 200, unless the survivor had left the cluster or runs on an old copy of its disk. Refusing revocations
   while a node is down would not cover those two, and would keep a leaked key working for certain.
 - **Test.** `KeysAfterLossTest.theRootKeyStaysRevokedThoughTheSurvivorNeverHeardOfThat`, and `RescueKeyTest` on real processes.
-  `KeysAfterLossTest.norIfTheOperatorThenGivesTheCommandTheRevokedKey` shows what stays, and is expected to fail.
-- **Cost.** Where root is turned off, its holders get 401 until the operator turns it on with the new key. On a node's own machine that is so unless `PAYLEDGER_API_KEY` is set.
+- **Fix in 0.6.0.** Two histories that look alike need different answers only if root must work in one. It need not, since the operator has the printed key. So root now goes off
+  with the other keys, and the guess from the operator's key is deleted, with the note beside `cluster.json`. We considered keeping root on where the survivor can prove that it was
+  a member all along on a disk that never went back. That is a third special case, and a survivor that has rebooted could not prove it.
+  `AdminKeyAfterLossTest.rootGoesOffWithTheOtherKeysThoughNoOtherAdminKeyIsKnown` shows it.
+- **Cost.** Where root is turned off, its holders get 401 until the operator turns it on with the new key.

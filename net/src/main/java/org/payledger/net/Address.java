@@ -1,8 +1,12 @@
 package org.payledger.net;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.net.UnknownHostException;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** A host name or IP address, and a port. */
 public record Address(String host, int port) {
@@ -25,9 +29,14 @@ public record Address(String host, int port) {
         }
     }
 
-    /** Looks the host up, which may block. */
+    /** Looks up the address to listen on, which may block. */
     public InetSocketAddress resolve() {
         return new InetSocketAddress(host, port);
+    }
+
+    /** Looks up every address of the host, which may block. A node may listen on any one of them. */
+    public List<InetSocketAddress> resolveAll() throws UnknownHostException {
+        return Stream.of(InetAddress.getAllByName(host)).map(each -> new InetSocketAddress(each, port)).toList();
     }
 
     /** Judged by the text alone, so that it means the same on every machine. */

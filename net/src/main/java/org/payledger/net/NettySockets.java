@@ -17,7 +17,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.security.SecureRandom;
@@ -115,7 +114,7 @@ public final class NettySockets implements Sockets {
             return result;
         }
         var attempt = new Attempt(owner, node, address, (byte) (loop % BULK_BIT | (bulk ? BULK_BIT : 0)), result);
-        owner.offload(Workers.BACKGROUND, () -> List.of(InetAddress.getAllByName(address.host())))
+        owner.offload(Workers.BACKGROUND, address::resolveAll)
                 .whenComplete((hosts, failure) -> {
                     if (failure == null) {
                         attempt.connect(hosts);
@@ -148,14 +147,14 @@ public final class NettySockets implements Sockets {
             this.result = result;
         }
 
-        void connect(List<InetAddress> hosts) {
+        void connect(List<InetSocketAddress> hosts) {
             new Bootstrap().group(loop.eventLoop()).channelFactory(sockets)
                     .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS).handler(new ChannelInitializer<>() {
                         @Override
                         protected void initChannel(Channel channel) {
                             configure(channel);
                         }
-                    }).connect(hosts.getFirst(), address.port()).addListener((ChannelFutureListener) connected -> {
+                    }).connect(hosts.getFirst()).addListener((ChannelFutureListener) connected -> {
                         if (connected.isSuccess()) {
                             greet(connected.channel());
                         } else if (hosts.size() > 1) {

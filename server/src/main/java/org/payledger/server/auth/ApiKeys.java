@@ -228,8 +228,8 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         return cluster.nodesThatMayKeepRoot().thenApply(nodes -> {
             if (nodes.isEmpty()) return true;
             throw Problem.unavailable("the root key is revoked, but the nodes " + nodes
-                    + " have not confirmed that. They may show it their status while they reach no shard, and a quorum that"
-                    + " is forced on one of them may bring it back. Start, upgrade or drain them, and send this again");
+                    + " have not confirmed that. They may show it their status while they reach no shard."
+                    + " Start or drain them, and send this again");
         });
     }
 
@@ -294,7 +294,7 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         if (read == null) return;
         Copy before = copy;
         // Until its review, a forced table may lack a key that is good, and whose holder must not be told otherwise.
-        revocations.review().thenCompose(_ -> gateway.register(REGISTER)).thenApply(register -> adopt(register, before))
+        revocations.review().thenApply(register -> adopt(register, before))
                 .whenComplete((register, failure) -> {
                     loop.schedule(MILLISECONDS.toNanos(PAUSE_MILLIS), this::readIfAsked);
                     if (failure == null) {

@@ -17,9 +17,6 @@ public interface KeyCluster {
     /** The nodes that do not confirm that they have {@linkplain ApiKeys#hasSavedRootRevocation saved} the root key's revocation. */
     CompletableFuture<List<Integer>> nodesThatMayKeepRoot();
 
-    /** Whether shard 0 has one copy, as it has from a forced quorum until it is repaired. Fails if its leader does not say. */
-    CompletableFuture<Boolean> firstShardHasOneCopy();
-
     /** Makes a new admin key, whose secret it leaves for the operator in this node's directory. */
     CompletableFuture<ApiKey> leaveRescueKey();
 

@@ -20,7 +20,7 @@ import org.payledger.storage.files.SealedFile;
  * in is a key that is newer than the loss. The command writes this in the survivor's directory, and the survivor hands it to shard 0.
  *
  * @param key a new admin key, which is added if the review leaves no other that works
- * @param operatorsHash the hash of the key that the operator uses now, or empty if the command was shown none
+ * @param operatorsHash only holds its place in the format of 0.5.0
  * @param forcedQuorums what the order brings their count to. Once it has been handed over, it serves no later one, since its key
  *        may be revoked by then
  */
@@ -28,6 +28,10 @@ public record Rescue(ApiKey key, String operatorsHash, int forcedQuorums) {
     public static final String REGISTER = "api_keys_rescue";
     private static final SealedFile FILE = new SealedFile(0x504C524B, 1);
     private static final Codec<Rescue> CODEC = Codec.of(Rescue.class);
+
+    public Rescue(ApiKey key, int forcedQuorums) {
+        this(key, "", forcedQuorums);
+    }
 
     /** An order that comes just after another has been obeyed must leave that one's file alone, so each count has its own. */
     public void leaveIn(IntFunction<Path> files) throws IOException {
@@ -49,9 +53,10 @@ public record Rescue(ApiKey key, String operatorsHash, int forcedQuorums) {
         }
     }
 
-    CompletableFuture<Boolean> handOver(Gateway gateway) {
+    /** Must succeed before any caller reaches shard 0, since the first of them has the keys reviewed. */
+    public CompletableFuture<Boolean> handOver(Gateway gateway) {
         return gateway.forcedQuorums(0).thenCompose(forced -> gateway.register(REGISTER).thenCompose(read -> {
-            byte[] handed = CODEC.encode(new Rescue(key, operatorsHash, forced));
+            byte[] handed = CODEC.encode(new Rescue(key, forced));
             return !serves(forced, read) || Arrays.equals(read.value(), handed)
                     ? completedFuture(true)
                     : gateway.compareAndSet(REGISTER, read.version(), handed).thenCompose(_ -> handOver(gateway));

@@ -263,7 +263,7 @@ final class Revocations {
     }
 
     /** See {@link KeyReview#ensure}. On the loop. */
-    CompletableFuture<Boolean> review() {
+    CompletableFuture<Register> review() {
         return review.ensure(this::recover);
     }
 

@@ -11,7 +11,6 @@ import org.payledger.ledger.shard.LostClaims;
 import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
-import org.payledger.server.auth.KeyReview;
 import org.payledger.server.auth.KeyTable;
 import org.payledger.server.auth.Rescue;
 import org.payledger.storage.DurableStore;
@@ -45,8 +44,7 @@ public final class RestoredShard {
             LostClaims.noteRestore(store, timeMicros);
             if (shard == 0) {
                 turnApiKeysOff(store);
-                // Forced quorums are counted from 0 again, so these would pass for the work of the next.
-                set(store, KeyReview.REGISTER, KeyReview.none());
+                // Forced quorums are counted from 0 again, so this would pass for the next one's.
                 store.delete(Table.REGISTERS, RowKeys.register(Rescue.REGISTER));
                 set(store, LATEST_REGISTER, Codec.of(Long.class).encode(timeMicros));
             }

@@ -22,7 +22,6 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.net.Network;
 import org.payledger.runtime.Loop;
 import org.payledger.runtime.Loops;
-import org.payledger.server.auth.KeyReview;
 import org.payledger.server.auth.Rescue;
 import org.payledger.server.cluster.Census;
 import org.payledger.server.cluster.Chore;
@@ -123,7 +122,8 @@ public final class Node {
                 () -> own.call(gateway -> gateway.forcedQuorums(0))
                         .thenCompose(forced -> loop.offload(Loop.Workers.BACKGROUND,
                                 () -> Rescue.read(environment.directory()::rescue, forced)))
-                        .thenCompose(rescue -> own.call(gateway -> KeyReview.makeDue(gateway, rescue))));
+                        .thenCompose(rescue -> rescue.map(left -> own.call(left::handOver))
+                                .orElse(CompletableFuture.completedFuture(true))));
         upgrade = new FullStopUpgrade(cluster, environment.directory(), hosts);
         movingSlots = new Chore(loop, "move slots", Duration.ofMillis(200),
                 new SlotSpreader(cluster, background, this::leadsFirstShard, rollCall, tails)::run);

@@ -4,8 +4,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.payledger.consensus.ReplicaStatus.Phase;
-import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.runtime.Loop;
 import org.payledger.server.auth.ApiKey;
 import org.payledger.server.auth.KeyCluster;
@@ -58,18 +56,6 @@ final class KeySite implements KeyCluster {
             List<Integer> confirmed = reports.stream().filter(NodeReport::hasSavedRootRevocation).map(NodeReport::node)
                     .toList();
             return nodes.stream().filter(id -> !confirmed.contains(id)).toList();
-        });
-    }
-
-    @Override
-    public CompletableFuture<Boolean> firstShardHasOneCopy() {
-        return census.survey(node.maps().current().holdersOf(0)).thenApply(reports -> {
-            List<NodeReport.Replica> leaders = reports.stream().flatMap(report -> report.replicas().stream())
-                    .filter(replica -> replica.shard() == 0 && replica.phase() == Phase.LEADING).toList();
-            if (leaders.isEmpty()) throw new Unavailable("shard 0 has no leader that answers", false);
-            // A leader of 0.4.0 does not say, and was not forced by this release.
-            return leaders.stream().map(NodeReport.Replica::voters)
-                    .anyMatch(voters -> voters != null && voters.size() < 2);
         });
     }
 

@@ -57,7 +57,7 @@ class AdminKeyAfterLossTest extends KeyLossRig {
     }
 
     @Test
-    void orIfOnlyAnotherShardKnew() throws InterruptedException {
+    void anAdminKeyWorksIfOnlyAnotherShardKnewThatRootIsRevoked() throws InterruptedException {
         String admin = anAdminKeyMadeOn(lost);
         revokeAndLoseThat(lost, admin, ROOT_ID, 0);
         loseRegister(KeyTable.REGISTER);
@@ -89,7 +89,7 @@ class AdminKeyAfterLossTest extends KeyLossRig {
         loseRegister(KeyTable.REGISTER);
         // No spare key is put back after a second forced quorum.
         ledger.force(0);
-        return rescueByAnOperatorWith(ROOT_KEY);
+        return rescue();
     }
 
     @Test
@@ -99,33 +99,30 @@ class AdminKeyAfterLossTest extends KeyLossRig {
     }
 
     @Test
-    void andIfThatIsFoundOnlyAfterTheReview() throws InterruptedException {
+    void theNewKeyWorksAndRootDoesNotWhileTheOnlyShardThatKnowsOfItsRevocationIsDown() {
         String rescue = loseRootsRevocationAndEveryTraceOfItsReplacement();
         ledger.down().add(1);
         try (TestNode node = new TestNode(ledger, survivor)) {
-            assertThat(status(node, rescue)).isEqualTo(401);
+            assertThat(List.of(status(node, rescue), status(node, ROOT_KEY))).containsExactly(200, 401);
             ledger.down().clear();
-            while (status(node, rescue) != 200)
-                Thread.sleep(50);
-            assertThat(status(node, ROOT_KEY)).isEqualTo(401);
+            assertThat(List.of(status(node, rescue), status(node, ROOT_KEY))).containsExactly(200, 401);
         }
     }
 
     @Test
-    void rootGoesOnIfItIsTheOnlyAdminKeyAndTheOperatorsAndThenNoKeyIsAdded() {
+    void rootGoesOffWithTheOtherKeysThoughNoOtherAdminKeyIsKnown() {
         revokeAndLoseThat(lost, ROOT_KEY, twoKeysThatTheSurvivorKnows().getFirst().text("id"), 0, 1);
-        assertThat(statusesOnTheSurvivor(ROOT_KEY, rescueByAnOperatorWith(ROOT_KEY))).containsExactly(200, 401);
+        assertThat(statusesOnTheSurvivor(ROOT_KEY, rescue())).containsExactly(401, 200);
     }
 
     @Test
     void theRescueKeyTurnsRootOnAgainAndIsNotTrustedAfterTheNextForcedQuorum() {
         ledger.force(0);
         ledger.force(1);
-        String rescue = rescueByAnOperatorWith("no key");
+        String rescue = rescue();
         try (TestNode node = new TestNode(ledger, survivor)) {
             assertThat(List.of(status(node, ROOT_KEY), status(node, rescue))).containsExactly(401, 200);
-            assertThat(node.call("POST", "/v1/api_keys/" + ROOT_ID + "/enable", "", bearer(rescue)).status())
-                    .isEqualTo(200);
+            turnOn(node, ROOT_ID, rescue);
             assertThat(status(node, ROOT_KEY)).isEqualTo(200);
         }
         revokeAndLoseThat(lost, ROOT_KEY, ApiKey.idOf(Secrets.hash(rescue)), 0, 1);
@@ -137,7 +134,7 @@ class AdminKeyAfterLossTest extends KeyLossRig {
     void norIsItIfTheSurvivorFindsItsFileAgain() {
         ledger.force(0);
         ledger.force(1);
-        String secret = rescueByAnOperatorWith("no key");
+        String secret = rescue();
         String admin;
         try (TestNode node = new TestNode(ledger, survivor)) {
             assertThat(status(node, secret)).isEqualTo(200);
@@ -178,6 +175,7 @@ class AdminKeyAfterLossTest extends KeyLossRig {
         }
         revokeAndLoseThat(lost, admin, ROOT_ID, 0);
         loseRegister(KeyTable.REGISTER);
+        rescue();
         assertThat(statusesOnTheSurvivor(admin, ROOT_KEY, dismissed.text("secret"))).containsExactly(200, 401, 401);
     }
 
@@ -197,6 +195,7 @@ class AdminKeyAfterLossTest extends KeyLossRig {
             stores.getFirst().delete(Table.REGISTERS, TABLE);
             ledger.force(0);
         }
+        rescue();
         try (TestNode node = new TestNode(ledger, survivor)) {
             assertThat(status(node, admin)).isEqualTo(200);
             assertThat(node.get("/v1/api_keys").body()).contains(ApiKey.idOf(Secrets.hash(admin)));
@@ -213,6 +212,7 @@ class AdminKeyAfterLossTest extends KeyLossRig {
         assertThat(statusesOnTheSurvivor(admin)).containsExactly(401);
         ledger.down().clear();
         ledger.force(0);
+        rescue();
         assertThat(statusesOnTheSurvivor(admin)).containsExactly(401);
     }
 
@@ -225,7 +225,7 @@ class AdminKeyAfterLossTest extends KeyLossRig {
         revokeAndLoseThat(lost, ROOT_KEY, admin.text("id"), 0, 1);
         loseRegister(KeyTable.REGISTER);
         try (TestNode node = new TestNode(ledger, survivor)) {
-            assertThat(List.of(status(node, ROOT_KEY), status(node, admin.text("secret")))).containsExactly(200, 401);
+            assertThat(List.of(status(node, ROOT_KEY), status(node, admin.text("secret")))).containsOnly(401);
         }
     }
 
@@ -233,7 +233,7 @@ class AdminKeyAfterLossTest extends KeyLossRig {
     void anAdminKeyWorksThoughRootIsRevokedAndEveryShardWasForced() {
         String admin = anAdminKeyMadeOn(survivor);
         revokeAndLoseThat(survivor, admin, ROOT_ID, 0, 1);
-        String rescue = rescueByAnOperatorWith(admin);
+        String rescue = rescue();
         assertThat(statusesOnTheSurvivor(ROOT_KEY, admin, rescue)).containsExactly(401, 401, 200);
     }
 }

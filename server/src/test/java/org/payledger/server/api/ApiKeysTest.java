@@ -242,7 +242,7 @@ class ApiKeysTest {
             ledger.nodesWithRoot().add(2);
             Answer unsure = node.call("DELETE", root, "", bearer(admin));
             assertThat(unsure.status()).isEqualTo(503);
-            assertThat(unsure.text("detail")).contains("nodes [2]", "may bring it back");
+            assertThat(unsure.text("detail")).contains("nodes [2]", "may show it their status");
             assertThat(status(node, ROOT_KEY)).isEqualTo(401);
             while (!node.server().hasSavedRootRevocation())
                 Thread.sleep(50);

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,7 +17,6 @@ import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.ledger.store.Table;
 import org.payledger.server.auth.ApiKey;
-import org.payledger.server.auth.KeyReview;
 import org.payledger.server.auth.KeyTable;
 import org.payledger.server.auth.Rescue;
 import org.payledger.server.auth.Secrets;
@@ -52,6 +50,11 @@ abstract class KeyLossRig {
             status = node.call("GET", "/v1/feed", "", bearer(secret)).status();
         } while (status == 503);
         return status;
+    }
+
+    static void turnOn(TestNode node, String id, String actor) {
+        assertThat(status(node, actor)).isEqualTo(200);
+        assertThat(node.call("POST", "/v1/api_keys/" + id + "/enable", "", bearer(actor)).status()).isEqualTo(200);
     }
 
     void revokeAndLoseThat(Path directory, String actor, String id, int... shards) {
@@ -90,17 +93,17 @@ abstract class KeyLossRig {
     }
 
     /** Does what the command and the survivor do once shard 0 is forced, and returns the command's new key. */
-    String rescueByAnOperatorWith(String key) {
-        String secret = order(key, ledger.forcedQuorums(0));
+    String rescue() {
+        String secret = order(ledger.forcedQuorums(0));
         handOver();
         return secret;
     }
 
-    String order(String operatorsKey, int forcedQuorums) {
+    String order(int forcedQuorums) {
         String secret = Secrets.newApiKey();
         try {
-            new Rescue(new ApiKey(Secrets.hash(secret), "rescue", Permission.ADMIN, 1), Secrets.hash(operatorsKey),
-                    forcedQuorums).leaveIn(new NodeDirectory(survivor)::rescue);
+            new Rescue(new ApiKey(Secrets.hash(secret), "rescue", Permission.ADMIN, 1), forcedQuorums)
+                    .leaveIn(new NodeDirectory(survivor)::rescue);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -108,10 +111,10 @@ abstract class KeyLossRig {
     }
 
     void handOver() {
-        Optional<Rescue> rescue = Rescue.read(new NodeDirectory(survivor)::rescue, ledger.forcedQuorums(0));
+        Rescue rescue = Rescue.read(new NodeDirectory(survivor)::rescue, ledger.forcedQuorums(0)).orElseThrow();
         var loop = new DefaultEventLoop();
         new BackgroundGateway(ledger.gateway(loop), loop)
-                .call(gateway -> KeyReview.makeDue(gateway, rescue)).join();
+                .call(rescue::handOver).join();
         loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
     }
 

@@ -13,14 +13,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.gateway.ShardPort.Access;
+import org.payledger.ledger.model.Register;
 import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.store.Table;
 import org.payledger.server.auth.ApiKey;
-import org.payledger.server.auth.KeyReview;
 import org.payledger.server.auth.KeyTable;
 import org.payledger.server.auth.Rescue;
 import org.payledger.server.auth.Secrets;
@@ -35,53 +33,41 @@ class KeysAfterLossTest extends KeyLossRig {
         List<Answer> keys = twoKeysThatTheSurvivorKnows();
         Answer innocent = keys.getLast();
         revokeAndLoseThat(lost, ROOT_KEY, keys.getFirst().text("id"), 0, 1);
+        String rescue = rescue();
         try (TestNode node = new TestNode(ledger, survivor)) {
             assertThat(keys).map(key -> status(node, key.text("secret"))).containsOnly(401);
-            assertThat(node.post("/v1/api_keys/" + innocent.text("id") + "/enable", "").status()).isEqualTo(200);
+            turnOn(node, innocent.text("id"), rescue);
         }
         try (TestNode node = new TestNode(ledger, survivor)) {
             assertThat(keys).map(key -> status(node, key.text("secret"))).containsExactly(401, 200);
         }
     }
 
-    /** A cluster that an earlier release forced and repaired has no record of a review either. */
-    @ParameterizedTest
-    @CsvSource({"false, 401", "true, 200"})
-    void aQuorumThatLostTheFirstReviewIsReviewedUnlessItHasBeenRepaired(boolean repaired, int expected) {
-        List<Answer> keys = twoKeysThatTheSurvivorKnows();
-        revokeAndLoseThat(lost, ROOT_KEY, keys.getFirst().text("id"), 0, 1);
-        loseRegister(KeyReview.REGISTER);
-        if (repaired) ledger.repair();
-        try (TestNode node = new TestNode(ledger, survivor)) {
-            assertThat(status(node, keys.getLast().text("secret"))).isEqualTo(expected);
-        }
-    }
-
-    @Test
-    void aRevokedKeyStaysOffThoughTheQuorumWasRepairedBeforeAnyReview() {
-        Answer revoked = twoKeysThatTheSurvivorKnows().getFirst();
-        revokeAndLoseThat(lost, ROOT_KEY, revoked.text("id"), 0, 1);
-        loseRegister(KeyReview.REGISTER);
-        rescueByAnOperatorWith(ROOT_KEY);
-        ledger.repair();
-        try (TestNode node = new TestNode(ledger, survivor)) {
-            assertThat(status(node, revoked.text("secret"))).isEqualTo(401);
-        }
-    }
-
     @Test
     void theRootKeyStaysRevokedThoughTheSurvivorNeverHeardOfThat() {
         revokeAndLoseThat(lost, anAdminKeyMadeOn(survivor), ROOT_ID, 0, 1);
-        assertThat(statusesOnTheSurvivor(ROOT_KEY, rescueByAnOperatorWith(ROOT_KEY))).containsExactly(401, 200);
+        assertThat(statusesOnTheSurvivor(ROOT_KEY, rescue())).containsExactly(401, 200);
+    }
+
+    /** Such a release hands over no rescue. 0.5.0 may have passed its forced quorum over since, and noted that in a register. */
+    @Test
+    void aKeyThatAReleaseBefore050BroughtBackIsTurnedOffByTheUpgrade() {
+        revokeAndLoseThat(lost, anAdminKeyMadeOn(survivor), ROOT_ID, 0, 1);
+        synchronized (ledger) {
+            stores.getFirst().put(Table.REGISTERS, RowKeys.register("api_keys_reviewed"),
+                    Codec.of(Register.class).encode(new Register(1, Codec.of(Integer.class).encode(1))));
+        }
+        assertThat(statusesOnTheSurvivor(ROOT_KEY)).containsExactly(401);
     }
 
     @Test
-    @ExpectedToFail(value = "a review would turn off the keys of a working cluster at its upgrade", withExceptions = AssertionError.class)
-    void aKeyThatTheReleaseBeforeBroughtBackOnItsOwnIsTurnedOffByTheUpgrade() {
-        revokeAndLoseThat(lost, anAdminKeyMadeOn(survivor), ROOT_ID, 0, 1);
-        loseRegister(KeyReview.REGISTER);
-        ledger.repair();
-        assertThat(statusesOnTheSurvivor(ROOT_KEY)).containsExactly(401);
+    void listsThatWereBegunAfterAnOldReleasesForcedQuorumVouchForNoKey() {
+        Answer revoked = twoKeysThatTheSurvivorKnows().getFirst();
+        revokeAndLoseThat(lost, ROOT_KEY, revoked.text("id"), 0);
+        synchronized (ledger) {
+            stores.getLast().delete(Table.REGISTERS, RowKeys.register("revoked_api_keys"));
+        }
+        assertThat(statusesOnTheSurvivor(revoked.text("secret"))).containsExactly(401);
     }
 
     @Test
@@ -89,6 +75,7 @@ class KeysAfterLossTest extends KeyLossRig {
         Answer key = twoKeysThatTheSurvivorKnows().getFirst();
         ledger.force(0);
         ledger.force(1);
+        String rescue = rescue();
         var paused = new CompletableFuture<Boolean>();
         var resumed = new CompletableFuture<Boolean>();
         MemoryLedger view = new MemoryLedger(2) {
@@ -102,7 +89,7 @@ class KeysAfterLossTest extends KeyLossRig {
             paused.join();
             try (TestNode node = new TestNode(ledger, survivor)) {
                 assertThat(status(node, key.text("secret"))).isEqualTo(401);
-                assertThat(node.post("/v1/api_keys/" + key.text("id") + "/enable", "").status()).isEqualTo(200);
+                turnOn(node, key.text("id"), rescue);
             } finally {
                 resumed.complete(true);
             }
@@ -118,43 +105,38 @@ class KeysAfterLossTest extends KeyLossRig {
     }
 
     @Test
-    void norDoesItReturnIfTheSurvivorNeverHeardOfTheOperatorsKeyEither() {
+    void rootIsOffThoughTheSurvivorHeardOfNeitherItsReplacementNorItsRevocation() {
         String admin = replaceRootAndLoseBothSteps();
-        String rescue = rescueByAnOperatorWith(admin);
+        String rescue = rescue();
         assertThat(statusesOnTheSurvivor(ROOT_KEY, admin, rescue)).containsExactly(401, 401, 200);
     }
 
     @Test
-    void norIfTheOrderIsGivenAgainJustAfterItWasObeyed() {
-        String admin = replaceRootAndLoseBothSteps();
-        String obeyed = order(admin, 1);
-        String declined = order(admin, 2);
+    void theFirstOrdersKeyWorksIfTheOrderIsGivenAgainJustAfterItWasObeyed() {
+        replaceRootAndLoseBothSteps();
+        String obeyed = order(1);
+        String declined = order(2);
         handOver();
         assertThat(statusesOnTheSurvivor(ROOT_KEY, obeyed, declined)).containsExactly(401, 200, 401);
     }
 
     @Test
-    void norIfTwoOrdersThatExpectedOneCountAreBothObeyed() {
-        String rescue = order(replaceRootAndLoseBothSteps(), 1);
+    void theRescueKeyWorksIfTwoOrdersThatExpectedOneCountAreBothObeyed() {
+        replaceRootAndLoseBothSteps();
+        String rescue = order(1);
         ledger.force(0);
         handOver();
         assertThat(statusesOnTheSurvivor(ROOT_KEY, rescue)).containsExactly(401, 200);
     }
 
     @Test
-    @ExpectedToFail(value = "all that survives is as if root had never been revoked", withExceptions = AssertionError.class)
-    void norIfTheOperatorThenGivesTheCommandTheRevokedKey() {
-        replaceRootAndLoseBothSteps();
-        rescueByAnOperatorWith(ROOT_KEY);
-        assertThat(statusesOnTheSurvivor(ROOT_KEY)).containsExactly(401);
-    }
-
-    @Test
     void theOtherKeysGoOnIfEnoughShardsHaveLostNothing() throws InterruptedException {
         List<Answer> keys = twoKeysThatTheSurvivorKnows();
         revokeAndLoseThat(lost, ROOT_KEY, keys.getFirst().text("id"), 0);
+        String rescue = rescue();
         try (TestNode node = new TestNode(ledger, survivor)) {
             assertThat(keys).map(key -> status(node, key.text("secret"))).containsExactly(401, 200);
+            assertThat(List.of(status(node, ROOT_KEY), status(node, rescue))).containsExactly(200, 401);
             while (node.get("/v1/api_keys").body().contains(keys.getFirst().text("id")))
                 Thread.sleep(50);
             ledger.down().add(1);
@@ -196,7 +178,6 @@ class KeysAfterLossTest extends KeyLossRig {
         synchronized (ledger) {
             stores.getFirst().put(Table.REGISTERS, TABLE, rivals);
         }
-        loseRegister(KeyReview.REGISTER);
         try (TestNode node = new TestNode(ledger, Files.createDirectory(lost.resolve("rival")))) {
             assertThat(status(node, key.text("secret"))).isEqualTo(401);
         }

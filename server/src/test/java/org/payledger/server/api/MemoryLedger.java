@@ -46,7 +46,6 @@ public class MemoryLedger {
     private final Map<Integer, Integer> forcedQuorums = new ConcurrentHashMap<>();
     private volatile int clusterVersion = Gateway.ALL_SWITCHED_ON;
     private volatile int largestReply;
-    private volatile boolean repaired;
     private long aheadMicros;
     private long run = 1;
     private RuleVersion version = RuleVersion.LATEST;
@@ -114,11 +113,6 @@ public class MemoryLedger {
             @Override
             public CompletableFuture<List<Integer>> nodesThatMayKeepRoot() {
                 return CompletableFuture.completedFuture(nodesWithRoot);
-            }
-
-            @Override
-            public CompletableFuture<Boolean> firstShardHasOneCopy() {
-                return CompletableFuture.completedFuture(!repaired);
             }
 
             @Override
@@ -212,11 +206,6 @@ public class MemoryLedger {
 
     int forcedQuorums(int shard) {
         return forcedQuorums.getOrDefault(shard, 0);
-    }
-
-    /** Says that the shards that were forced have all their copies again. */
-    void repair() {
-        repaired = true;
     }
 
     /** Tells a shard that its quorum has been forced. What it has lost is up to the caller. */

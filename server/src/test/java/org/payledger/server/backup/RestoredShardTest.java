@@ -20,7 +20,6 @@ import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.Stopwatch;
 import org.payledger.ledger.store.Table;
-import org.payledger.server.auth.KeyReview;
 import org.payledger.server.auth.KeyTable;
 import org.payledger.server.auth.Rescue;
 import org.payledger.storage.DurableStore;
@@ -79,7 +78,7 @@ final class RestoredShardTest {
         byte[] table = new KeyTable(List.of(), List.of(), List.of(), List.of(), 1).encode();
         try (DurableStore store = open("old")) {
             enter(store, LAST_ENTRY);
-            Map.of(KeyReview.REGISTER, afterOne, Rescue.REGISTER, afterOne, KeyTable.REGISTER, table).forEach((name,
+            Map.of(Rescue.REGISTER, afterOne, KeyTable.REGISTER, table).forEach((name,
                     value) -> store.put(Table.REGISTERS, RowKeys.register(name), codec.encode(new Register(2, value))));
             store.export(cut).join();
         }
@@ -89,7 +88,6 @@ final class RestoredShardTest {
             store.restore(cut);
             Function<String, Register> read = name -> codec
                     .decode(requireNonNull(store.get(Table.REGISTERS, RowKeys.register(name))));
-            assertThat(read.apply(KeyReview.REGISTER).value()).isEqualTo(KeyReview.none());
             assertThat(KeyTable.of(read.apply(KeyTable.REGISTER)).reviewed()).isZero();
             assertThat(store.get(Table.REGISTERS, RowKeys.register(Rescue.REGISTER))).isNull();
         }

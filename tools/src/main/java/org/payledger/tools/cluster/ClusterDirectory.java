@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Consensus;
 import org.payledger.net.Address;
-import org.payledger.server.auth.ApiKey;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Member;
@@ -66,33 +65,6 @@ public record ClusterDirectory(Path root) {
         } catch (JacksonException _) {
             throw new CommandFailure(accessFile() + " is not as `payledger init` wrote it");
         }
-    }
-
-    /**
-     * If the key with this id is the one in {@code cluster.json}, notes that a forced quorum must not take it to be in use. Returns
-     * whether that is new.
-     */
-    public boolean noteRevocation(String id) throws IOException {
-        if (!holdsCluster() || !id.equals(idOf(access().apiKey())) || hasNotedRevocationOf(access().apiKey()))
-            return false;
-        ConfigFiles.writePrivately(revokedKey(), id);
-        return true;
-    }
-
-    public void forgetRevocation() throws IOException {
-        Files.deleteIfExists(revokedKey());
-    }
-
-    boolean hasNotedRevocationOf(String key) throws IOException {
-        return Files.exists(revokedKey()) && Files.readString(revokedKey()).equals(idOf(key));
-    }
-
-    private static String idOf(String key) {
-        return ApiKey.idOf(Secrets.hash(key));
-    }
-
-    private Path revokedKey() {
-        return root.resolve("revoked-key");
     }
 
     /** The numbers of the nodes whose directories are here. */

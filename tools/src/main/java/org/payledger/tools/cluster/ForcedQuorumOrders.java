@@ -1,5 +1,7 @@
 package org.payledger.tools.cluster;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -37,6 +39,7 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
 
     private final NodeDirectory directory;
     private final int node;
+    private final Map<Integer, Address> overrides;
     private final ClusterMap map;
     private final @Nullable String operatorsMap;
     private final List<Integer> named;
@@ -49,6 +52,7 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
             List<Integer> shards, List<Integer> named) throws IOException {
         this.directory = directory;
         this.node = node;
+        overrides = requireNonNullElse(directory.readConfig().peerOverrides(), Map.of());
         this.map = map;
         this.operatorsMap = operatorsMap;
         this.named = named;
@@ -93,7 +97,7 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
         List<Integer> gone = orders.gone();
         if (map.clusterVersion() == ClusterVersions.FIRST) orders.warnOfFinalizing(gone, say);
         Integer firstShardForced = orders.forcedBefore.get(0);
-        if (firstShardForced != null) say.accept(RescueKey.leaveWith(directory, firstShardForced, mapFile));
+        if (firstShardForced != null) say.accept(RescueKey.leaveWith(directory, firstShardForced));
         if (noteOrder(directory)) RepeatedOrders.give(orders);
         else
             orders.order(gone, Duration.ZERO);
@@ -140,7 +144,7 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
 
     /** Those that are not seen to have stopped. A node that has been removed counts as gone even while its ports are open. */
     static List<Integer> silent(List<Member> nodes) throws InterruptedException {
-        return Liveness.of(nodes).entrySet().stream().filter(seen -> seen.getValue() != Liveness.STOPPED)
+        return Liveness.of(nodes, Map.of()).entrySet().stream().filter(seen -> seen.getValue() != Liveness.STOPPED)
                 .map(Map.Entry::getKey).toList();
     }
 
@@ -150,7 +154,8 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
         Address own = map.member(node).peer();
         return gone(map.members().stream().filter(member -> member.id() != node)
                 .map(member -> member.listensAt(own) ? member.with(Member.State.REMOVED) : member).toList(),
-                forcedBefore.keySet().stream().flatMap(shard -> map.holdersOf(shard).stream()).toList(), named);
+                forcedBefore.keySet().stream().flatMap(shard -> map.holdersOf(shard).stream()).toList(), named,
+                overrides);
     }
 
     @Override
@@ -196,10 +201,11 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
      *
      * @param named the nodes that the operator says are down for good
      */
-    static List<Integer> gone(List<Member> others, List<Integer> holders, List<Integer> named)
+    static List<Integer> gone(List<Member> others, List<Integer> holders, List<Integer> named,
+            Map<Integer, Address> overrides)
             throws InterruptedException {
         Map<Integer, Liveness> seen = Liveness
-                .of(others.stream().filter(member -> member.state() != Member.State.REMOVED).toList());
+                .of(others.stream().filter(member -> member.state() != Member.State.REMOVED).toList(), overrides);
         List<Integer> alive = sorted(named.stream().filter(other -> seen.get(other) == Liveness.RUNNING));
         if (!alive.isEmpty()) {
             throw new CommandFailure("the nodes " + alive + " are not gone, since their peer ports take connections."

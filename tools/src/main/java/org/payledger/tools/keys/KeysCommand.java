@@ -1,6 +1,5 @@
 package org.payledger.tools.keys;
 
-import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -12,13 +11,10 @@ import org.payledger.server.auth.Secrets;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Output;
-import org.payledger.tools.cluster.ClusterDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
 
 /** {@code payledger keys}. */
@@ -26,9 +22,6 @@ import tools.jackson.databind.JsonNode;
 public final class KeysCommand {
     private static final String PATH = "/v1/api_keys";
     private static final String ID = "As listed: key_ and 16 digits.";
-
-    @Spec
-    private CommandSpec spec;
 
     private record Revoked(String id, boolean enabled) {}
 
@@ -54,12 +47,10 @@ public final class KeysCommand {
 
     @Command(description = "Revoke a key. When this ends, every node refuses it.")
     void revoke(@Parameters(paramLabel = "ID", description = ID) String id, @Mixin ClusterOptions cluster,
-            @Mixin Output output) throws IOException {
-        boolean noted = note(id, cluster);
+            @Mixin Output output) {
         try {
             output.fields(cluster.client().delete(pathOf(id), "id", "role"));
         } catch (LedgerException e) {
-            if (noted && isSureRefusal(e)) new ClusterDirectory(cluster.directory()).forgetRevocation();
             // A key that has revoked itself gets a 401 when it asks again, which says whether every node is bound.
             boolean own = id.equals(ApiKey.idOf(Secrets.hash(cluster.apiKey())));
             if (!own || !e.problem().detail().contains(ApiKeys.REVOKED)) throw e;
@@ -70,22 +61,6 @@ public final class KeysCommand {
                         CommandFailure.UNKNOWN);
             }
             output.fields(new Revoked(id, false));
-        }
-    }
-
-    /** The note is true if the request was refused because that very key has been revoked. */
-    private static boolean isSureRefusal(LedgerException e) {
-        return !e.retryable() && !e.problem().detail().contains(ApiKeys.REVOKED);
-    }
-
-    /** It comes first, since a revocation may hold though its answer is lost. No file may stand in a revocation's way. */
-    private boolean note(String id, ClusterOptions cluster) {
-        try {
-            return new ClusterDirectory(cluster.directory()).noteRevocation(id);
-        } catch (IOException | CommandFailure e) {
-            spec.commandLine().getErr().println("Cannot note the revocation beside cluster.json (" + e.getMessage()
-                    + "). If that file holds this key, put another in it.");
-            return false;
         }
     }
 

@@ -6,6 +6,7 @@ import static org.payledger.tools.backup.ReleaseArchive.LOAD_CURRENCY;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,8 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +61,8 @@ class EarlierReleasesTest {
         LocalCluster cluster = new LocalCluster(root.resolve("cluster"));
         try {
             List<URI> urls = startOnFreePorts(cluster);
+            if (file.getFileName().toString().matches("0\\.[34]\\.0-stopped.zip"))
+                turnKeysOnAfterAnOldForcedQuorum(cluster, urls, archive);
             assertHolds(urls, archive.apiKey(), archive);
             assertThat(statusOf(urls, archive.revokedApiKey())).isEqualTo(401);
             LedgerClient admin = client(urls, cluster.apiKey());
@@ -103,6 +108,21 @@ class EarlierReleasesTest {
         String own = ApiKey.idOf(Secrets.hash(cluster.nodes().apiKey()));
         assertThat(cluster.run("keys", "revoke", own)).contains(own);
         assertThat(cluster.run("keys", "revoke", own)).contains(own);
+    }
+
+    /** These releases did not review the keys when they forced shard 0. This one does, and a node leaves an admin key in a file. */
+    private static void turnKeysOnAfterAnOldForcedQuorum(LocalCluster cluster, List<URI> urls, ReleaseArchive archive)
+            throws Exception {
+        assertThat(statusOf(urls, archive.apiKey())).isEqualTo(401);
+        String url = urls.getFirst().toString();
+        Matcher hint = Pattern.compile("in the file (\\S+) on node (\\d+)").matcher("");
+        while (!hint.reset(TestCluster.command("keys", "list", "--url", url, "--api-key", cluster.apiKey()).err())
+                .find())
+            Thread.sleep(100);
+        String rescue = Files
+                .readString(cluster.directory(Integer.parseInt(hint.group(2))).root().resolve(hint.group(1))).strip();
+        for (String key : List.of(cluster.apiKey(), archive.apiKey()))
+            client(urls, rescue).post("/v1/api_keys/" + ApiKey.idOf(Secrets.hash(key)) + "/enable", Map.of());
     }
 
     /** The recorded ports may be taken, so the nodes listen elsewhere and are told where to dial each other. */

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,11 +88,21 @@ class ForcedQuorumOrdersTest {
         assertNeedsTheOperatorsWord(listening.getLocalPort(), listening.getLocalPort());
     }
 
+    @Test
+    void aNodeThatAnswersOnlyAtItsOverrideNeedsTheOperatorsWord() throws InterruptedException {
+        List<Member> node = List.of(node(refusing.getLocalPort(), refusing.getLocalPort()));
+        Map<Integer, Address> overrides = Map.of(1, node(refusing.getLocalPort(), listening.getLocalPort()).peer());
+        assertThatThrownBy(() -> ForcedQuorumOrders.gone(node, NODE, List.of(), overrides))
+                .hasMessageContaining("name them with --gone");
+        assertThat(ForcedQuorumOrders.gone(node, NODE, NODE, overrides)).isEqualTo(NODE);
+        assertThat(ForcedQuorumOrders.gone(node, NODE, List.of(), Map.of(1, node.getFirst().peer()))).isEqualTo(NODE);
+    }
+
     /** The ports of a paused process still take connections. */
     @Test
     void aRemovedNodeThatIsPausedIsGoneAndSilent() throws InterruptedException {
         Member paused = node(refusing.getLocalPort(), listening.getLocalPort()).with(Member.State.REMOVED);
-        assertThat(ForcedQuorumOrders.gone(List.of(paused), List.of(), List.of())).isEqualTo(NODE);
+        assertThat(ForcedQuorumOrders.gone(List.of(paused), List.of(), List.of(), Map.of())).isEqualTo(NODE);
         assertThat(ForcedQuorumOrders.silent(List.of(paused))).isEqualTo(NODE);
         assertThat(ForcedQuorumOrders.silent(List.of(node(refusing.getLocalPort(), refusing.getLocalPort()))))
                 .isEmpty();
@@ -104,7 +115,7 @@ class ForcedQuorumOrdersTest {
     }
 
     private static List<Integer> gone(int httpPort, int peerPort, List<Integer> named) throws InterruptedException {
-        return ForcedQuorumOrders.gone(List.of(node(httpPort, peerPort)), NODE, named);
+        return ForcedQuorumOrders.gone(List.of(node(httpPort, peerPort)), NODE, named, Map.of());
     }
 
     private static Member node(int httpPort, int peerPort) {

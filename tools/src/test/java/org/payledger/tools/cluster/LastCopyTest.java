@@ -52,7 +52,9 @@ class LastCopyTest {
             assertThat(force(nodes).err()).contains("name it with --map");
 
             Files.move(dir.resolve("cluster.json"), root.resolve("cluster.json"));
-            assertThat(force(nodes, "--map", map.toString()).status()).isZero();
+            TestCluster.Run forced = force(nodes, "--map", map.toString());
+            assertThat(forced.status()).as(forced.err()).isZero();
+            cluster.turnRootOn(TestCluster.keyIn(forced.out()));
             assertThat(cluster.run("keys", "list", "--timeout", "120")).contains("root");
             shoppers.verify(survivor);
             while (!MapAnswers.parse(survivor.get("/v1/cluster")).holdersOf(0).contains(2))
@@ -74,6 +76,7 @@ class LastCopyTest {
 
             TestCluster.Run forced = force(nodes);
             assertThat(forced.status()).as(forced.err()).isZero();
+            cluster.turnRootOn(TestCluster.keyIn(forced.out()));
             cluster.awaitStatus(status -> status.path("shards").path(0).path("leader").asInt(-1) == 2);
         }
     }

@@ -1,10 +1,9 @@
 package org.payledger.tools.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.payledger.tools.cluster.TestCluster.keyIn;
 
 import java.nio.file.Path;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,12 +24,10 @@ class RescueKeyTest {
             String root = ApiKey.idOf(Secrets.hash(nodes.apiKey()));
             assertThat(TestCluster.command("keys", "revoke", root, "--dir", dir.toString()).err())
                     .contains("last_admin_key");
-            assertThat(new ClusterDirectory(dir).hasNotedRevocationOf(nodes.apiKey())).isFalse();
             nodes.kill(2);
             String admin = keyIn(cluster.run("keys", "create", "ops", "--role", "admin", "--timeout", "120"));
             TestCluster.command("keys", "revoke", root, "--dir", dir.toString(), "--api-key", admin, "--timeout", "5");
             assertThat(cluster.run("keys", "list", "--api-key", admin)).doesNotContain(root);
-            assertThat(new ClusterDirectory(dir).hasNotedRevocationOf(nodes.apiKey())).isTrue();
             nodes.kill(0);
             nodes.kill(1);
             cluster.restartUntilItListens(2);
@@ -38,14 +35,9 @@ class RescueKeyTest {
             String rescue = keyIn(TestCluster.command("cluster", "force-quorum", "--dir",
                     nodes.directory(2).root().toString(), "--accept-data-loss", "0").out());
             // What a second command leaves that comes between the forced quorum and the handing over of the key.
-            RescueKey.leaveWith(nodes.directory(2), 1, null);
+            RescueKey.leaveWith(nodes.directory(2), 1);
             assertThat(cluster.run("keys", "list", "--api-key", rescue, "--timeout", "120")).contains("rescue");
             assertThat(TestCluster.command("keys", "list", "--dir", dir.toString()).err()).contains("is off");
         }
-    }
-
-    private static String keyIn(String output) {
-        return Pattern.compile("plk_[0-9a-f]{48}").matcher(output).results().map(MatchResult::group).findFirst()
-                .orElseThrow(() -> new AssertionError("no key in: " + output));
     }
 }

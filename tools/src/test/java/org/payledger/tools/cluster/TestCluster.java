@@ -10,9 +10,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.payledger.client.ClientBuilder;
 import org.payledger.client.LedgerClient;
+import org.payledger.server.auth.ApiKey;
+import org.payledger.server.auth.Secrets;
 import org.payledger.tools.Main;
 import tools.jackson.databind.JsonNode;
 
@@ -85,6 +89,17 @@ public record TestCluster(LocalCluster nodes) implements AutoCloseable {
             if (test.test(status)) return status;
             Thread.sleep(100);
         }
+    }
+
+    /** The first API key in what a command has printed. */
+    public static String keyIn(String output) {
+        return Pattern.compile("plk_[0-9a-f]{48}").matcher(output).results().map(MatchResult::group).findFirst()
+                .orElseThrow(() -> new AssertionError("no key in: " + output));
+    }
+
+    /** Does what an operator must after a forced quorum of shard 0, and waits for that shard meanwhile. */
+    public void turnRootOn(String rescueKey) {
+        run("keys", "enable", ApiKey.idOf(Secrets.hash(nodes().apiKey())), "--api-key", rescueKey, "--timeout", "120");
     }
 
     @Override

@@ -17,9 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.server.auth.KeyReview;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.cluster.SlotMove;
@@ -99,21 +97,6 @@ final class ForcedMapTest {
 
             script.change(3, map -> map.draining(caller));
             script.awaitWell();
-        }
-    }
-
-    @Test
-    void theKeysAreMarkedForReviewBeforeShardZeroHasASecondCopy() {
-        try (var script = new Script(1)) {
-            script.kill(0, 1);
-            script.force(2, 0);
-            script.start(0, 1);
-            script.awaitWell();
-            var mark = new CompletableFuture<Register>();
-            script.node(2).enter(script.cluster.scheduler.random(),
-                    gateway -> gateway.register(KeyReview.REGISTER).thenAccept(mark::complete));
-            script.cluster.demand("the register", mark::isDone);
-            assertThat(mark.join().version()).isPositive();
         }
     }
 

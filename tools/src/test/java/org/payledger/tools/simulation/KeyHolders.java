@@ -100,11 +100,6 @@ final class KeyHolders {
         }
 
         @Override
-        public CompletableFuture<Boolean> firstShardHasOneCopy() {
-            return completedFuture(false);
-        }
-
-        @Override
         public CompletableFuture<ApiKey> leaveRescueKey() {
             throw new AssertionError("root is never revoked here");
         }

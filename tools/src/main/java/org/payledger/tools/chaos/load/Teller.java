@@ -55,6 +55,11 @@ public final class Teller implements AutoCloseable {
         return send(client, node, request);
     }
 
+    /** The same, with another API key than the settings have. */
+    public Reply unrecorded(int node, Request request, String apiKey) {
+        return send(keyless, node, request.withHeader("Authorization", "Bearer " + apiKey));
+    }
+
     private static Reply send(LoadClient through, int node, Request request) {
         var reply = new CompletableFuture<Reply>();
         through.sendTo(node, request, response -> reply.complete(HttpCaller.reply(response)));

@@ -1,12 +1,15 @@
 package org.payledger.tools.chaos.scenario;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Runs {@code payledger} commands as an operator would, each in its own process, and keeps what they print in a log. */
@@ -20,6 +23,16 @@ record Commands(Path log) {
                 "-cp", System.getProperty("java.class.path"), "org.payledger.tools.Main");
         return new ProcessBuilder(Stream.concat(java, arguments.stream()).toList()).redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile())).start();
+    }
+
+    /** The API keys that the commands have printed so far. */
+    List<String> printedKeys() {
+        try {
+            return Pattern.compile("plk_[0-9a-f]{48}").matcher(Files.readString(log)).results().map(MatchResult::group)
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Runs a command that must succeed. */

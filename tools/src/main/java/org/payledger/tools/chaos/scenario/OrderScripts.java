@@ -157,8 +157,10 @@ record OrderScripts(Stage stage, Testbed bed) {
             order(node);
             for (long end = System.nanoTime() + TO_TAKE_EFFECT.toNanos(); System.nanoTime() < end;) {
                 JsonNode shards = stage.status(node).path("shards");
-                if (!shards.isEmpty() && shards.valueStream().allMatch(shard -> shard.path("leader").isNumber()))
+                if (!shards.isEmpty() && shards.valueStream().allMatch(shard -> shard.path("leader").isNumber())
+                        && stage.acceptsRoot(node)) {
                     return;
+                }
                 Thread.sleep(200);
             }
         }

@@ -23,6 +23,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.server.auth.ApiKey;
+import org.payledger.server.auth.Secrets;
 import org.payledger.tools.chaos.check.Checker;
 import org.payledger.tools.chaos.check.Findings;
 import org.payledger.tools.chaos.fault.Testbed;
@@ -213,10 +215,23 @@ public final class Stage implements AutoCloseable {
         }
     }
 
-    /** What a node says of the cluster, or nothing if it cannot say. */
+    /** What a node says of the cluster, or nothing if it cannot say. An operator who finds the root key off turns it on. */
     JsonNode status(int node) {
         Reply reply = teller.unrecorded(node, Request.get("/v1/status"));
+        if (reply.status() == 401) turnRootOn(node);
         return reply.succeeded() ? reply.as(JsonNode.class) : MissingNode.getInstance();
+    }
+
+    /** A node shows its status to the root key even before it knows whether that is still on. */
+    boolean acceptsRoot(int node) {
+        return teller.unrecorded(node, Request.get("/v1/api_keys")).succeeded();
+    }
+
+    /** A forced quorum turns the API keys off. This tries each key that an order has printed, as the manual says. */
+    private void turnRootOn(int node) {
+        String root = ApiKey.idOf(Secrets.hash(bed.cluster().apiKey()));
+        for (String rescue : commands.printedKeys())
+            teller.unrecorded(node, Request.post("/v1/api_keys/" + root + "/enable", new byte[0]), rescue);
     }
 
     /** The nodes that this one lists as caught up on every shard. */
