@@ -1,4 +1,4 @@
-# `reconcile` takes every open dispute as booked (open)
+# `reconcile` takes every open dispute as booked
 
 **Found by** a model, as a lead. Its fixer showed it on a real node. It rests on a guess of what Stripe sends and books.
 
@@ -15,7 +15,9 @@ prevention, or between the reopening and its withdrawal. Both passed if the edge
 | A dispute that was later wholly reinstated may never have been booked | 27 | 66 |
 | A reopening may be booked up to `--lateness` after its news | 27 | 69 |
 
-No fix within `reconcile` is possible. A first report with no row is right if nothing was withdrawn yet, and a second that lacks that withdrawal is right if it was. A judge that passes every right report passes both, and so a row that no report has.
-The second excuse would be no weaker than that of a first opening, but each such row is found today. A fix must carry through the notice, the journal and the feed whether Stripe has withdrawn the money.
+No excuse can be right. A first report with no row is right if nothing was withdrawn yet, and a second that lacks that withdrawal is right if it was. A judge that passes every right report passes both, and so a row that no report has.
+The second excuse would be no weaker than that of a first opening, but each such row is found today.
 
-**Tests.** `JudgeTest.itMayBeOpenAtTheEdgeWithNothingWithdrawn` is expected to fail. The one before it has the edge that passes, and the one after it guards against both excuses.
+**Fix.** Such a dispute is [undecided](../three-verdicts.md).
+
+**Tests.** `JudgeTest.aDisputeThatIsOpenAtTheEdgeWithNothingWithdrawnIsUndecided` and the one after it.

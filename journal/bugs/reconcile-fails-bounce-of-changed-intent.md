@@ -1,4 +1,4 @@
-# `reconcile` fails a right report of a bounce whose intent was given another amount (open)
+# `reconcile` fails a right report of a bounce whose intent was given another amount
 
 **Found by** the tester of the last fixes, a model.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The intent's present amount is taken for the charge's, and [a failure's row must now have that amount](reconcile-passes-cancelling-charge-rows.md).
 
-**Why it stays.** Undoing that check would pass false rows in silence, which is worse than a false alarm. Accepting any amount that a fact gave would help only if the debit was first heard of as pending, and was not tried.
+**Fix.** A failure may have any amount that a fact gave for its charge. If only the failure gave one, another amount is [undecided](../three-verdicts.md).
 
-**Test.** `JudgeTest.thoughItsIntentHasSinceBeenRaised`, which is expected to fail.
+**Test.** `JudgeTest.aBounceThatWasStoredWithItsIntentsLaterAmountDoesNotDiffer`.

@@ -1,4 +1,4 @@
-# Right books failed `reconcile` when a charge's news was overtaken at an edge (partly open)
+# Right books failed `reconcile` when a charge's news was overtaken at an edge
 
 **Found by** the tester of connectors, a model, in 5 of about 2,900 random stories.
 
@@ -10,10 +10,8 @@
 
 **Test.** `JudgeTest.aChargeMayOvertakeTheFailureBeforeItAtAnEdge`.
 
-**What stays.** The overtaken capture (`soMayACaptureTheOneBeforeIt`, which is expected to fail). One run over both periods is right.
+**What was tried for captures.** An excuse for any part of a total that was heard of at an edge. It passed the right reports, and also those with a wrong amount, or a missing or repeated row, so it was dropped.
 
-**What was tried.** An excuse for any part of a total that was heard of at an edge. It passed the right reports, and also those with a wrong amount, or a missing or repeated row, so it was dropped.
-
-No fix within `reconcile` is possible. On a real node, captures of 50.00 and 25.00 whose events came out of order left the same facts as one of 75.00.
+No excuse can be right. On a real node, captures of 50.00 and 25.00 whose events came out of order left the same facts as one of 75.00.
 So 49.99 is a right first report, of a day that 25.01 follows, and 25.00 is a right second one. A judge that passes every right report passes those two together, and a cent is lost.
-`capturesThatDoNotAddUpFailOneOfTheirReports` guards against that. A fix needs the ledger to keep a total that was overtaken.
+So the overtaken capture is [undecided](../three-verdicts.md), and one run over both periods decides (`aCaptureThatTheNextOvertookAtAnEdgeIsUndecided`).

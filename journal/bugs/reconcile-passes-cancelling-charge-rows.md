@@ -1,4 +1,4 @@
-# `reconcile` passed a charge's rows that cancel, whatever their amount or period (partly open)
+# `reconcile` passed a charge's rows that cancel, whatever their amount or period
 
 **Found by** the tester of the fixes to reconcile, a model.
 
@@ -12,6 +12,5 @@
 
 **Cost.** A charge and its failure now differ if the ledger heard of both more than `--lateness` after `--to`, as a refund's rows do.
 
-**What stays.** A smaller release can cancel a false row (`norDoesASmallerOneHideAFalseRow`). The ledger does not hear of releases, and with no live report of several captures at hand, a closer bound might fail right reports.
-A failure's period is not checked unless the ledger and each row name the charge, nor its amount unless the ledger was told the charge's id and amount (`rowsThatCancelAreCheckedThoughTheirChargeHasNoId`).
-Without ids, a failure that was heard of first leaves no step, and several attempts cannot be told apart. Both tests are expected to fail, and no fix was tried for either.
+**Second fix.** A smaller release could still cancel a false row, and a failure was not checked unless its charge had an id. Each release and failure now needs a step that accounts for it, or is
+[undecided](../three-verdicts.md) (`aReleaseThatNoCaptureAccountsForIsUndecided`, `rowsThatCancelAreCheckedThoughTheirChargeHasNoId`).

@@ -9,9 +9,7 @@
 **Fix.** Rows match in turns only if they leave over no failure that the ledger heard of within `--lateness` after `--to`.
 That alone failed on a real node, where a payment that matched the period's own facts was never judged on later ones. A payment with a `refund_failure` row is now judged on its timeline, which costs a look-up.
 
-**Tests.** `JudgeTest.itsReturnIsNotAlsoTheFailureThatWasHeardOfJustAfterThePeriod` and `ReconcileTest.aRefundsReturnIsJudgedByNewsFromAfterThePeriodToo`.
+**Tests.** `JudgeTest.aRefundsReturnIsNotAlsoTheFailureThatWasHeardOfJustAfterThePeriod` and `ReconcileTest.aRefundsReturnIsJudgedByNewsFromAfterThePeriodToo`.
 
-**Cost.** The same rows are right if the refund does fail once more just after `--to`, and they now differ (`itMayFailForGoodJustAfterThePeriod`). One report cannot tell the two apart. One run over both periods can.
-
-**What stays.** The tester found two older false alarms, for which no fix was tried. A report that begins with the return of a refund that was heard of just after `--from` is also one that lacks its payout
-(`itsFirstPayoutMayBeHeardOfJustAfterTheStart`). Rows that share a second have no order (`twoOfItsRowsMayShareASecond`). All three tests are expected to fail.
+**Cost.** The same rows are right if the refund does fail once more just after `--to`. One report cannot tell the two apart, so they are [undecided](../three-verdicts.md). So are a report that begins with the return of a refund
+that was heard of just after `--from`, and rows that share a second.

@@ -1,4 +1,4 @@
-# `reconcile` takes every charge that is under way as booked (partly open)
+# `reconcile` takes every charge that is under way as booked
 
 **Found by** a tester, a model, as a lead. It was shown on the judge alone, since no live account's report is at hand.
 
@@ -10,10 +10,10 @@
 
 **Test.** `JudgeTest.aSlowChargeMayBeBookedInALaterPeriodIfItsRowIsDatedThere`.
 
-**What stays.** The first period still calls the charge missing (`itIsNotMissingFromThePeriodInWhichItBegan`, which is expected to fail), and so does the period in which one fails that was never booked.
+**The first period** still called the charge missing, and so did the period in which one failed that was never booked.
 
 **What was tried.** An excuse for a charge that has no row and is still under way at `--to`. In a sweep over three periods it passed 284 more right sets of reports, and 622 more that lack a row, so it was dropped.
 
-No fix within `reconcile` is possible. On a real node, a pending charge left the same facts with a balance transaction as without one. A first report with no row is right if the charge is booked late,
+No excuse can be right. On a real node, a pending charge left the same facts with a balance transaction as without one. A first report with no row is right if the charge is booked late,
 and a second with no row is right if it was booked at once. A judge that passes every right report passes both, and so a charge that Stripe never paid. The same holds for a bounce, since a debit that was never booked has no rows.
-`aSlowChargeThatNoReportHasFailsOneOfThem` guards against that. A fix must carry the charge's balance transaction through the notice, the journal and the feed.
+So the charge is [undecided](../three-verdicts.md) there (`aSlowChargeWithNoRowIsUndecidedInThePeriodInWhichItBegan`).

@@ -9,7 +9,7 @@ import org.payledger.tools.reconcile.Clue.Part;
 import org.payledger.tools.reconcile.Clue.Place;
 
 /**
- * A part on which the two sides disagree, or agree only with an excuse.
+ * A part on which the two sides disagree, may disagree, or agree only with an excuse.
  *
  * @param payment the payment's id, or whatever the report has in its place
  * @param report the part's net in the report
@@ -24,8 +24,14 @@ record Difference(Finding finding, String payment, Part part, String subject, @N
 
     enum Finding {
         MISSING_IN_LEDGER, MISSING_IN_REPORT, DIFFERS,
+        /** The report is right in one history that the facts allow, and wrong in another. */
+        UNDECIDED,
         /** It is named, so that it can be looked for in the neighbouring report, and is no mismatch. */
-        EXCUSED
+        EXCUSED;
+
+        boolean isMismatch() {
+            return this != UNDECIDED && this != EXCUSED;
+        }
     }
 
     /** In minor units; outflows are negative. */

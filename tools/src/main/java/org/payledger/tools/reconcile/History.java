@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.payledger.client.model.Net;
@@ -20,6 +21,7 @@ import org.payledger.tools.reconcile.Clue.Made;
 import org.payledger.tools.reconcile.Clue.News;
 import org.payledger.tools.reconcile.Clue.Part;
 import org.payledger.tools.reconcile.Clue.Row;
+import org.payledger.tools.reconcile.Story.Basis;
 
 /**
  * One payment's clues, sorted into the stories of its parts. It works out what the processor should hold from the facts
@@ -30,31 +32,16 @@ final class History {
 
     private record Name(Part part, String subject) {}
 
-    /** What is known of one of the processor's attempts to collect. */
-    private static final class Charge {
-        final Story story = Story.ofAttempt();
-        long claimed;
-        long captured;
-        boolean collected;
-        boolean failed;
-        long ended = Long.MAX_VALUE;
-    }
-
-    /** @param ended when the ledger first heard that it was collected or had failed */
-    record Attempt(Story story, long ended) {}
-
     final Made made;
 
     private final Map<Name, Story> stories = new LinkedHashMap<>();
     /** Refunds by the ledger's ids that they have borne, where the processor has another. A label may be corrected. */
     private final Map<String, Set<Story>> labelled = new LinkedHashMap<>();
-    /** By id. The ledger's own notifications name none. */
-    private final Map<String, Charge> charges = new HashMap<>();
+    /** Each attempt's own story, by its id. The ledger's own notifications name none. */
+    private final Map<String, Story> charges = new TreeMap<>();
+    /** All attempts together. */
     private final Story charge = story(Part.CHARGE, "");
-    private final Story chargeAsBooked = new Story(Part.CHARGE, "");
-    /** The charges that the report has rows for. */
-    private final Set<String> booked;
-    /** Those of them that the ledger has never heard of, if it knows the id of each that it has. */
+    /** The report's charges that the ledger has never heard of, if it knows the id of each that it has. */
     private final Set<String> unheardOf;
     private long posted;
     /** The earliest time at which the processor may have booked anything. */
@@ -65,7 +52,6 @@ final class History {
         this.made = made;
         posted = made.amount();
         earliest = made.time();
-        booked = rows.stream().map(Row::source).filter(source -> !source.isEmpty()).collect(Collectors.toSet());
         facts.forEach(this::post);
         // Any connected account can happen to use the payment's key.
         Set<String> trusted = facts.stream().filter(Learned::trusted).map(Learned::account).collect(Collectors.toSet());
@@ -75,23 +61,16 @@ final class History {
                 .filter(source -> areNamed() && !source.isEmpty() && !charges.containsKey(source))
                 .collect(Collectors.toSet());
         rows.forEach(row -> storyOf(row, carriers).rows.add(row));
-        chargeAsBooked.rows.addAll(charge.rows);
         charges.forEach((id, one) -> charge.rows.stream().filter(row -> row.source().equals(id))
-                .forEach(one.story.rows::add));
+                .forEach(one.rows::add));
         pairByAmount();
     }
 
-    /** The charge's story, with the booking of each reported debit that the ledger first heard of as failed. */
-    Story chargeAsBooked() {
-        return chargeAsBooked;
-    }
-
-    /** The charge's story apart for each attempt, or none unless each row and fact names its own. */
-    List<Attempt> attempts() {
-        return areNamed() && charge.rows.stream().allMatch(row -> charges.containsKey(row.source()))
-                ? charges.entrySet().stream().sorted(Map.Entry.comparingByKey()).map(Map.Entry::getValue)
-                        .map(one -> new Attempt(one.story, one.ended)).toList()
-                : List.of();
+    /** The stories that must each match if this one is to. A charge's are its attempts', if each row and fact names its own. */
+    Collection<Story> apart(Story story) {
+        return story == charge && areNamed() && charge.rows.stream().allMatch(row -> charges.containsKey(row.source()))
+                ? charges.values()
+                : List.of(story);
     }
 
     Collection<Story> stories() {
@@ -119,30 +98,18 @@ final class History {
         return earliest < time;
     }
 
-    boolean hasFailure() {
-        return charges.values().stream().anyMatch(one -> one.failed);
+    private boolean hasFailure() {
+        return charge.attempts.stream().anyMatch(one -> one.failed);
     }
 
     /** Whether the ledger has heard of a failure that may be that of a row's source. */
     boolean hasFailure(String source) {
-        Charge named = areNamed() ? charges.get(source) : null;
-        return named == null ? hasFailure() : named.failed;
+        Story named = areNamed() ? charges.get(source) : null;
+        return named == null ? hasFailure() : named.attempts.getFirst().failed;
     }
 
-    /**
-     * Whether a row that reverses a charge fits its amount, if the ledger was told that. A failure takes back all that was
-     * booked, and a partial capture releases less than all.
-     */
-    boolean mayHaveReversed(Row row) {
-        boolean failure = row.category() == Category.CHARGE_FAILURE;
-        if (!areNamed() || !(failure || row.category() == Category.PARTIAL_CAPTURE_REVERSAL)) return true;
-        long amount = Math.abs(row.amount());
-        Charge named = charges.get(row.source());
-        return (named == null ? charges.values() : List.of(named)).stream().anyMatch(one -> one.claimed == 0
-                || (failure ? amount == one.claimed || amount == one.captured : amount < one.claimed));
-    }
-
-    private boolean areNamed() {
+    /** Whether the ledger was told the id of each charge. */
+    boolean areNamed() {
         return !charges.isEmpty() && !charges.containsKey("");
     }
 
@@ -174,31 +141,43 @@ final class History {
             case PAYMENT_PROCESSING, PAYMENT_SUCCEEDED, PAYMENT_FAILED -> {
             }
         }
-        if (fact.news() == News.REFUND_REQUESTED) return;
-        boolean first = !charges.containsKey(fact.charge());
-        Charge attempt = charges.computeIfAbsent(fact.charge(), _ -> new Charge());
-        if (first && fact.news() == News.PAYMENT_FAILED && booked.contains(fact.charge())) {
-            chargeAsBooked.moveTo(chargeAsBooked.net() + orWhole(fact.claimed()), fact.time());
-            attempt.story.moveTo(orWhole(fact.claimed()), fact.time());
-        }
-        if (fact.news() != News.PAYMENT_PROCESSING) attempt.ended = Math.min(attempt.ended, fact.time());
-        attempt.claimed = Math.max(attempt.claimed, fact.claimed());
-        attempt.captured = Math.max(attempt.captured, fact.captured());
-        attempt.failed |= fact.news() == News.PAYMENT_FAILED;
-        attempt.collected |= fact.news() != News.PAYMENT_FAILED && fact.news() != News.PAYMENT_PROCESSING;
-        attempt.story.moveTo(attempt.failed ? 0 : amountOf(attempt), fact.time());
+        if (fact.news() != News.REFUND_REQUESTED) learnOfCharge(fact);
+    }
+
+    private void learnOfCharge(Learned fact) {
+        Story own = charges.computeIfAbsent(fact.charge(), id -> {
+            var story = new Story(Part.CHARGE, "");
+            story.attempts.add(new Attempt(id));
+            charge.attempts.addAll(story.attempts);
+            return story;
+        });
+        Attempt attempt = own.attempts.getFirst();
+        boolean fails = fact.news() == News.PAYMENT_FAILED && !attempt.failed;
+        attempt.learn(fact);
         charge.known = true;
-        charge.moveTo(held(true), fact.time());
-        chargeAsBooked.moveTo(charge.net(), fact.time());
+        move(own, attempt.failed ? 0 : amountOf(attempt), attempt, fails, fact.time());
+        move(charge, held(true), attempt, fails, fact.time());
+    }
+
+    private void move(Story story, long net, Attempt cause, boolean fails, long time) {
+        if (fails) {
+            story.fail(cause, orWhole(cause.claimed), net, time);
+        } else if (cause.hasEnded()) {
+            story.moveTo(net, time, cause.captured != 0 && net > story.net() ? Basis.TOTAL : Basis.TOLD, false);
+        } else {
+            story.moveTo(net, time, cause.claimed == 0 && !cause.id.isEmpty() ? Basis.PRESUMED : Basis.TOLD, true);
+        }
+        // A debit that was reported without its id is the one that has ended.
+        if (cause.hasEnded() && story.attempts.stream().allMatch(one -> one.hasEnded() || one.id.isEmpty()))
+            story.settle(time);
     }
 
     /** What the charges have brought in. A processor books a bank debit as soon as it is under way. */
     private long held(boolean withDebitsUnderWay) {
         long named = 0;
         long unnamed = 0;
-        for (Map.Entry<String, Charge> entry : charges.entrySet()) {
-            Charge one = entry.getValue();
-            boolean plain = entry.getKey().isEmpty();
+        for (Attempt one : charge.attempts) {
+            boolean plain = one.id.isEmpty();
             // In the ledger's own notifications, success supersedes failure.
             if ((one.failed && !(plain && one.collected)) || !(one.collected || withDebitsUnderWay)) continue;
             // A debit that was reported without its id is the one that has failed.
@@ -211,7 +190,7 @@ final class History {
         return named == 0 ? unnamed : named;
     }
 
-    private long amountOf(Charge one) {
+    private long amountOf(Attempt one) {
         return orWhole(one.collected ? one.captured : one.claimed);
     }
 

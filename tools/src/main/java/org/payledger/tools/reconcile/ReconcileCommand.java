@@ -34,14 +34,16 @@ import picocli.CommandLine.Parameters;
 /** {@code payledger reconcile}. */
 @Command(name = "reconcile", sortOptions = false, description = {
         "Match a processor's settlement report against the ledger.",
-        "It lists what is missing on either side and what differs, and exits with 4 if anything does. Without --from "
+        "It lists what is missing on either side and what differs, and exits with 4 if anything does. It exits with 3 "
+                + "if nothing does but something is undecided, and says what would decide. Without --from "
                 + "and --to, the report must cover the whole ledger."})
 public final class ReconcileCommand implements Callable<Integer> {
     /** The exit code when the report was read and does not match. */
     public static final int MISMATCH = 4;
     private static final int ROWS_PER_TABLE = 50_000;
 
-    private record Summary(long rows, long missingInLedger, long missingInReport, long differs, long excused,
+    private record Summary(long rows, long missingInLedger, long missingInReport, long differs, long undecided,
+            long excused,
             Map<String, Long> skipped) {}
 
     /** A line of JSON. One that is excused has no finding, so that a program which counts findings counts mismatches. */
@@ -93,14 +95,15 @@ public final class ReconcileCommand implements Callable<Integer> {
             run.run(files, keys);
             summary = new Summary(run.rows(), counts[Finding.MISSING_IN_LEDGER.ordinal()],
                     counts[Finding.MISSING_IN_REPORT.ordinal()], counts[Finding.DIFFERS.ordinal()],
-                    counts[Finding.EXCUSED.ordinal()], run.skipped());
+                    counts[Finding.UNDECIDED.ordinal()], counts[Finding.EXCUSED.ordinal()], run.skipped());
         }
         printDifferences();
         if (output.json()) output.out().println(Json.MAPPER.writeValueAsString(Map.of("summary", summary)));
         else
             describe(summary);
         Output.requireWritten(output.out());
-        return summary.missingInLedger + summary.missingInReport + summary.differs == 0 ? 0 : MISMATCH;
+        if (summary.missingInLedger + summary.missingInReport + summary.differs > 0) return MISMATCH;
+        return summary.undecided > 0 ? CommandFailure.UNKNOWN : 0;
     }
 
     private synchronized void add(Difference difference) {
@@ -145,6 +148,10 @@ public final class ReconcileCommand implements Callable<Integer> {
         if (!summary.skipped.isEmpty()) {
             output.table(List.of("not compared", "rows"),
                     summary.skipped.entrySet().stream().map(one -> List.of(one.getKey(), one.getValue())).toList());
+        }
+        if (summary.undecided > 0) {
+            output.out().printf(Locale.ROOT, "%,d are undecided; the reason of each says what would decide it%n",
+                    summary.undecided);
         }
         if (summary.excused > 0) {
             output.out().printf(Locale.ROOT,

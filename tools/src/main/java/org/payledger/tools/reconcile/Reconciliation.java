@@ -77,7 +77,7 @@ final class Reconciliation {
         earliest = Collections.max(List.of(Instant.EPOCH, this.from.minus(scope.lateness)));
         latest = Collections.min(List.of(now, end.plus(scope.lateness)));
         wholeLedger = from == null && to == null;
-        judge = new Judge(Clue.micros(this.from), end.equals(to) ? Clue.micros(end) : Judge.NO_END,
+        judge = new Judge(Clue.micros(this.from), end.equals(to) ? Clue.micros(end) : Period.NO_END,
                 scope.lateness.toNanos() / 1_000);
     }
 

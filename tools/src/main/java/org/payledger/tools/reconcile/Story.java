@@ -1,9 +1,12 @@
 package org.payledger.tools.reconcile;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.tools.reconcile.Clue.Category;
 import org.payledger.tools.reconcile.Clue.Learned;
 import org.payledger.tools.reconcile.Clue.News;
@@ -12,17 +15,38 @@ import org.payledger.tools.reconcile.Clue.Row;
 
 /** One part of a payment: its rows, and the steps by which the ledger believes its net at the processor to have moved. */
 final class Story {
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final int MAX_SUMS = 256;
+
+    /** How the ledger knows a step's amount. */
+    enum Basis {
+        /** It was told of just this movement. */
+        TOLD,
+        /** It was told a running total, which may hold several movements. */
+        TOTAL,
+        /** It was told only that a charge began or failed, and not what was booked for it. */
+        PRESUMED
+    }
+
     /**
      * @param net the part's net after it
      * @param first when the ledger first knew of it, which for a refund may be from its request
      * @param last when the ledger had the processor's word for it
+     * @param due if its notice left open whether it is booked, when the ledger knew that it was or never would be; else 0
+     * @param failed the attempt whose failure it is
      */
-    record Step(long net, long first, long last) {}
+    record Step(long net, long first, long last, long due, Basis basis, @Nullable Attempt failed) {
+        Step timed(long first, long last, long due) {
+            return new Step(net, first, last, due, basis, failed);
+        }
+    }
 
     final Part part;
     final String subject;
     final List<Row> rows = new ArrayList<>(1);
     final List<Step> steps = new ArrayList<>(1);
+    /** The attempts that a charge's story tells of. */
+    final List<Attempt> attempts = new ArrayList<>(1);
     /** The refund's or dispute's amount. */
     long amount;
     /** Whether the ledger has been told anything of it. */
@@ -38,18 +62,10 @@ final class Story {
     private boolean undone;
     /** Whether it is a dispute whose amount is a running total, of withdrawals that may each be less. */
     private boolean inPieces;
-    /** Whether it is one attempt to collect, which fails only once, and then has nothing left. */
-    private boolean attempt;
 
     Story(Part part, String subject) {
         this.part = part;
         this.subject = subject;
-    }
-
-    static Story ofAttempt() {
-        var story = new Story(Part.CHARGE, "");
-        story.attempt = true;
-        return story;
     }
 
     /** The net after so many steps. */
@@ -61,35 +77,72 @@ final class Story {
         return netAfter(steps.size());
     }
 
+    long change(int step) {
+        return netAfter(step + 1) - netAfter(step);
+    }
+
+    /** How many of the first steps came before a time. */
+    int before(ToLongFunction<Step> when, long time) {
+        int count = 0;
+        while (count < steps.size() && when.applyAsLong(steps.get(count)) < time) {
+            count++;
+        }
+        return count;
+    }
+
     /** How much of a refund or dispute came back from one step up to another. */
     long returnedBetween(int start, int end) {
-        return IntStream.range(start, end).mapToLong(step -> Math.max(0, netAfter(step + 1) - netAfter(step))).sum();
+        return IntStream.range(start, end).mapToLong(step -> Math.max(0, change(step))).sum();
     }
 
-    /** Whether the rows are what the steps from one up to another would have booked. Rows that cancel need steps that do. */
-    boolean isBookedBy(int start, int end) {
-        long failures = attempt ? rows.stream().filter(row -> row.category() == Category.CHARGE_FAILURE).count() : 0;
-        if (failures > (end > start && netAfter(end) == 0 ? 1 : 0)) return false;
-        long net = rows.stream().mapToLong(Row::amount).sum();
-        long returned = rows.stream().mapToLong(row -> Math.max(0, row.amount())).sum();
-        return netAfter(end) - netAfter(start) == net
-                && (part == Part.CHARGE || returned <= returnedBetween(start, end));
+    /** What each choice among these steps adds up to. Once there are hundreds of sums, further steps are left out. */
+    Set<Long> sumsOf(IntStream chosen) {
+        Set<Long> sums = new TreeSet<>(List.of(0L));
+        chosen.forEach(step -> {
+            if (sums.size() < MAX_SUMS) sums.addAll(sums.stream().map(sum -> sum + change(step)).toList());
+        });
+        return sums;
     }
 
-    /**
-     * Whether the rows, by their dates, pay this refund out and take it back in turns, from its net at one step to that at
-     * another. A repeated row cannot do so, since it has the date of its original.
-     */
-    boolean isPaidInTurns(int start, int end) {
-        long net = netAfter(start);
-        if (net == 0 && start == end) return false;
-        long previous = 0;
-        for (Row row : rows.stream().sorted(Comparator.comparingLong(Row::booked)).toList()) {
+    long netOfRows() {
+        long net = 0;
+        for (Row row : rows) {
             net += row.amount();
-            if (row.booked() == previous || (net != 0 && net != -amount)) return false;
-            previous = row.booked();
         }
-        return net == netAfter(end);
+        return net;
+    }
+
+    int count(Category category) {
+        int count = 0;
+        for (Row row : rows) {
+            if (row.category() == category) count++;
+        }
+        return count;
+    }
+
+    List<Row> rowsOf(Category category) {
+        return rows.stream().filter(row -> row.category() == category).toList();
+    }
+
+    long sum(Category category) {
+        return rowsOf(category).stream().mapToLong(Row::amount).sum();
+    }
+
+    /** Whether it is one attempt to collect, and each row bears its id. */
+    boolean isNamedByItsRows() {
+        return attempts.size() == 1 && !attempts.getFirst().id.isEmpty()
+                && rows.stream().allMatch(row -> row.source().equals(attempts.getFirst().id));
+    }
+
+    /** What a charge's partial captures left over, which the processor books and then releases. */
+    long uncaptured() {
+        return attempts.stream().filter(one -> one.captured != 0)
+                .mapToLong(one -> Math.max(0, one.claimed - one.captured)).sum();
+    }
+
+    /** Whether it is a refund that can come back with no fact. Stripe's can, and another's if a row suggests so. */
+    boolean mayReturnUnheard() {
+        return part == Part.REFUND && (!plain || !rows.isEmpty());
     }
 
     /** A dispute may take less than it claims, which the ledger hears of as a part that has come back at once. */
@@ -97,8 +150,20 @@ final class Story {
         return inPieces ? taken <= amount : taken == amount;
     }
 
-    void moveTo(long net, long time) {
-        if (net != net()) steps.add(new Step(net, time, time));
+    /** @param open whether the processor may book it at any time until it is {@linkplain #settle settled} */
+    void moveTo(long net, long time, Basis basis, boolean open) {
+        if (net != net()) steps.add(new Step(net, time, time, open ? NEVER : 0, basis, null));
+    }
+
+    /** An attempt has failed. If that is the first news of it, it may have been booked before. */
+    void fail(Attempt attempt, long presumed, long net, long time) {
+        if (net >= net()) moveTo(net + presumed, time, Basis.PRESUMED, false);
+        steps.add(new Step(net, time, time, 0, Basis.TOLD, attempt));
+    }
+
+    /** By this time, the processor has booked whatever it will of the steps so far. */
+    void settle(long time) {
+        steps.replaceAll(step -> step.due == NEVER ? step.timed(step.first, step.last, time) : step);
     }
 
     /** Takes in news of this refund or dispute, in the order in which the ledger had it. */
@@ -108,16 +173,21 @@ final class Story {
         restated |= known && fact.amount() != amount && !inPieces;
         boolean grows = fact.amount() > amount && inPieces && !undone;
         amount = Math.max(amount, fact.amount());
+        Basis basis = inPieces ? Basis.TOTAL : Basis.TOLD;
         // Money that has come back must first have gone.
-        if (!known || grows) moveTo(Math.min(0, reinstated - amount), fact.time());
-        if (!request && !reported) steps.set(0, new Step(steps.getFirst().net, steps.getFirst().first, fact.time()));
+        if (!known || grows) moveTo(Math.min(0, reinstated - amount), fact.time(), basis, inPieces);
+        Step first = steps.getFirst();
+        if (!request && !reported) steps.set(0, first.timed(first.first, fact.time(), first.due));
+        // An end with a smaller total came before the dispute was reopened.
+        if (fact.news() != News.DISPUTE_OPENED && fact.amount() == amount) settle(fact.time());
         known = true;
         requested |= request;
         plain |= !request && !reported && fact.charge().isEmpty();
         reported |= !request;
         reinstated = Math.max(reinstated, fact.reinstated());
         undone |= fact.news() == News.REFUND_FAILED || fact.news() == News.DISPUTE_WON;
-        moveTo(undone ? 0 : Math.min(0, reinstated - amount), fact.time());
+        moveTo(undone ? 0 : Math.min(0, reinstated - amount), fact.time(), basis,
+                inPieces && fact.news() == News.DISPUTE_OPENED);
     }
 
     /**
@@ -131,7 +201,7 @@ final class Story {
     /** Takes this refund to be the one that a request asked for under another id. */
     void carryOut(Story request) {
         Step moved = steps.getFirst();
-        steps.set(0, new Step(moved.net, Math.min(moved.first, request.steps.getFirst().first), moved.last));
+        steps.set(0, moved.timed(Math.min(moved.first, request.steps.getFirst().first), moved.last, moved.due));
         requested = true;
     }
 }

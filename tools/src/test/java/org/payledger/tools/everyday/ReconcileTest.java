@@ -210,7 +210,18 @@ class ReconcileTest {
         Instant edge = now();
         assertThat(until(edge, rows)).isEqualTo("0");
         notify("refund.failed", "re_1", 300);
-        assertThat(until(edge, rows)).startsWith("4; differs refund");
+        assertThat(until(edge, rows)).startsWith("3; undecided refund").endsWith("later ones in one run");
+        assertThat(since(start, rows)).startsWith("4; differs refund");
+    }
+
+    @Test
+    void aDebitWithNoRowIsUndecidedUntilItEndsAndHidesNoMismatch() throws IOException, InterruptedException {
+        String debit = "'id':'ch_#','amount':10000,'payment_intent':'pi'";
+        stripe("charge.pending", debit);
+        assertThat(since(start)).startsWith("3; undecided charge").endsWith("reconcile again when it has ended");
+        assertThat(since(start, "charge,other,1.00,nok,pay_0")).startsWith("4; ").contains("undecided charge");
+        stripe("charge.succeeded", debit + ",'captured':true,'amount_captured':10000,'status':'succeeded'");
+        assertThat(since(start)).isEqualTo("4; missing_in_report charge");
     }
 
     @Test

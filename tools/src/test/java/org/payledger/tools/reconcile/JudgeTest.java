@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.client.model.Net;
 import org.payledger.tools.reconcile.Clue.Category;
 import org.payledger.tools.reconcile.Clue.Learned;
@@ -24,6 +23,8 @@ class JudgeTest {
     private static final Judge JUDGE = new Judge(100, 200, 10);
     private static final Judge BEFORE = new Judge(0, 100, 10);
     private static final Judge AFTER = new Judge(200, 400, 10);
+    private static final Judge BOTH = new Judge(100, 400, 10);
+    private static final Judge WHOLE = new Judge(0, Period.NO_END, 10);
     private static final Clue NEW = new Made("p", "c", 1000, "USD", 101);
     private static final Clue OLD = new Made("p", "c", 1000, "USD", 1);
 
@@ -119,7 +120,7 @@ class JudgeTest {
     void aSlowChargeMayBeBookedInALaterPeriodIfItsRowIsDatedThere() {
         assertThat(judge(OLD, begun(2), charged(2, 150), chargeOf(1000, 150))).isEqualTo("charge excused");
         assertThat(judge(OLD, begun(2), chargeOf(1000, 150))).isEqualTo("charge excused");
-        assertThat(judge(OLD, begun(2), charged(2, 150), charge(1000))).isEqualTo("charge differs");
+        assertThat(judge(OLD, begun(2), charged(2, 150), charge(1000))).isEqualTo("charge undecided");
         assertThat(judge(OLD, begun(2), charged(2, 150), chargeOf(1000, 250))).isEqualTo("charge differs");
         assertThat(judge(OLD, begun(2), charged(2, 150), chargeOf(900, 150))).isEqualTo("charge differs");
         assertThat(judge(OLD, begun(2), charged(2, 50), chargeOf(1000, 150))).isEqualTo("charge differs");
@@ -128,15 +129,15 @@ class JudgeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a notice does not say whether its charge is booked", withExceptions = AssertionError.class)
-    void itIsNotMissingFromThePeriodInWhichItBegan() {
-        assertThat(judge(NEW, begun(120), charged(120, 300))).doesNotContain("missing");
+    void aSlowChargeWithNoRowIsUndecidedInThePeriodInWhichItBegan() {
+        assertThat(judge(NEW, begun(120), charged(120, 300))).isEqualTo("charge undecided");
     }
 
     @Test
-    void aSlowChargeThatNoReportHasFailsOneOfThem() {
+    void aSlowChargeThatNoReportHasIsMissingFromARunOverBoth() {
         List<Clue> heard = List.of(NEW, begun(120), charged(120, 300));
-        assertThat(judge(heard) + judge(AFTER, heard)).contains("missing");
+        assertThat(judge(BOTH, heard)).isEqualTo("charge missing in report");
+        assertThat(judge(BOTH, heard, chargeOf(1000, 250))).isEmpty();
     }
 
     @Test
@@ -146,11 +147,11 @@ class JudgeTest {
         Clue bounce = dated("ch", -1000);
         Clue card = dated("card", 1000);
         assertThat(judge(heard, bounce, card)).isEmpty();
-        assertThat(judge(heard, card)).isEqualTo("charge differs");
+        assertThat(judge(heard, card)).isEqualTo("charge undecided");
         assertThat(judge(heard, bounce, card, card)).isEqualTo("charge differs");
         assertThat(judge(heard, dated("ch", 1000), bounce, card)).isEqualTo("charge excused");
-        assertThat(judge(heard, dated("", 1000))).isEqualTo("charge differs");
-        assertThat(judge(heard.subList(0, 3))).isEqualTo("charge missing in report");
+        assertThat(judge(heard, dated("", 1000))).isEqualTo("charge undecided");
+        assertThat(judge(heard.subList(0, 3))).isEqualTo("charge undecided");
     }
 
     @Test
@@ -159,11 +160,11 @@ class JudgeTest {
                 of("card", News.PAYMENT_SUCCEEDED, 1000, -1000, 205));
         assertThat(judge(heard, dated("ch", -1000))).isEmpty();
         assertThat(judge(heard, dated("ch", -1000), dated("card", 1000))).isEqualTo("charge excused");
-        assertThat(judge(heard)).isEqualTo("charge missing in report");
+        assertThat(judge(heard)).isEqualTo("charge undecided");
     }
 
     @Test
-    void norDoesItCancelARowThatIsMissingOrRepeated() {
+    void aChargeAtAnEdgeCancelsNoRowThatIsMissingOrRepeated() {
         Clue bounced = of("ch", News.PAYMENT_FAILED, 0, 1000, 205);
         Clue taken = dated("ch", 1000);
         Clue bounce = dated("ch", -1000);
@@ -187,18 +188,18 @@ class JudgeTest {
         assertThat(judge(heard, taken, dated("ch", -900))).isEqualTo("charge differs");
         assertThat(judge(heard, dated("ch", 900), bounce)).isEqualTo("charge differs");
         assertThat(judge(heard, dated("ch", 900), dated("ch", -900))).isEqualTo("charge differs");
-        assertThat(judge(heard, rowOf("ch", 1000), bounce)).isEqualTo("charge differs");
+        assertThat(judge(heard, rowOf("ch", 1000), bounce)).isEqualTo("charge undecided");
         assertThat(judge(heard, chargeOf(1000, 250), bounce)).isEqualTo("charge differs");
         assertThat(judge(OLD, begun(2), of("ch", News.PAYMENT_FAILED, 0, 1000, 210), taken, bounce))
                 .isEqualTo("charge differs");
         assertThat(judge(OLD, begun(2), taken, bounce)).isEqualTo("charge differs");
         assertThat(judge(BEFORE, heard)).as("nothing else shows a lost charge row")
-                .isEqualTo("charge missing in report");
+                .isEqualTo("charge undecided");
         assertThat(judge(AFTER, heard)).as("or names the bounce").isEqualTo("charge excused");
     }
 
     @Test
-    void orSucceedThereForLess() {
+    void aDebitThatIsBookedLateMaySucceedAtTheEdgeForLess() {
         List<Clue> heard = List.of(OLD, begun(2), of("ch", News.PAYMENT_SUCCEEDED, 800, 200, 205));
         assertThat(judge(heard, dated("ch", 800))).isEqualTo("charge excused");
         assertThat(judge(heard, dated("ch", 799))).isEqualTo("charge differs");
@@ -281,7 +282,7 @@ class JudgeTest {
     }
 
     @Test
-    void norIsOnesFailureTakenForAnothers() {
+    void oneChargesFailureIsNotTakenForAnothers() {
         Clue begun = of("a", News.PAYMENT_PROCESSING, 0, 0, 110);
         Clue failed = of("a", News.PAYMENT_FAILED, 0, 1000, 120);
         assertThat(judge(NEW, begun, failed, rowOf("a", 1000), rowOf("a", -1000))).isEmpty();
@@ -297,22 +298,24 @@ class JudgeTest {
                 of("b", News.PAYMENT_SUCCEEDED, 800, 200, edge + 1), of("a", News.PAYMENT_FAILED, 0, 0, edge + 2));
         assertThat(judge(heard.apply(200L), rowOf("a", 1000), rowOf("a", -1000))).isEqualTo("charge excused");
         assertThat(judge(heard.apply(100L), rowOf("b", 800))).isEqualTo("charge excused");
-        assertThat(judge(heard.apply(100L), rowOf("b", 799))).isEqualTo("charge differs");
-        assertThat(judge(heard.apply(108L), rowOf("b", 800))).isEqualTo("charge differs");
+        assertThat(judge(heard.apply(100L), rowOf("b", 799))).isEqualTo("charge undecided");
+        assertThat(judge(heard.apply(108L), rowOf("b", 800))).isEqualTo("charge undecided");
     }
 
     @Test
-    @ExpectedToFail(value = "the ledger keeps no total that was overtaken", withExceptions = AssertionError.class)
-    void soMayACaptureTheOneBeforeIt() {
-        assertThat(judge(NEW, of("a", News.PAYMENT_SUCCEEDED, 750, 250, 201), rowOf("a", 500)))
-                .isEqualTo("charge excused");
-    }
-
-    @Test
-    void capturesThatDoNotAddUpFailOneOfTheirReports() {
+    void aCaptureThatTheNextOvertookAtAnEdgeIsUndecided() {
         List<Clue> heard = List.of(NEW, of("a", News.PAYMENT_SUCCEEDED, 750, 250, 201));
-        assertThat(judge(heard, rowOf("a", 499)) + judge(AFTER, heard, rowOf("a", 250))).contains("differs");
-        assertThat(judge(heard, rowOf("a", 500)) + judge(AFTER, heard)).contains("differs");
+        assertThat(judge(heard, rowOf("a", 500))).isEqualTo("charge undecided");
+        assertThat(judge(AFTER, heard, rowOf("a", 250))).isEqualTo("charge undecided");
+        assertThat(judge(BOTH, heard, rowOf("a", 500), rowOf("a", 250))).isEmpty();
+    }
+
+    @Test
+    void capturesThatDoNotAddUpDifferInARunOverBothPeriods() {
+        List<Clue> heard = List.of(NEW, of("a", News.PAYMENT_SUCCEEDED, 750, 250, 201));
+        assertThat(judge(heard, rowOf("a", 499))).isEqualTo("charge undecided");
+        assertThat(judge(BOTH, heard, rowOf("a", 499), rowOf("a", 250))).isEqualTo("charge differs");
+        assertThat(judge(BOTH, heard, rowOf("a", 500))).isEqualTo("charge differs");
     }
 
     @Test
@@ -326,72 +329,78 @@ class JudgeTest {
     }
 
     @Test
-    void butNoneOfItsRowsMayBeMissingRepeatedOrWrong() {
+    void aRefundThatIsPaidAgainMayHaveNoRowMissingRepeatedOrWrong() {
         List<Clue> heard = List.of(OLD, collected(2), refunded(150));
         List<List<Clue>> wrong = List.of(List.of(back(160), out(170)), List.of(out(150), out(170)),
-                List.of(out(150), back(160)), List.of(out(150), back(160), out(150)),
+                List.of(out(150), back(160), out(150)),
                 List.of(out(150), out(155), back(160)), List.of(back(140), out(150), out(170)),
                 List.of(out(150), back(160), back(160), out(170)), List.of(out(150), back(160), out(170), out(170)),
                 List.of(out(150), back(160), back(160), out(170), out(170)),
                 List.of(out(150), refund(299, 160), refund(-299, 170)), List.of(out(150), back(160), refund(-299, 170)),
-                List.of(out(150), back(160), out(250)), List.of(refund(-300), back(160), out(170)));
+                List.of(out(150), back(160), out(250)));
         assertThat(wrong).allSatisfy(
                 rows -> assertThat(judge(heard, rows.toArray(Clue[]::new))).isEqualTo("refund differs"));
+        assertThat(judge(heard, refund(-300), back(160), out(170))).isEqualTo("refund undecided");
     }
 
     @Test
-    void andTheLedgerMustHaveTheRefundAsItsRowsFindAndLeaveIt() {
+    void theLedgerMustHaveTheRefundAsItsRowsFindAndLeaveIt() {
         List<Clue> asked = List.of(OLD, collected(2), learned(News.REFUND_REQUESTED, "re", 300, 300, 50),
                 learned(News.REFUND_SUCCEEDED, "re", 300, 0, 150));
         assertThat(judge(asked, out(150), back(160), out(170))).isEqualTo("refund excused");
-        assertThat(judge(asked, out(150), back(160))).isEqualTo("refund differs");
-        assertThat(judge(asked, back(160), out(170))).isEqualTo("refund differs");
-        assertThat(judge(OLD, collected(2), refunded(105), back(160), out(170))).isEqualTo("refund differs");
-        assertThat(judge(OLD, collected(2), refunded(50), out(150), back(160))).isEqualTo("refund differs");
-        assertThat(judge(OLD, collected(2), refunded(205), out(150), back(160))).isEqualTo("refund differs");
+        assertThat(judge(asked, out(150), back(160))).isEqualTo("refund undecided");
+        assertThat(judge(asked, back(160), out(170))).isEqualTo("refund undecided");
+        assertThat(judge(OLD, collected(2), refunded(105), back(160), out(170))).isEqualTo("refund undecided");
+        assertThat(judge(OLD, collected(2), refunded(50), out(150), back(160))).isEqualTo("refund undecided");
+        assertThat(judge(OLD, collected(2), refunded(205), out(150), back(160))).isEqualTo("refund undecided");
         List<Clue> failed = List.of(OLD, collected(2), refunded(20), refundCameBack(30));
         assertThat(judge(failed, out(150), back(160))).isEqualTo("refund differs");
         assertThat(judge(failed, back(160), out(170))).isEqualTo("refund differs");
     }
 
     @Test
-    @ExpectedToFail(value = "a return that ends in a success is no fact", withExceptions = AssertionError.class)
-    void itMayBePaidAgainInALaterPeriod() {
+    void aRefundThatIsPaidAgainInALaterPeriodIsUndecidedInEach() {
         List<Clue> heard = List.of(OLD, collected(2), refunded(150));
-        assertThat(judge(heard, out(150), back(160)) + judge(AFTER, heard, out(250))).doesNotContain("differs");
+        assertThat(judge(heard, out(150), back(160))).isEqualTo("refund undecided");
+        assertThat(judge(AFTER, heard, out(250))).isEqualTo("refund undecided");
+        assertThat(judge(BOTH, heard, out(150), back(160), out(250))).isEmpty();
+        assertThat(judge(BOTH, heard, out(150), out(250))).isEqualTo("refund differs");
+        assertThat(judge(WHOLE, heard, charge(1000), out(150), back(160))).isEqualTo("refund differs");
     }
 
     @Test
-    void itsReturnIsNotAlsoTheFailureThatWasHeardOfJustAfterThePeriod() {
+    void aRefundsReturnIsNotAlsoTheFailureThatWasHeardOfJustAfterThePeriod() {
         for (long paid : new long[]{150, 203}) {
             List<Clue> heard = List.of(OLD, collected(2), refunded(paid), refundCameBack(205));
-            assertThat(judge(heard, out(150), back(160), out(170))).isEqualTo("refund differs");
+            assertThat(judge(heard, out(150), back(160), out(170))).isEqualTo("refund undecided");
             assertThat(judge(heard, out(150), back(160), out(170), back(180))).isEqualTo("refund excused");
         }
         assertThat(judge(OLD, collected(2), refunded(50), refundCameBack(205), back(160), out(170)))
-                .isEqualTo("refund differs");
+                .isEqualTo("refund undecided");
     }
 
     @Test
-    @ExpectedToFail(value = "the rows are also those of a payout that was missed", withExceptions = AssertionError.class)
-    void itMayFailForGoodJustAfterThePeriod() {
+    void aRefundThatFailsForGoodJustAfterThePeriodIsDecidedByBoth() {
         List<Clue> heard = List.of(OLD, collected(2), refunded(150), refundCameBack(205));
-        assertThat(judge(heard, out(150), back(160), out(170)) + judge(AFTER, heard, back(204)))
-                .doesNotContain("differs");
+        assertThat(judge(heard, out(150), back(160), out(170))).isEqualTo("refund undecided");
+        assertThat(judge(AFTER, heard, back(204))).isEmpty();
+        assertThat(judge(BOTH, heard, out(150), back(160), out(170), back(204))).isEmpty();
+        assertThat(judge(BOTH, heard, out(150), back(160), out(170))).isEqualTo("refund differs");
     }
 
     @Test
-    @ExpectedToFail(value = "the rows are also those of a report that lacks one", withExceptions = AssertionError.class)
-    void itsFirstPayoutMayBeHeardOfJustAfterTheStart() {
+    void aReturnedRefundThatWasHeardOfJustAfterTheStartIsUndecided() {
         List<Clue> heard = List.of(OLD, collected(2), refunded(105));
-        assertThat(judge(BEFORE, heard, charge(1000), out(99)) + judge(heard, back(160), out(170)))
-                .doesNotContain("differs");
+        assertThat(judge(BEFORE, heard, charge(1000), out(99))).isEqualTo("refund excused");
+        assertThat(judge(heard, back(160), out(170))).isEqualTo("refund undecided");
+        assertThat(judge(WHOLE, heard, charge(1000), out(99), back(160), out(170))).isEmpty();
+        assertThat(judge(WHOLE, heard, charge(1000), back(160), out(170))).isEqualTo("refund differs");
     }
 
     @Test
-    @ExpectedToFail(value = "only their dates put the rows in order", withExceptions = AssertionError.class)
-    void twoOfItsRowsMayShareASecond() {
-        assertThat(judge(OLD, collected(2), refunded(150), out(150), back(160), out(160))).isEmpty();
+    void aReturnedRefundWhoseRowsShareASecondIsUndecided() {
+        assertThat(judge(OLD, collected(2), refunded(150), out(150), back(160), out(160)))
+                .isEqualTo("refund undecided");
     }
 
     @Test
@@ -405,15 +414,15 @@ class JudgeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an intent's amount is taken for its charge's", withExceptions = AssertionError.class)
-    void thoughItsIntentHasSinceBeenRaised() {
+    void aBounceThatWasStoredWithItsIntentsLaterAmountDoesNotDiffer() {
         Clue failed = new Learned("p", "", true, News.PAYMENT_FAILED, "", "", 0, 0, "ch", 1050, 0, 0,
                 List.of(new Net("c", 1000)), 150);
         assertThat(judge(NEW, begun(120), failed, dated("ch", 1000), dated("ch", -1000))).isEmpty();
+        assertThat(judge(NEW, failed, dated("ch", 1000), dated("ch", -1000))).isEqualTo("charge undecided");
     }
 
     @Test
-    void andLieInThePeriodOfItsFailure() {
+    void aChargesRowsThatCancelMustLieInThePeriodOfItsFailure() {
         Function<Long, String> pair = failed -> judge(OLD, of("ch", News.PAYMENT_FAILED, 0, 1000, failed),
                 dated("ch", 1000), dated("ch", -1000));
         assertThat(pair.apply(150L)).isEmpty();
@@ -431,17 +440,18 @@ class JudgeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a release is no fact", withExceptions = AssertionError.class)
-    void norDoesASmallerOneHideAFalseRow() {
+    void aReleaseThatNoCaptureAccountsForIsUndecided() {
         assertThat(judge(NEW, of("ch", News.PAYMENT_SUCCEEDED, 1000, 0, 120), dated("ch", 1000), dated("ch", 200),
-                charge(-200))).isEqualTo("charge differs");
+                charge(-200))).isEqualTo("charge undecided");
     }
 
     @Test
-    @ExpectedToFail(value = "such a charge has no steps of its own", withExceptions = AssertionError.class)
     void rowsThatCancelAreCheckedThoughTheirChargeHasNoId() {
-        assertThat(judge(OLD, learned(News.PAYMENT_FAILED, "", 0, 1000, 50), dated("", 9999), dated("", -9999)))
-                .isEqualTo("charge differs");
+        BiFunction<Long, Long, String> pair = (failed, amount) -> judge(OLD,
+                learned(News.PAYMENT_FAILED, "", 0, 1000, failed), dated("", amount), dated("", -amount));
+        assertThat(List.of(pair.apply(50L, 9999L), pair.apply(50L, 1000L), pair.apply(150L, 9999L)))
+                .containsOnly("charge undecided");
+        assertThat(pair.apply(150L, 1000L)).isEmpty();
     }
 
     private static Clue out(long booked) {
@@ -515,7 +525,7 @@ class JudgeTest {
         assertThat(judge(NEW, refundFailed(150), charge(1000), refund(-300), refund(300))).isEmpty();
         assertThat(judge(NEW, refundFailed(150), charge(1000), refund(-300))).isEqualTo("refund differs");
         assertThat(judge(NEW, refundFailed(150), charge(1000), refund(-301), refund(301))).isEqualTo("refund differs");
-        assertThat(judge(NEW, refunded(150), charge(1000), refund(-300), refund(300))).isEqualTo("refund differs");
+        assertThat(judge(NEW, refunded(150), charge(1000), refund(-300), refund(300))).isEqualTo("refund undecided");
         assertThat(judge(NEW, refunded(150), charge(1000), refund(300))).isEqualTo("refund differs");
     }
 
@@ -523,8 +533,8 @@ class JudgeTest {
     void rowsThatCancelNeedAReversalInTheLedger() {
         Clue asked = learned(News.REFUND_REQUESTED, "re", 300, 300, 50);
         Clue confirmed = learned(News.REFUND_SUCCEEDED, "re", 300, 0, 150);
-        assertThat(judge(OLD, collected(2), asked, confirmed, refund(-300), refund(300))).isEqualTo("refund differs");
-        assertThat(judge(OLD, collected(2), refunded(105), refund(-300), refund(300))).isEqualTo("refund differs");
+        assertThat(judge(OLD, collected(2), asked, confirmed, refund(-300), refund(300))).isEqualTo("refund undecided");
+        assertThat(judge(OLD, collected(2), refunded(105), refund(-300), refund(300))).isEqualTo("refund undecided");
         assertThat(judge(OLD, collected(2), refunded(20), refundCameBack(30), refund(-300), refund(300)))
                 .isEqualTo("refund differs");
         assertThat(judge(OLD, collected(2), asked, confirmed, refundCameBack(160), refund(-300), refund(300)))
@@ -537,7 +547,7 @@ class JudgeTest {
         Clue confirmed = learned(News.REFUND_SUCCEEDED, "re", 300, 0, 150);
         assertThat(judge(OLD, collected(2), asked, confirmed)).isEqualTo("refund excused");
         assertThat(judge(OLD, collected(2), asked, confirmed, refundCameBack(160), refund(-300), refund(300),
-                refund(300))).isEqualTo("refund differs");
+                refund(300))).isEqualTo("refund undecided");
     }
 
     @Test
@@ -550,9 +560,23 @@ class JudgeTest {
     }
 
     @Test
+    void aWonDisputesRowsMustBeForWhatCameBack() {
+        List<Clue> heard = List.of(OLD, charged(2, 2), disputeStood(News.DISPUTE_OPENED, 300, 0, 300, 120),
+                disputeStood(News.DISPUTE_WON, 300, 0, -300, 150));
+        assertThat(judge(heard, dispute(-300), dispute(300))).isEmpty();
+        assertThat(judge(heard, dispute(-100), dispute(100))).isEqualTo("dispute undecided");
+    }
+
+    @Test
+    void anUndecidedPartHidesNoWrongEntry() {
+        assertThat(judge(OLD, collected(2), learned(News.REFUND_SUCCEEDED, "re", 300, 301, 150), out(150), back(160)))
+                .isEqualTo("refund undecided, total differs");
+    }
+
+    @Test
     void aRepeatedRowIsNotHiddenByAReversal() {
         assertThat(judge(NEW, refunded(150), charge(1000), refund(-300), refund(-300), refund(300)))
-                .isEqualTo("refund differs");
+                .isEqualTo("refund undecided");
     }
 
     @Test
@@ -576,24 +600,28 @@ class JudgeTest {
     void aDisputeMayBePreventedInOnePeriodAndReopenedInTheNext() {
         List<Clue> heard = reopened(140, 250);
         assertThat(judge(heard) + judge(AFTER, heard, dispute(-300))).isEmpty();
-        assertThat(judge(AFTER, heard)).isEqualTo("dispute missing in report");
+        assertThat(judge(AFTER, heard)).isEqualTo("dispute undecided");
     }
 
     @Test
-    @ExpectedToFail(value = "a notice does not say whether its dispute is booked", withExceptions = AssertionError.class)
-    void itMayBeOpenAtTheEdgeWithNothingWithdrawn() {
-        assertThat(List.of(reopened(240, 250), reopened(140, 195)))
-                .allSatisfy(heard -> assertThat(judge(heard) + judge(AFTER, heard, dispute(-300)))
-                        .doesNotContain("missing", "differs"));
+    void aDisputeThatIsOpenAtTheEdgeWithNothingWithdrawnIsUndecided() {
+        assertThat(List.of(reopened(240, 250), reopened(140, 195))).allSatisfy(heard -> {
+            assertThat(List.of(judge(heard), judge(AFTER, heard, dispute(-300)))).containsOnly("dispute undecided");
+            assertThat(judge(BOTH, heard, dispute(-300))).isEmpty();
+        });
     }
 
     @Test
-    void aReopenedDisputeThatLacksARowFailsOneOfItsReports() {
+    void aReopenedDisputeThatLacksARowIsUndecidedUntilItHasEnded() {
         List<Clue> late = reopened(240, 250);
-        assertThat(judge(late) + judge(AFTER, late, dispute(300), dispute(-300))).contains("missing");
-        assertThat(judge(late, dispute(-300)) + judge(AFTER, late, dispute(-300))).contains("differs");
+        assertThat(judge(late) + judge(AFTER, late, dispute(300), dispute(-300))).isEqualTo("dispute undecided");
+        assertThat(judge(late, dispute(-300)) + judge(AFTER, late, dispute(-300))).isEqualTo("dispute undecided");
         List<Clue> early = reopened(140, 195);
-        assertThat(judge(early) + judge(AFTER, early)).contains("missing");
+        assertThat(judge(early) + judge(AFTER, early)).isEqualTo("dispute undecided");
+        Clue lost = disputeStood(News.DISPUTE_LOST, 600, 300, 0, 300);
+        assertThat(judge(BOTH, late, lost, dispute(300), dispute(-300))).isEqualTo("dispute differs");
+        assertThat(judge(BOTH, late, lost, dispute(-300), dispute(-300))).isEqualTo("dispute differs");
+        assertThat(judge(BOTH, early, lost)).isEqualTo("dispute missing in report");
     }
 
     /** The facts of a dispute that was opened at 120, whether or not Stripe took the money then. */

@@ -1,0 +1,172 @@
+package org.payledger.tools.reconcile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.payledger.tools.reconcile.Clue.Category;
+import org.payledger.tools.reconcile.Clue.Learned;
+import org.payledger.tools.reconcile.Clue.Made;
+import org.payledger.tools.reconcile.Clue.News;
+import org.payledger.tools.reconcile.Clue.Part;
+import org.payledger.tools.reconcile.Clue.Place;
+import org.payledger.tools.reconcile.Clue.Row;
+
+/** The three verdicts, on random histories whose news comes late and out of order, cut into three periods at random. */
+class VerdictsTest {
+    private static final long SECOND = 1_000_000;
+    private static final int LATENESS = 10;
+
+    /** What a processor booked for one payment, and what the ledger heard. Times are in seconds. */
+    private static final class Books {
+        final List<Row> rows = new ArrayList<>();
+        private final List<Clue> facts = new ArrayList<>(List.of(new Made("p", "c", 1000, "USD", SECOND)));
+        private final int seed;
+        private final SplittableRandom random;
+        private final long[] edges;
+        private long now = 2;
+        private long captured;
+
+        Books(int seed) {
+            this.seed = seed;
+            random = new SplittableRandom(seed);
+            if (random.nextInt(4) == 0) debit("bounced", false);
+            switch (random.nextInt(4)) {
+                case 0 -> debit("ch", true);
+                case 1 -> capture(1000, 0);
+                case 2 -> capture(1000, 200);
+                default -> List.of(600, 400).forEach(piece -> capture(piece, 0));
+            }
+            if (random.nextBoolean()) refund();
+            if (random.nextBoolean()) dispute();
+            long first = random.nextLong(1, now);
+            edges = new long[]{0, first, random.nextLong(first, now + LATENESS) + 1, now + 3 * LATENESS};
+        }
+
+        private void debit(String id, boolean succeeds) {
+            boolean atOnce = random.nextBoolean();
+            boolean booked = atOnce || succeeds || random.nextBoolean();
+            if (atOnce) book(Category.CHARGE, id, 1000);
+            tell(News.PAYMENT_PROCESSING, id, "", 0, 0);
+            if (booked && !atOnce) book(Category.CHARGE, id, 1000);
+            pause();
+            if (booked && !succeeds) book(Category.CHARGE_FAILURE, id, -1000);
+            if (succeeds) captured = 1000;
+            tell(succeeds ? News.PAYMENT_SUCCEEDED : News.PAYMENT_FAILED, id, "", 0, 0);
+        }
+
+        private void capture(long amount, long released) {
+            book(Category.CHARGE, "ch", amount);
+            if (released > 0) rows.add(row(Category.PARTIAL_CAPTURE_REVERSAL, "ch", -released, now * SECOND));
+            captured += amount - released;
+            tell(News.PAYMENT_SUCCEEDED, "ch", "", 0, 0);
+        }
+
+        private void refund() {
+            book(Category.REFUND, "re", -300);
+            tell(News.REFUND_SUCCEEDED, "ch", "re", 300, 0);
+            while (random.nextInt(3) == 0) {
+                book(Category.REFUND_FAILURE, "re", 300);
+                book(Category.REFUND, "re", -300);
+            }
+            if (random.nextBoolean()) return;
+            book(Category.REFUND_FAILURE, "re", 300);
+            tell(News.REFUND_FAILED, "ch", "re", 300, 0);
+        }
+
+        private void dispute() {
+            pause();
+            long prevented = random.nextInt(3) == 0 ? 400 : 0;
+            if (prevented > 0) {
+                tell(News.DISPUTE_OPENED, "ch", "du", prevented, 0);
+                pause();
+                tell(News.DISPUTE_LOST, "ch", "du", prevented, prevented);
+                pause();
+            }
+            long total = prevented + 400;
+            if (random.nextBoolean()) tell(News.DISPUTE_OPENED, "ch", "du", total, prevented);
+            book(Category.DISPUTE, "du", -400);
+            tell(News.DISPUTE_OPENED, "ch", "du", total, prevented);
+            pause();
+            long returned = List.of(0, 150, 400).get(random.nextInt(3));
+            if (returned > 0) book(Category.DISPUTE_REVERSAL, "du", returned);
+            tell(returned == 400 ? News.DISPUTE_WON : News.DISPUTE_LOST, "ch", "du", total,
+                    returned == 400 ? 0 : prevented + returned);
+        }
+
+        private void pause() {
+            now += random.nextInt(1, 3 * LATENESS);
+        }
+
+        private void book(Category category, String source, long amount) {
+            pause();
+            rows.add(row(category, source, amount, now * SECOND));
+        }
+
+        private void tell(News news, String charge, String subject, long amount, long reinstated) {
+            facts.add(new Learned("p", "", true, news, subject, "", amount, reinstated, charge, 1000, captured,
+                    2 * SECOND, List.of(), now * SECOND + random.nextLong(LATENESS * SECOND)));
+        }
+
+        Stream<Difference> apart(List<Row> report) {
+            return IntStream.range(0, 3).boxed().flatMap(period -> judge(
+                    new Period(edges[period] * SECOND, edges[period + 1] * SECOND, LATENESS * SECOND), report));
+        }
+
+        Stream<Difference> together(List<Row> report) {
+            return judge(new Period(0, Period.NO_END, LATENESS * SECOND), report);
+        }
+
+        /** The facts have no entries, so the total is left out. */
+        private Stream<Difference> judge(Period period, List<Row> report) {
+            return new Judge(period)
+                    .judge(Stream.concat(facts.stream(), report.stream().filter(period::holds)).toList())
+                    .stream().filter(one -> one.part() != Part.TOTAL);
+        }
+
+        /** The report with each row in turn dropped, repeated and changed. */
+        Stream<List<Row>> damaged() {
+            return rows.stream().flatMap(one -> Stream
+                    .<List<Row>>of(List.of(), List.of(one, one),
+                            List.of(row(one.category(), one.source(), one.amount() - 1, one.booked())))
+                    .map(instead -> Stream.concat(rows.stream().filter(other -> !other.equals(one)), instead.stream())
+                            .toList()));
+        }
+
+        @Override
+        public String toString() {
+            return "seed " + seed + ", edges at " + edges[1] + " and " + edges[2] + ", " + facts + rows;
+        }
+    }
+
+    private static Row row(Category category, String source, long amount, long booked) {
+        return new Row("p", category, category.part == Part.CHARGE ? "" : source, "", amount, "USD", source, "", booked,
+                new Place(0, 2));
+    }
+
+    private static Stream<Books> histories() {
+        return IntStream.range(0, 20_000).mapToObj(Books::new);
+    }
+
+    @Test
+    void aRightReportNeverDiffers() {
+        histories().forEach(
+                books -> assertThat(books.apart(books.rows)).as("%s", books)
+                        .noneMatch(one -> one.finding().isMismatch()));
+    }
+
+    @Test
+    void oneRunOverAllPeriodsAgreesWithRightBooks() {
+        histories().forEach(books -> assertThat(books.together(books.rows)).as("%s", books).isEmpty());
+    }
+
+    @Test
+    void oneRunOverAllPeriodsFindsEachWrongRow() {
+        histories().forEach(books -> books.damaged().forEach(report -> assertThat(books.together(report))
+                .as("%s as %s", books, report).anyMatch(one -> one.finding().isMismatch())));
+    }
+}
