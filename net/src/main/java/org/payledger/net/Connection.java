@@ -22,6 +22,11 @@ public interface Connection {
     /** A random number that the process at the other end chose when it started. */
     long process();
 
+    /** Whether the handshake showed that the other end lacks this release's newest protocol version. */
+    default boolean isOfEarlierRelease() {
+        return false;
+    }
+
     /** Whether the other end is on this machine. */
     boolean isLoopback();
 

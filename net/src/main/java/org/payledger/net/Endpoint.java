@@ -92,6 +92,10 @@ final class Endpoint {
         link(connection.node(), bulk).accept(connection);
     }
 
+    boolean takesFromEarlierRelease(Message message) {
+        return message.service() == Service.CLUSTER.ordinal() || mesh.worksWithEarlierReleases();
+    }
+
     void received(Message message, boolean bulk) {
         if (message.to() != self()) {
             Message next = message.passedOnBy(self());

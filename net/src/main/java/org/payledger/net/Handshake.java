@@ -27,9 +27,12 @@ final class Handshake extends ByteToMessageDecoder {
     /** Who this end is. */
     record Identity(int node, long process, byte[] secret) {}
 
-    /** Versions cover the framing of messages, whose contents follow the cluster's version. Ranges must meet. */
+    /**
+     * Versions cover the framing of messages, whose contents follow the cluster's version. Ranges must meet. Version 5 is framed
+     * as 4 is, and only tells the releases from 0.6.0 on from {@linkplain Connection#isOfEarlierRelease earlier ones}.
+     */
     static final int OLDEST_VERSION = 4;
-    static final int NEWEST_VERSION = 4;
+    static final int NEWEST_VERSION = 5;
     static final int MAGIC = 0x504c_4447;
 
     private static final int FIRST_RANGED_VERSION = 4;
@@ -81,7 +84,8 @@ final class Handshake extends ByteToMessageDecoder {
                 throw new DecoderException("it does not hold this cluster's peer secret");
             }
             ByteBuffer greeting = ByteBuffer.wrap(theirs).position(NODE_OFFSET);
-            var connection = new SocketConnection(context.channel(), greeting.getInt(), greeting.getLong());
+            var connection = new SocketConnection(context.channel(), greeting.getInt(), greeting.getLong(),
+                    greeting.getInt(2 * Integer.BYTES) < NEWEST_VERSION);
             context.pipeline().addLast(connection).remove(this);
             result.complete(connection);
         }
@@ -111,8 +115,10 @@ final class Handshake extends ByteToMessageDecoder {
         // Before there were ranges, the next field was the node's number.
         int newest = oldest < FIRST_RANGED_VERSION ? oldest : in.getInt(start + 2 * Integer.BYTES);
         if (oldest > NEWEST_VERSION || newest < OLDEST_VERSION) {
-            throw new DecoderException("it speaks protocol version " + oldest + ", and this node knows only "
-                    + OLDEST_VERSION + " to " + NEWEST_VERSION);
+            String why = "it speaks protocol version " + oldest + ", and this node knows only " + OLDEST_VERSION
+                    + " to "
+                    + NEWEST_VERSION;
+            throw newest < OLDEST_VERSION ? new OutdatedPeer(why) : new DecoderException(why);
         }
     }
 

@@ -336,7 +336,10 @@ final class Link {
                     if (isInUse()) disconnect(unreachable(why.getMessage()));
                     missed(why);
                 }
-                case ONE_WAY, REQUEST, REPLY, REFUSAL, UNDELIVERABLE -> endpoint.received(message, bulk);
+                case ONE_WAY, REQUEST, REPLY, REFUSAL, UNDELIVERABLE -> {
+                    if (!connection.isOfEarlierRelease() || endpoint.takesFromEarlierRelease(message))
+                        endpoint.received(message, bulk);
+                }
             }
         }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.payledger.runtime.Loops;
@@ -19,6 +20,7 @@ public final class Mesh implements Network, Sockets.Acceptor {
     private final Map<Integer, Long> processes = new ConcurrentHashMap<>();
     private final Complaints complaints = new Complaints();
     private final RoutedRequests routedRequests = new RoutedRequests();
+    private volatile BooleanSupplier withEarlierReleases = () -> true;
 
     /**
      * @param process the random number by which peers know this process
@@ -35,6 +37,18 @@ public final class Mesh implements Network, Sockets.Acceptor {
             endpoints.forEach(endpoint -> endpoint.loop().enter(() -> endpoint.heedWarning(warning)));
             responder.reply(new byte[0]);
         });
+    }
+
+    /**
+     * Says when nodes of earlier releases take part. At other times all that they send is dropped, but for {@link Service#CLUSTER},
+     * by which they learn that they must stop. If they were not heard at all, they could go on serving among themselves.
+     */
+    public void workWithEarlierReleasesWhile(BooleanSupplier condition) {
+        withEarlierReleases = condition;
+    }
+
+    boolean worksWithEarlierReleases() {
+        return withEarlierReleases.getAsBoolean();
     }
 
     @Override

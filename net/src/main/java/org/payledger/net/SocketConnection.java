@@ -20,13 +20,15 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
     private final boolean loopback;
     private final int node;
     private final long process;
+    private final boolean earlierRelease;
     private final List<Message> early = new ArrayList<>();
     private @Nullable Listener listener;
     private @Nullable Throwable failure;
     private boolean closed;
     private long wroteNanos;
 
-    SocketConnection(Channel channel, int node, long process) {
+    SocketConnection(Channel channel, int node, long process, boolean earlierRelease) {
+        this.earlierRelease = earlierRelease;
         this.channel = channel;
         this.node = node;
         this.process = process;
@@ -44,6 +46,11 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
     @Override
     public long process() {
         return process;
+    }
+
+    @Override
+    public boolean isOfEarlierRelease() {
+        return earlierRelease;
     }
 
     @Override

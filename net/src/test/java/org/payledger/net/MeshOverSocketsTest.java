@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -20,9 +22,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.net.CallFailed.Reason;
 import org.payledger.runtime.Descriptors;
 
@@ -148,6 +154,36 @@ class MeshOverSocketsTest {
                 assertFails(reply, Reason.UNREACHABLE, "version 99");
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anEarlierReleaseThatTakesNoPartIsHeardOnlyAboutTheCluster(boolean takesPart) throws Exception {
+        var network = (Mesh) start(0, "secret");
+        network.workWithEarlierReleasesWhile(() -> takesPart);
+        var gossiped = new CompletableFuture<Integer>();
+        network.serve(Service.CLUSTER, (from, _, _) -> gossiped.complete(from));
+        try (var socket = new Socket(LOOPBACK, Objects.requireNonNull(addresses.get(0)).port())) {
+            greetAsNode7OfRelease040(socket);
+            ByteBuf calls = Unpooled.buffer();
+            for (Service service : List.of(Service.SHARD, Service.CLUSTER))
+                new Message(Message.Kind.REQUEST, service.ordinal(), false, Message.NO_HOPS, 7, 0, 1, new byte[1])
+                        .writeTo(calls);
+            calls.readBytes(socket.getOutputStream(), calls.readableBytes());
+            assertThat(gossiped.join()).isEqualTo(7);
+        }
+        assertThat(handled).hasSize(takesPart ? 1 : 0);
+    }
+
+    private static void greetAsNode7OfRelease040(Socket socket) throws Exception {
+        byte[] greeting = ByteBuffer.allocate(40).putInt(Handshake.MAGIC).putInt(4).putInt(4).putInt(7).array();
+        socket.getOutputStream().write(0);
+        socket.getOutputStream().write(greeting);
+        var proof = Mac.getInstance("HmacSHA256");
+        proof.init(new SecretKeySpec("secret".getBytes(UTF_8), "HmacSHA256"));
+        proof.update((byte) 1);
+        proof.update(greeting);
+        socket.getOutputStream().write(proof.doFinal(socket.getInputStream().readNBytes(greeting.length)));
     }
 
     @Test

@@ -244,6 +244,8 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
     public ClusterMap withShards(int count) {
         require(count >= placements.size(),
                 "there are already " + placements.size() + " shards, and none can be removed");
+        require(count == placements.size() || format == FORMAT,
+                "shards cannot be added during an upgrade: run `payledger cluster finalize` first");
         require(count <= MAX_SHARDS, "there can be at most " + MAX_SHARDS + " shards");
         require(active().size() >= replicas, "new shards need " + replicas + " active nodes");
         int most = Math.max(placements.size(), active().size() * MAX_REPLICAS_PER_NODE / replicas);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.server.host.ClusterVersions;
 
@@ -21,13 +22,13 @@ public final class Finalization {
     /** What is left of an upgrade that has begun, as sentences for an operator. */
     static List<String> toDo(ClusterMap map, List<NodeReport> reports, List<ShardStatus> shards) {
         long left = shards.stream().map(ShardStatus::recordsToBackfill).filter(Objects::nonNull).reduce(0L, Long::sum);
-        if (left > FEW_RECORDS) {
+        if (left > FEW_RECORDS && map.clusterVersion() >= Gateway.VERSION_6) {
             return List.of("Wait while the shards go through " + left + " more records from before version 5."
-                    + " Until then, name an old payment by its id in a notification.");
+                    + " Until then, a notification that names a key gets 503, and no slots move.");
         }
         int next = map.clusterVersion() + 1;
         long ready = reports.stream().filter(report -> report.supports().includes(next)).count();
-        if (ready == 0) return List.of();
+        if (ready == 0 || map.clusterVersion() < ClusterVersions.THIS_RELEASE.oldest()) return List.of();
         return List.of((ready < map.present().size()
                 ? "Once every node supports the next version, run"
                 : "Every node supports the next version, so run")
@@ -58,13 +59,13 @@ public final class Finalization {
     /** Takes the map to the version that this node goes by, if a forced quorum has put that ahead of it. */
     public static CompletableFuture<?> catchUp(ClusterContext node) {
         int version = node.maps().clusterVersion();
-        return version == node.map().clusterVersion() || node.maps().isRecovering()
+        return version == node.map().clusterVersion() || node.maps().awaitsVersion() || node.maps().isRecovering()
                 ? Chore.DONE
                 : node.register().change(map -> map.atClusterVersion(Math.max(version, map.clusterVersion())));
     }
 
     /** A phrase for each node that is not known to support a version. */
-    static List<String> obstacles(int version, ClusterMap map, List<NodeReport> reports) {
+    private static List<String> obstacles(int version, ClusterMap map, List<NodeReport> reports) {
         Map<Integer, ClusterVersions> supported = reports.stream()
                 .collect(toMap(NodeReport::node, NodeReport::supports));
         List<String> obstacles = new ArrayList<>();

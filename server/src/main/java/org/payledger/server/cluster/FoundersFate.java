@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.payledger.ledger.codec.Codec;
-import org.payledger.server.host.ClusterVersions;
 import org.payledger.server.routing.BackgroundGateway;
 
 /**
@@ -21,11 +20,11 @@ record FoundersFate(BackgroundGateway gateway) {
     private record Fate(List<Integer> dismissed, boolean started) {}
 
     /**
-     * Whether the operator has given up all of a shard's founders, and the register has the word of any that started. A node
-     * of 0.4.0 starts without asking, and a forced quorum on shard 0 may have lost the answer.
+     * Whether the operator has given up all of a shard's founders, and the register has the word of any that started. A
+     * forced quorum on shard 0 may have lost the answer.
      */
     static boolean mayBeDismissed(ClusterMap map, int shard) {
-        return map.clusterVersion() > ClusterVersions.FIRST && map.version() < ClusterMap.leastVersionAfter(1)
+        return map.version() < ClusterMap.leastVersionAfter(1)
                 && map.isFounding(shard)
                 && map.holdersOf(shard).stream().allMatch(node -> map.member(node).state() == Member.State.DRAINING);
     }

@@ -83,7 +83,7 @@ public final class Gossip {
     /** Starts to ping and to answer. The register is for taking back a node whose addition a forced quorum has lost. */
     public void start(Supplier<List<Integer>> fitToLead, Census census, MapRegister register) {
         Supplier<byte[]> pong = () -> Codec.of(Pong.class)
-                .encode(new Pong(clock.ownMicros(), maps.current().version(), maps.clusterVersion(),
+                .encode(new Pong(clock.ownMicros(), maps.current().version(), maps.statedVersion(),
                         fitToLead.get(), warmth.isWarm(), slowness.nanos(), sightings.own(), clock.jumpMicros()));
         network.serve(Service.CLUSTER, (from, request, responder) -> {
             switch (Codec.of(Question.class).decode(request)) {
@@ -242,7 +242,7 @@ public final class Gossip {
     }
 
     private void heard(int node, Contact contact, long announced, Pong pong, long askedNanos) {
-        maps.heardOf(pong.clusterVersion());
+        maps.heardOf(node, pong.clusterVersion());
         // This comes first, since a new leader writes as soon as it knows a majority's clocks.
         if (pong.sightings() != null) sightings.heard(node, pong.sightings());
         clock.heard(node, pong.clockMicros(), Objects.requireNonNullElse(pong.jumpMicros(), 0L),

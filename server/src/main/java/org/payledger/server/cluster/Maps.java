@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
 
 /** The latest cluster map that this node has seen. Thread-safe. */
 public final class Maps {
+    /** What a node tells its peers while it {@linkplain #awaitsVersion awaits} the cluster's version. */
+    static final int NO_VERSION = 0;
+
     private static final Logger LOG = LoggerFactory.getLogger(Maps.class);
     private static final int MAGIC = 0x504c_4d50;
     private static final SealedFile FILE = new SealedFile(MAGIC, ClusterMap.FIRST_FORMAT, ClusterMap.FORMAT);
@@ -55,8 +58,6 @@ public final class Maps {
                 if (!saved.cluster().equals(maps.current().cluster())) {
                     throw new IOException(directory.data() + " belongs to another cluster");
                 }
-                if (!ClusterVersions.THIS_RELEASE.includes(saved.clusterVersion()))
-                    throw new IOException(ClusterVersions.THIS_RELEASE.refusalOf(saved.clusterVersion()));
                 maps.offer(saved);
                 maps.whole = !Files.exists(directory.mapInDoubt());
             } catch (UnknownFormat later) {
@@ -66,19 +67,28 @@ public final class Maps {
                 LOG.warn("The saved cluster map is damaged, and will be fetched from a peer: {}", e.getMessage());
             }
         }
-        if (Files.exists(directory.finalized())) maps.raiseFromFirstVersion();
+        if (Files.exists(directory.finalized())) {
+            byte[] ahead = Files.readAllBytes(directory.finalized());
+            // Release 0.5.0 left the file empty.
+            int version = ahead.length == 0 ? ClusterVersions.FIRST + 1 : ahead[0];
+            if (version > ClusterVersions.THIS_RELEASE.newest())
+                throw new IOException(
+                        directory.finalized() + " says that " + ClusterVersions.THIS_RELEASE.refusalOf(version));
+            maps.raiseTo(version);
+        }
         return maps;
     }
 
-    /** Goes by the next version from now on, ahead of the map. It blocks. */
-    public synchronized void leaveFirstVersion(NodeDirectory directory) throws IOException {
-        Disk.replace(directory.finalized(), new byte[0]);
-        raiseFromFirstVersion();
-        LOG.warn("An order to force a quorum finalizes the upgrade, since the earlier rules could not mend its loss");
+    /** Goes by this release's newest version from now on, ahead of the map. It blocks. */
+    public synchronized void finalizeAhead(NodeDirectory directory) throws IOException {
+        int newest = ClusterVersions.THIS_RELEASE.newest();
+        Disk.replace(directory.finalized(), new byte[]{(byte) newest});
+        if (!isFinalized()) LOG.warn("An order to force a quorum finalizes the upgrade to cluster version {}", newest);
+        raiseTo(newest);
     }
 
-    private void raiseFromFirstVersion() {
-        clusterVersion.accumulateAndGet(ClusterVersions.FIRST + 1, Math::max);
+    private void raiseTo(int version) {
+        clusterVersion.accumulateAndGet(version, Math::max);
     }
 
     /** Reads a map from a JSON file. */
@@ -109,9 +119,27 @@ public final class Maps {
         return current.get();
     }
 
-    /** The highest that this node has seen, since a forced quorum can bring back a map from before the last upgrade. */
+    /**
+     * The highest that this node has seen, since a forced quorum can bring back a map from before the last upgrade. It is never
+     * below the oldest that is served, so that nothing is logged by earlier rules.
+     */
     public int clusterVersion() {
-        return clusterVersion.get();
+        return Math.max(clusterVersion.get(), ClusterVersions.THIS_RELEASE.oldest());
+    }
+
+    /** Whether this node goes by its release's newest version. */
+    public boolean isFinalized() {
+        return clusterVersion.get() == ClusterVersions.THIS_RELEASE.newest();
+    }
+
+    /** Whether this node has yet to hear of a version that it serves. See {@link FullStop}. */
+    public boolean awaitsVersion() {
+        return clusterVersion.get() < ClusterVersions.THIS_RELEASE.oldest();
+    }
+
+    /** The version that this node tells its peers of. */
+    int statedVersion() {
+        return awaitsVersion() ? NO_VERSION : clusterVersion();
     }
 
     /** Completes, with a sentence for the operator, if this node turns out to be unable to serve the cluster. */
@@ -119,10 +147,18 @@ public final class Maps {
         return unsupported;
     }
 
-    /** Notes the version in a peer's map, which this release may be too old to read. */
-    void heardOf(int version) {
-        if (version > ClusterVersions.THIS_RELEASE.newest())
+    /** Notes the version that a peer goes by, whose map this release may be too old to read. */
+    void heardOf(int node, int version) {
+        if (version > ClusterVersions.THIS_RELEASE.newest()) {
             unsupported.complete(ClusterVersions.THIS_RELEASE.refusalOf(version));
+        } else if (awaitsVersion() && ClusterVersions.THIS_RELEASE.includes(version)) {
+            raiseTo(version);
+        } else if (awaitsVersion() && version != NO_VERSION) {
+            unsupported.complete("node " + node + " runs an earlier release, below cluster version "
+                    + ClusterVersions.THIS_RELEASE.oldest()
+                    + ", which this release cannot serve beside. Stop every node before"
+                    + " you start this release on any, or first upgrade to 0.5.0 and finalize that");
+        }
     }
 
     /** The listener runs on any thread after each change, and must not block. */
@@ -197,7 +233,7 @@ public final class Maps {
     void offer(ClusterMap map) {
         for (var old = current(); map.cluster().equals(old.cluster()) && map.version() > old.version()
                 && mayFollow(old, map); old = current()) {
-            clusterVersion.accumulateAndGet(map.clusterVersion(), Math::max);
+            raiseTo(map.clusterVersion());
             if (current.compareAndSet(old, map)) listeners.forEach(Runnable::run);
         }
     }

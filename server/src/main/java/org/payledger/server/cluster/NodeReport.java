@@ -34,10 +34,10 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
                 replicas, audit, problems, null, 0L, 0L, null, HeapRoom.ofThisNode(), null);
     }
 
-    public NodeReport withCluster(List<String> more, long saved, long known, boolean converted) {
+    public NodeReport withCluster(List<String> more, long saved, long known) {
         return new NodeReport(node, version, supports, ready, clockMicros, paymentsPerSecond, p50Micros, p99Micros,
                 replicas, audit, Stream.concat(problems.stream(), more.stream()).toList(), keys, saved, known,
-                new Origin(converted), replicaRoom, eventLists);
+                origin, replicaRoom, eventLists);
     }
 
     public NodeReport withRootRevocation(boolean saved) {
@@ -56,15 +56,11 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
         return savedMapVersion == null || savedMapVersion > 0;
     }
 
-    boolean isConverted() {
-        return origin != null && origin.converted;
-    }
-
     public boolean hasSavedRootRevocation() {
         return keys != null && keys.rootRevoked;
     }
 
-    /** See {@link FullStopUpgrade#isConverted}. */
+    /** Only release 0.5.0 sends or reads it. */
     public record Origin(boolean converted) {}
 
     /** What its copy of the API keys on disk says. */

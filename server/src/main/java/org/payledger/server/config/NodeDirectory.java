@@ -71,7 +71,7 @@ public record NodeDirectory(Path root) {
         return data().resolve("map");
     }
 
-    /** It exists once an order to force a quorum has taken this node beyond the first cluster version. */
+    /** The cluster version that an order to force a quorum has taken this node to, as one byte. */
     public Path finalized() {
         return data().resolve("finalized");
     }

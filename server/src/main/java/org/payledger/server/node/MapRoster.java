@@ -48,7 +48,7 @@ record MapRoster(Maps maps, NodeDirectory directory, Supplier<ClusterContext> cl
     @Override
     public CompletableFuture<?> finalizeUpgrade() {
         return cluster.get().loop().offload(Loop.Workers.URGENT, () -> {
-            maps.leaveFirstVersion(directory);
+            maps.finalizeAhead(directory);
             return true;
         });
     }

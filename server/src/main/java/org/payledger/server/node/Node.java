@@ -28,7 +28,7 @@ import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterContext;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Finalization;
-import org.payledger.server.cluster.FullStopUpgrade;
+import org.payledger.server.cluster.FullStop;
 import org.payledger.server.cluster.Gossip;
 import org.payledger.server.cluster.LogTails;
 import org.payledger.server.cluster.MapRecovery;
@@ -42,7 +42,6 @@ import org.payledger.server.cluster.RollCall;
 import org.payledger.server.cluster.SlotSpreader;
 import org.payledger.server.cluster.StraySlots;
 import org.payledger.server.config.NodeDirectory;
-import org.payledger.server.host.ClusterVersions;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.routing.BackgroundGateway;
@@ -82,7 +81,7 @@ public final class Node {
     private final RollCall rollCall;
     private final LogTails tails;
     private final MapRecovery recovery;
-    private final FullStopUpgrade upgrade;
+    private final MapRegister ownRegister;
     private final Chore movingSlots;
     private final Maintenance maintenance;
     private volatile boolean stopping;
@@ -104,8 +103,8 @@ public final class Node {
         digests.serve(hosts);
         maps.belongTo(network.self());
         maps.overruleAfter(() -> forcedQuorumsAsSoleVoter(network.self()));
-        routing = new Routing(network, loops, shard -> shard == 0 && maps.areSlotsInDoubt() ? null : hosts.get(shard),
-                shard -> shard == 0 && maps.isRegisterOverruled() ? null : hosts.get(shard), environment.chart());
+        routing = new Routing(network, loops, shard -> shard == 0 && maps.areSlotsInDoubt() ? null : served(shard),
+                shard -> shard == 0 && maps.isRegisterOverruled() ? null : served(shard), environment.chart());
         background = new BackgroundGateway(gatewayOn(loop), loop);
         routing.serveSweeps(background);
         cluster = new ClusterContext(network.self(), loop, maps, new MapRegister(background, loop, maps),
@@ -118,13 +117,13 @@ public final class Node {
         var own = new BackgroundGateway(
                 gateway(routing.localPortOn(loop, loops, hosts::get), maps.current()::slots),
                 loop);
-        recovery = new MapRecovery(cluster, new MapRegister(own, loop, maps), this::leadsFirstShard,
+        ownRegister = new MapRegister(own, loop, maps);
+        recovery = new MapRecovery(cluster, ownRegister, this::leadsFirstShard,
                 () -> own.call(gateway -> gateway.forcedQuorums(0))
                         .thenCompose(forced -> loop.offload(Loop.Workers.BACKGROUND,
                                 () -> Rescue.read(environment.directory()::rescue, forced)))
                         .thenCompose(rescue -> rescue.map(left -> own.call(left::handOver))
                                 .orElse(CompletableFuture.completedFuture(true))));
-        upgrade = new FullStopUpgrade(cluster, environment.directory(), hosts);
         movingSlots = new Chore(loop, "move slots", Duration.ofMillis(200),
                 new SlotSpreader(cluster, background, this::leadsFirstShard, rollCall, tails)::run);
         // The target of a shard's first move needs its janitor, and must be asked when a forced quorum is mended.
@@ -146,12 +145,8 @@ public final class Node {
                     () -> stopping ? Chore.DONE : strays.run());
             new Chore(loop, "recover the cluster map", Duration.ofMillis(100),
                     () -> stopping ? Chore.DONE : recovery.run(census));
-            if (maps.current().clusterVersion() == ClusterVersions.FIRST) {
-                new Chore(loop, "finalize the upgrade after a forced quorum", FullStopUpgrade.PERIOD,
-                        () -> stopping ? Chore.DONE : Finalization.catchUp(cluster));
-                new Chore(loop, "finalize the upgrade from 0.3.0", FullStopUpgrade.PERIOD,
-                        () -> stopping ? Chore.DONE : upgrade.run(census));
-            }
+            new Chore(loop, "finalize the upgrade", Duration.ofMillis(100),
+                    () -> stopping ? Chore.DONE : finalizeIfDue());
         });
     }
 
@@ -163,10 +158,11 @@ public final class Node {
     /** Adds what this node knows of the cluster to what its process says of itself. */
     public NodeReport complete(NodeReport report) {
         return report.withCluster(
-                Stream.of(reconciler.problems(), rollCall.problems(), tails.problems(), recovery.problems())
+                Stream.of(reconciler.problems(), rollCall.problems(), tails.problems(), recovery.problems(),
+                        FullStop.problems(maps))
                         .flatMap(List::stream)
                         .toList(),
-                reconciler.vouchedVersion(), rollCall.knownVersion(), upgrade.isConverted());
+                reconciler.vouchedVersion(), rollCall.knownVersion());
     }
 
     /** A new gateway, which only that loop may use. */
@@ -210,7 +206,8 @@ public final class Node {
     public boolean isHealthy() {
         // A leader has a majority, even if a forced quorum has left it no other node to hear from.
         boolean inTouch = cluster.gossip().isInTouch() || hosts.all().stream().anyMatch(ShardHost::leads);
-        return !stopping && !maps.unsupported().isDone() && !maps.isForgotten() && inTouch && reconciler.canServe()
+        return !stopping && !maps.unsupported().isDone() && !maps.isForgotten() && !maps.awaitsVersion() && inTouch
+                && reconciler.canServe()
                 && maps.current().member(cluster.self()).state() != Member.State.REMOVED;
     }
 
@@ -242,6 +239,16 @@ public final class Node {
     /** Closes the replicas and their stores. */
     public CompletableFuture<Void> close() {
         return onLoop(hosts::close);
+    }
+
+    private CompletableFuture<?> finalizeIfDue() {
+        return maps.awaitsVersion() && leadsFirstShard()
+                ? FullStop.end(maps, ownRegister)
+                : Finalization.catchUp(cluster);
+    }
+
+    private @Nullable ShardHost served(int shard) {
+        return maps.awaitsVersion() ? null : hosts.get(shard);
     }
 
     private CompletableFuture<Void> onLoop(Supplier<CompletableFuture<Void>> step) {
@@ -276,8 +283,7 @@ public final class Node {
     }
 
     private int switchedOn() {
-        int agreed = maps.clusterVersion();
-        return agreed == ClusterVersions.THIS_RELEASE.newest() ? Gateway.ALL_SWITCHED_ON : agreed;
+        return maps.isFinalized() ? Gateway.ALL_SWITCHED_ON : maps.clusterVersion();
     }
 
     private List<Integer> fitToLead() {

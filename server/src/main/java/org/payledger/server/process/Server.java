@@ -40,6 +40,7 @@ import org.payledger.server.cluster.Census;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClockAlarms;
 import org.payledger.server.cluster.ClusterApi;
+import org.payledger.server.cluster.FullStop;
 import org.payledger.server.cluster.LeaderRoutes;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.NodeReport;
@@ -115,6 +116,7 @@ public final class Server implements AutoCloseable {
         var loops = keep(new NettyLoops(tuning.loopCount(), tuning.perPacket()));
         Loop first = loops.loops().first();
         Node.Environment environment = connect(loops, maps, certificates);
+        if (maps.unsupported().isDone()) throw new IOException(maps.unsupported().join());
         node = CompletableFuture.supplyAsync(() -> new Node(environment), first).join();
         started.push(() -> await(node.close(), CLOSE_MILLIS));
         started.push(() -> await(node.checkpoint(), LAST_CHECKPOINT_MILLIS));
@@ -183,7 +185,9 @@ public final class Server implements AutoCloseable {
         var chart = new MapChart(maps);
         var network = new Mesh(config.node(), sockets.process(), loops.loops(), sockets, () -> chart.layout().grid(),
                 tuning.perPacket());
+        network.workWithEarlierReleasesWhile(() -> !maps.awaitsVersion() && !maps.isFinalized());
         sockets.listen(config.peerListen().resolve(), network);
+        if (maps.awaitsVersion()) FullStop.askPeers(maps, sockets, network);
         var consensus = new ConsensusOptions(directory.consensus(), directory.witness(config), tuning.electionTimeout(),
                 tuning.checkpointLogBytes(), tuning.thrifty(), ThisMachine.bootId(), ThisMachine.startedAtNanos());
         return new Node.Environment(loops.loops(), network, directory, maps, chart, consensus,

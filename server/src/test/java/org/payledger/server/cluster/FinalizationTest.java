@@ -39,27 +39,12 @@ class FinalizationTest {
     }
 
     @Test
-    void aFullStopEndsByItselfThoughOneReplicaOfShardZeroHasANewDisk() {
-        assertThat(afterFullStop(converted(0), converted(1), report(2, 5))).isEqualTo(5);
-    }
-
-    @Test
-    void aNodeThatMissedTheUpgradeBeforeEndsNothing() {
-        assertThat(afterFullStop(converted(0), report(1, 5), report(2, 5))).isEqualTo(4);
-    }
-
-    @Test
-    void noNodeIsStoppedThatMayRunTheReleaseBefore() {
-        assertThat(afterFullStop(converted(0), converted(1), report(2, 4))).isEqualTo(4);
-        assertThat(afterFullStop(converted(0), converted(1))).isEqualTo(4);
-    }
-
-    private static int afterFullStop(NodeReport... reports) {
-        return FullStopUpgrade.finalized(MAP.atClusterVersion(4), List.of(reports)).clusterVersion();
-    }
-
-    private static NodeReport converted(int node) {
-        return report(node, 5).withCluster(List.of(), 0, 0, true);
+    void noShardIsAddedBeforeFinalizing() {
+        ClusterMap unfinalized = MAP.atClusterVersion(NOW - 1);
+        int shards = MAP.placements().size();
+        assertThatThrownBy(() -> unfinalized.withShards(shards + 1)).hasMessageContaining("cluster finalize");
+        assertThat(unfinalized.withShards(shards).placements()).hasSize(shards);
+        assertThat(MAP.withShards(shards + 1).placements()).hasSize(shards + 1);
     }
 
     private static NodeReport report(int node, int newest) {

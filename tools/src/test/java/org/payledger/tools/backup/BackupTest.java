@@ -190,8 +190,8 @@ class BackupTest {
     }
 
     @Test
-    void norDoesOneThatIsLostAsItsFirstSlotsAreAboutToLeave() throws Exception {
-        List<String> accounts = backUpBesideALostShard(ClusterVersions.THIS_RELEASE.newest());
+    void aNewShardThatIsLostJustBeforeItsFirstSlotsHoldsUpNoBackup() throws Exception {
+        List<String> accounts = backUpBesideALostShard();
         assertThat(restore(vault().root()).status()).isZero();
         try (TestCluster restored = TestCluster.start(root.resolve("new"))) {
             restored.run("cluster", "wait");
@@ -202,22 +202,13 @@ class BackupTest {
         }
     }
 
-    /** That release's {@code restore} copies a part for each shard. */
-    @Test
-    @ExpectedToFail(value = "the lost shard has no part", withExceptions = AssertionError.class)
-    void theReleaseBeforeCanRestoreThatBackupUntilTheUpgradeIsFinalized() throws Exception {
-        backUpBesideALostShard(ClusterVersions.FIRST);
-        Backup backup = Vault.read(vault().backups().getLast());
-        assertThat(backup.shards()).hasSize(backup.slots().shards());
-    }
-
     /** Returns the accounts. */
-    private List<String> backUpBesideALostShard(int version) throws Exception {
+    private List<String> backUpBesideALostShard() throws Exception {
         int port = LocalCluster.freePorts(4);
         var unplaced = new Placement(List.of(), null, List.of());
         new ClusterDirectory(root.resolve("old")).found(
                 new ClusterMap(ClusterMap.FORMAT, "grown", 1, 1, LedgerRules.defaults(1), SlotMap.even(1),
-                        SlotMap.even(1), null, List.of(), List.of(unplaced, unplaced)).atClusterVersion(version),
+                        SlotMap.even(1), null, List.of(), List.of(unplaced, unplaced)),
                 List.of(Site.parse("127.0.0.1:" + port), Site.parse("127.0.0.1:" + (port + 2))),
                 new ClusterDirectory.Security(false, null), "-Xmx256m\n", null);
         List<String> accounts = IntStream.range(0, 20).mapToObj(number -> "customer-" + number).toList();

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.payledger.tools.backup.ReleaseArchive.LOAD_CURRENCY;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,10 +22,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.Outcome;
@@ -37,12 +43,15 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Opens what the last release left: a stopped cluster with its backup, a cluster that was killed under load, and a node
- * that it took over from the first release. Never write an archive again once its release is out: a failure here means
+ * Opens what each release left: a stopped cluster with its backup, a cluster that was killed under load, and a node
+ * that 0.3.0 took over from the first release. Never write an archive again once its release is out: a failure here means
  * that a format has changed without a migration.
  */
 @Timeout(180)
 class EarlierReleasesTest {
+    /** The one release that needs no full stop. */
+    private static final String ROLLING = "0.5.0";
+
     @TempDir
     Path root;
 
@@ -64,6 +73,16 @@ class EarlierReleasesTest {
             if (file.getFileName().toString().matches("0\\.[34]\\.0-stopped.zip"))
                 turnKeysOnAfterAnOldForcedQuorum(cluster, urls, archive);
             assertHolds(urls, archive.apiKey(), archive);
+            if (file.getFileName().toString().startsWith(ROLLING)) {
+                assertThat(versionOf(urls, cluster)).as("it can still go back").isEqualTo(5);
+                TestCluster.Run finalized = TestCluster.command("cluster", "finalize", "--url",
+                        urls.getFirst().toString(),
+                        "--dir", cluster.root().toString());
+                assertThat(finalized.status()).as("%s", finalized).isZero();
+                assertHolds(urls, archive.apiKey(), archive);
+            }
+            assertThat(versionOf(urls, cluster)).isEqualTo(6);
+            pay(urls, archive.apiKey());
             assertThat(statusOf(urls, archive.revokedApiKey())).isEqualTo(401);
             LedgerClient admin = client(urls, cluster.apiKey());
             while (admin.get("/v1/status").path("shards").valueStream()
@@ -72,15 +91,39 @@ class EarlierReleasesTest {
             TestCluster.Run verified = TestCluster.command("verify", "--url", urls.getFirst().toString(), "--dir",
                     cluster.root().toString());
             assertThat(verified.status()).as("%s", verified).isZero();
-            int version = file.getFileName().toString().startsWith("0.3.0") ? 5 : 4;
-            for (int tries = 0; tries < 300
-                    && admin.get("/v1/status").path("cluster_version").asInt() < version; tries++)
-                Thread.sleep(100);
-            assertThat(admin.get("/v1/status").path("cluster_version").asInt())
-                    .as("only a full stop needs no finalizing").isEqualTo(version);
         } finally {
             cluster.destroy();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.3.0-killed.zip", "0.4.0-killed.zip"})
+    void aNodeExitsBesideARunningOldReleaseAndChangesNoData(String name) throws Exception {
+        ReleaseArchive.unpack(ReleaseArchive.DIRECTORY.resolve(name), root);
+        LocalCluster cluster = new LocalCluster(root.resolve("cluster"));
+        int port = moveToFreePorts(cluster);
+        Map<Path, ByteBuffer> before = filesOf(cluster.directory(0).data());
+        try (var node1 = new ServerSocket(port + 3, 10, InetAddress.getByName("127.0.0.1"))) {
+            Process node0 = cluster.start(0);
+            try (Socket asked = node1.accept()) {
+                // The start of release 0.3.0's greeting.
+                asked.getOutputStream().write(new byte[]{'P', 'L', 'D', 'G', 0, 0, 0, 3, 0, 0, 0, 1});
+                assertThat(node0.waitFor()).isNotZero();
+            }
+            assertThat(cluster.log(0)).content().contains("node 1 runs an earlier release");
+            assertThat(filesOf(cluster.directory(0).data())).isEqualTo(before);
+        } finally {
+            cluster.destroy();
+        }
+    }
+
+    private static Map<Path, ByteBuffer> filesOf(Path directory) throws IOException {
+        Map<Path, ByteBuffer> files = new HashMap<>();
+        try (Stream<Path> tree = Files.walk(directory)) {
+            for (Path file : tree.filter(Files::isRegularFile).toList())
+                files.put(file, ByteBuffer.wrap(Files.readAllBytes(file)));
+        }
+        return files;
     }
 
     @ParameterizedTest
@@ -92,6 +135,7 @@ class EarlierReleasesTest {
         try (TestCluster cluster = TestCluster.start(root.resolve("restored"))) {
             assertHolds(cluster.nodes().urls(), cluster.nodes().apiKey(), archive);
             List<URI> urls = cluster.nodes().urls();
+            pay(urls, cluster.nodes().apiKey());
             assertThat(statusOf(urls, archive.apiKey())).as("it may have been revoked after the backup").isEqualTo(401);
             assertThat(cluster.run("keys", "list")).containsPattern("read-write +false");
             cluster.run("keys", "enable", ApiKey.idOf(Secrets.hash(archive.apiKey())));
@@ -125,8 +169,15 @@ class EarlierReleasesTest {
             client(urls, rescue).post("/v1/api_keys/" + ApiKey.idOf(Secrets.hash(key)) + "/enable", Map.of());
     }
 
-    /** The recorded ports may be taken, so the nodes listen elsewhere and are told where to dial each other. */
     private static List<URI> startOnFreePorts(LocalCluster cluster) throws IOException {
+        int port = moveToFreePorts(cluster);
+        for (int node : cluster.nodes())
+            cluster.start(node);
+        return cluster.nodes().stream().map(node -> URI.create("http://127.0.0.1:" + (port + 2 * node))).toList();
+    }
+
+    /** The recorded ports may be taken, so the nodes listen elsewhere and are told where to dial each other. */
+    private static int moveToFreePorts(LocalCluster cluster) throws IOException {
         List<Integer> nodes = cluster.nodes();
         int port = LocalCluster.freePorts(2 * nodes.size());
         for (int node : nodes) {
@@ -135,9 +186,8 @@ class EarlierReleasesTest {
                         .put("peer_listen", "127.0.0.1:" + (port + 2 * node + 1)).putObject("peer_overrides");
                 nodes.forEach(peer -> overrides.put(peer.toString(), "127.0.0.1:" + (port + 2 * peer + 1)));
             });
-            cluster.start(node);
         }
-        return nodes.stream().map(node -> URI.create("http://127.0.0.1:" + (port + 2 * node))).toList();
+        return port;
     }
 
     private static LedgerClient client(List<URI> urls, String apiKey) {
@@ -170,7 +220,14 @@ class EarlierReleasesTest {
             long opening = row.id().matches("load-[0-9]+") ? ReleaseArchive.LOAD_OPENING_BALANCE : 0;
             assertThat(row.balance()).as(row.id()).isEqualTo(opening + moved.getOrDefault(row.id(), 0L));
         }
-        ledger.pay("new", ReleaseArchive.payment(0)).join().orThrow();
+    }
+
+    private static void pay(List<URI> urls, String apiKey) {
+        client(urls, apiKey).pay("new", ReleaseArchive.payment(0)).join().orThrow();
+    }
+
+    private static int versionOf(List<URI> urls, LocalCluster cluster) {
+        return client(urls, cluster.apiKey()).get("/v1/cluster").path("format").asInt();
     }
 
     /** Each answer must be the recorded one, byte for byte. Returns what the load moves if each key applies once. */

@@ -74,9 +74,12 @@ class ReleaseRecorderTest {
                 nodes.start(node);
             while (Files.readAllLines(nodes.log(0)).stream().filter(line -> line.contains("listens on")).count() < 2)
                 Thread.sleep(100);
-            assertThat(TestCluster.command("cluster", "force-quorum", "--dir", nodes.directory(0).root().toString(),
-                    "--accept-data-loss", "0", "1").status()).isZero();
+            TestCluster.Run forced = TestCluster.command("cluster", "force-quorum", "--dir",
+                    nodes.directory(0).root().toString(),
+                    "--accept-data-loss", "0", "1");
+            assertThat(forced.status()).isZero();
             nodes.awaitReady();
+            cluster.turnRootOn(TestCluster.keyIn(forced.out()));
             awaitWhole(cluster);
             perform(ledger, "forced-");
             cluster.run("cluster", "shards", "3");
