@@ -17,6 +17,7 @@ import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.ReplyReader;
@@ -209,6 +210,19 @@ final class Calls {
             Long password = state.password();
             if (password != null) learn(shard, password);
             return state;
+        });
+    }
+
+    /** A leader of release 0.5.0 cannot answer this. */
+    CompletableFuture<Milestones> milestones(int shard) {
+        return read(shard, new Query.MilestonesOf()).thenApply(reply -> ((Reply.Testimony) reply).milestones());
+    }
+
+    /** Whether a shard has reached cluster version 6, which it may do before or after the gateway hears of that. */
+    CompletableFuture<Boolean> hasVersion6(int shard) {
+        return read(shard, new Query.Status()).thenApply(reply -> {
+            Integer version = ((Reply.Status) reply).status().version();
+            return version != null && version >= Gateway.VERSION_6;
         });
     }
 

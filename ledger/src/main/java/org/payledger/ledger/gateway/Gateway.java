@@ -365,6 +365,6 @@ public final class Gateway {
      * accounts pass over, so move few at a time. After a failure, call it again.
      */
     public CompletableFuture<Pause> moveSlots(int from, int to, int target) {
-        return new SlotMover(calls).move(from, to, target, clusterVersion());
+        return new SlotMover(calls).move(from, to, target);
     }
 }

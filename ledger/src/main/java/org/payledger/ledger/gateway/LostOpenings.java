@@ -31,10 +31,10 @@ final class LostOpenings {
         this.shard = shard;
     }
 
-    /** Call it before a walk. A shard with no password is at cluster version 4, where no account can be opened again. */
+    /** Call it before a walk. */
     CompletableFuture<?> prepare() {
         LostTime lostTime = new LostTime(calls, shard);
-        return calls.doubts(shard).thenCombine(lostTime.exists(), (state, exists) -> exists && state.password() != null)
+        return lostTime.exists()
                 .thenCompose(applies -> applies ? lostTime.start() : completedFuture(Long.MAX_VALUE))
                 .thenAccept(start -> after = start);
     }

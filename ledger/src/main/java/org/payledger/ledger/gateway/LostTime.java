@@ -32,7 +32,8 @@ final class LostTime {
     }
 
     /**
-     * Keeps such a time where a later leader, or a backup, will have it.
+     * Keeps such a time where a later leader, or a backup, will have it. Only an {@link OldMending} needs this, since the record
+     * of any other order has the time.
      *
      * @param soundMicros 0 if none is known. One that was kept for an earlier loss is right too, and only costs time
      * @param forcedQuorums of the replica that knows it, which a later forced quorum may have overruled
@@ -46,8 +47,7 @@ final class LostTime {
                                 .thenCompose(state -> state.forcedQuorums() != forcedQuorums
                                         ? completedFuture(Reply.ABSENT)
                                         : calls.relay(shard, since,
-                                                new Command.SetRegister(Mended.SOUND_REGISTER, kept.version(),
-                                                        ByteBuffer.allocate(Long.BYTES).putLong(soundMicros).array())))
+                                                Mended.setSound(kept, soundMicros)))
                                 .thenApply(reply -> {
                                     if (reply instanceof Reply.Absent) throw Unavailable.whileMending(shard);
                                     return true;

@@ -18,35 +18,22 @@ import org.payledger.ledger.protocol.Mended;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 
-/**
- * After a shard's quorum has been forced, walks the accounts of every shard, and has each part and its home tell
- * each other what they remember. After a failure it goes on from where it was.
- */
+/** Mends the accounts after a shard's quorum has been forced, once all homes have settled, and then makes the shard sound. */
 final class Mender {
-    /** How many shards are walked at once. */
-    private static final int LANES = 8;
-
     private final Calls calls;
-    private final SpanReads spans;
-    private final LostOpenings openings;
-    private final StrayResults strays;
+    private final AccountWalk walk;
+    private final OldMending old;
     private final int shard;
     private final int forcedQuorums;
-    /** Every move that began before this time is over. */
-    private long settled;
-    /** For each shard, the cursor of the next page. */
-    private final Map<Integer, byte[]> cursors = new HashMap<>();
-    private final BitSet walked = new BitSet();
-    private List<OldMoves.Range> stranded = List.of();
     private List<Reply.MoveHistory> movesWalked = List.of();
     private long versionWalked;
     private boolean done;
 
     Mender(Gateway gateway, int shard, int forcedQuorums) {
         calls = gateway.calls;
-        spans = gateway.spans;
-        strays = new StrayResults(calls, shard, gateway.rules());
-        openings = new LostOpenings(calls, shard);
+        walk = new AccountWalk(gateway, shard, new AccountWalk.Extras() {
+        });
+        old = new OldMending(gateway, shard);
         this.shard = shard;
         this.forcedQuorums = forcedQuorums;
     }
@@ -92,97 +79,26 @@ final class Mender {
             versionWalked = mended.version();
             done = forcedQuorums == Mended.count(mended);
             if (done) return completedFuture(true);
-            settled = calls.clock();
-            LostMoves moves = new LostMoves(calls, shard, null);
-            return moves.areHomesSettled().thenCompose(areSettled -> areSettled
-                    ? walkAround(List.of(), List.of()).thenCompose(_ -> strays.adopt())
-                            .thenCompose(_ -> calls.write(shard, Mended.set(mended, forcedQuorums)))
-                            .thenApply(_ -> true)
-                    : moves.stranded()
-                            .thenCompose(slots -> slots.isEmpty()
-                                    ? completedFuture(false)
-                                    : moves.histories().thenCompose(histories -> walkAround(slots, histories))));
+            return OldMending.isDue(calls, shard).thenCompose(isOld -> isOld ? old.mendAccounts() : mendAccounts())
+                    .thenCompose(areMended -> areMended
+                            ? calls.write(shard, Mended.set(mended, forcedQuorums)).thenApply(_ -> true)
+                            : completedFuture(false));
         });
     }
 
-    /**
-     * Stranded slots never settle, but other shards' homes must still stop counting what this one has lost.
-     *
-     * @param histories of the moves so far, if more may be done again. The walk starts again after each
-     */
-    private CompletableFuture<Boolean> walkAround(List<OldMoves.Range> slots, List<Reply.MoveHistory> histories) {
-        if (!histories.equals(movesWalked)) startAgain();
-        stranded = slots;
-        movesWalked = histories;
-        return openings.prepare().thenCompose(_ -> Futures.all(IntStream.range(0, LANES).boxed().toList(), this::walk))
-                .thenApply(_ -> true);
+    /** A home that moved during the walk may have been missed on both sides, so the walk then starts again. */
+    private CompletableFuture<Boolean> mendAccounts() {
+        return Survey.take(calls).thenCompose(before -> {
+            if (!before.areHomesSettled()) return completedFuture(false);
+            if (!before.moves().equals(movesWalked)) walk.startAgain();
+            movesWalked = before.moves();
+            return walk.over(before.shards()).thenCompose(_ -> Survey.take(calls))
+                    .thenApply(after -> after.moves().equals(before.moves()));
+        });
     }
 
     private void startAgain() {
-        cursors.clear();
-        walked.clear();
-        strays.startAgain();
-    }
-
-    private CompletableFuture<Boolean> walk(int lane) {
-        return Futures.loop(lane, other -> {
-            if (other >= calls.shards()) return completedFuture(Optional.empty());
-            if (walked.get(other)) return completedFuture(Optional.of(other + LANES));
-            return page(other).thenApply(_ -> Optional.of(other));
-        });
-    }
-
-    private CompletableFuture<?> page(int other) {
-        return calls.read(other, new Query.Ties(shard, cursors.getOrDefault(other, new byte[0]))).thenCompose(reply -> {
-            Reply.Ties page = (Reply.Ties) reply;
-            return Futures.all(page.ties(), this::mendAfresh).thenRun(() -> {
-                cursors.put(other, page.cursor());
-                walked.set(other, page.cursor().length == 0);
-            });
-        });
-    }
-
-    private CompletableFuture<Reply> mendAfresh(Reply.Ties.Tie tie) {
-        int slot = SlotMap.slotOf(tie.account());
-        if (stranded.stream().anyMatch(range -> range.from() <= slot && slot < range.to())) {
-            return completedFuture(Reply.ABSENT);
-        }
-        return mend(tie).exceptionallyCompose(
-                failure -> Unavailable.isOutdated(failure) ? mendAfresh(tie) : failedFuture(failure));
-    }
-
-    private CompletableFuture<Reply> mend(Reply.Ties.Tie tie) {
-        String id = tie.account();
-        long since = calls.clock();
-        return spans.home(id, 0)
-                .thenCompose(found -> found.isPresent()
-                        ? openings.check(found.get(), since).thenApply(_ -> found)
-                        : completedFuture(found))
-                .thenApply(found -> found.flatMap(home -> home.links().stream()
-                        .filter(link -> link.shard() == tie.shard()).findFirst()
-                        .map(link -> new Command.Remind.Memory(home.kind(), home.currency(), link))))
-                .thenCompose(memory -> mend(tie, since, memory.orElse(null)));
-    }
-
-    private CompletableFuture<Reply> mend(Reply.Ties.Tie tie, long since, Command.Remind.@Nullable Memory memory) {
-        String id = tie.account();
-        return calls.write(tie.shard(), new Command.Dated(since, new Command.Remind(id, memory)))
-                .thenApply(Unavailable::unlessOutdated).thenCompose(reply -> {
-                    if (!(reply instanceof Reply.Standing part)) return disown(tie);
-                    // A part takes in nothing of an earlier era, so it is told again once its home has caught up.
-                    boolean homeWasBehind = memory != null
-                            && memory.link().counters().era() < part.part().counters().era();
-                    return calls.writeHome(id, new Command.Dated(since, new Command.Rejoin(id, part)))
-                            .thenApply(Unavailable::unlessOutdated)
-                            .thenCompose(done -> homeWasBehind && done instanceof Reply.Ok
-                                    ? mend(tie)
-                                    : completedFuture(done));
-                });
-    }
-
-    /** A shard that shows no part may take itself for the home. */
-    private CompletableFuture<Reply> disown(Reply.Ties.Tie tie) {
-        return calls.write(tie.shard(), new Command.Disown(tie.account(), settled))
-                .thenCompose(reply -> reply instanceof Reply.Ok ? mend(tie) : completedFuture(reply));
+        walk.startAgain();
+        old.startAgain();
     }
 }

@@ -113,7 +113,7 @@ final class OldMoves {
         return owned;
     }
 
-    private static BitSet owned(int shard, MoveHistory history) {
+    static BitSet owned(int shard, MoveHistory history) {
         BitSet owned = new BitSet();
         SlotMap map = history.slots();
         for (int slot = 0; slot < SlotMap.SLOTS; slot = map.endOfRange(slot)) {

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.Forcing;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Reply.MoveHistory;
@@ -23,6 +25,15 @@ import org.payledger.ledger.protocol.Reply.MoveHistory;
  * so that it may make new ones. After a failure it goes on from where it was.
  */
 final class Reclaimer {
+    /**
+     * The search starts again if any of this changes.
+     *
+     * @param wide the doubt as the other shards are searched for it
+     * @param moves the shard's. Claims that a move brings may take the place of those that were found
+     * @param password the shard's. An order to force another changes it, and may bring results that were not there before
+     */
+    private record Scope(Doubt open, Doubt wide, MoveHistory moves, long password, boolean isOld) {}
+
     private final Calls calls;
     private final int shard;
     private final LostTime lostTime;
@@ -42,98 +53,96 @@ final class Reclaimer {
             Doubt first = state.doubt();
             neverForced = first == null && state.forcedQuorums() == 0;
             if (first == null) return completedFuture(Reply.OK);
-            return lostTime.keep(soundMicros, forcedQuorums).thenCompose(_ -> lostTime.widen(first))
-                    .thenCompose(wide -> new LostMoves(calls, shard, wide).redo())
-                    .thenCompose(_ -> calls.doubts(shard)).thenCompose(next -> {
-                        Doubt open = next.doubt();
-                        if (open == null) return completedFuture(Reply.OK);
-                        // A further loss may have taken the time that was kept, and the rest of the mending needs it.
-                        return lostTime.keep(soundMicros, forcedQuorums).thenCompose(_ -> searchFor(open))
-                                .thenCompose(Search::run);
-                    });
+            return OldMending.isDue(calls, shard).thenCompose(isOld -> isOld
+                    ? OldMending.beforeSearch(calls, first, forcedQuorums, soundMicros)
+                            .thenCompose(_ -> searchAsBefore(forcedQuorums, soundMicros))
+                    : searchFor(first, false));
         });
     }
 
-    /** Lists that the mending cannot end at cluster version 4, and fails. */
-    static CompletableFuture<Reply> awaitFinalizing(Calls calls, int shard) {
-        return calls.write(shard, waitOf(shard)).thenCompose(_ -> failedFuture(Unavailable.whileMending(shard)));
+    private CompletableFuture<Reply> searchAsBefore(int forcedQuorums, long soundMicros) {
+        return calls.doubts(shard).thenCompose(state -> {
+            Doubt open = state.doubt();
+            if (open == null) return completedFuture(Reply.OK);
+            // A further loss may have taken the time that was kept, and the rest of the mending needs it.
+            return lostTime.keep(soundMicros, forcedQuorums).thenCompose(_ -> searchFor(open, true));
+        });
     }
 
-    /** Withdraws what {@link #awaitFinalizing} may have listed, first here and then where it was referred to. */
-    static CompletableFuture<Reply> endAwaiting(Calls calls, int shard) {
-        Command withdraw = new Command.Withdraw(waitOf(shard), null);
-        return calls.write(shard, withdraw).thenCompose(
-                reply -> reply instanceof Reply.Moved(int home) ? calls.write(home, withdraw) : completedFuture(reply));
-    }
-
-    private static Command.Flag waitOf(int shard) {
-        return new Command.Flag(Anomaly.Kind.STRANDED_SLOTS, "the keys of shard " + shard,
-                "after a forced quorum, cluster version 4 cannot tie a key to its payment again;"
-                        + " replace the lost nodes and run `payledger cluster finalize`");
-    }
-
-    private CompletableFuture<Search> searchFor(Doubt open) {
-        return lostTime.start().thenCombine(lostTime.moves(), (start, moves) -> {
+    private CompletableFuture<Reply> searchFor(Doubt open, boolean isOld) {
+        return lostTime.moves().thenCompose(moves -> lostTime.start().thenCompose(start -> {
             Doubt wide = LostTime.widen(open, start, moves);
-            if (search == null || !search.open.equals(open) || !search.wide.equals(wide)
-                    || !search.moves.equals(moves)) {
-                search = new Search(open, wide, moves);
-            }
-            return search;
+            return fence(shard, wide).thenCompose(password -> {
+                Scope scope = new Scope(open, wide, moves, password, isOld);
+                if (search == null || !search.scope.equals(scope)) search = new Search(scope);
+                return search.run();
+            });
+        }));
+    }
+
+    /** Gives the shard's password. One that has yet to leave cluster version 4 has none, and would let a paused node by. */
+    private CompletableFuture<Long> fence(int other, Doubt wide) {
+        return calls.write(other, new Command.Fence(wide)).thenCompose(_ -> calls.doubts(other)).thenApply(state -> {
+            Long password = state.password();
+            if (password == null) throw Unavailable.whileMending(shard);
+            return password;
         });
     }
 
     private final class Search {
-        final Doubt open;
-        final Doubt wide;
-        /** Claims that a move brings may take the place of those that were found, so the search then starts again. */
-        final MoveHistory moves;
+        final Scope scope;
         /** For each shard, the cursor of the next page. */
         private final Map<Integer, byte[]> cursors = new HashMap<>();
         private final BitSet searched = new BitSet();
 
-        Search(Doubt open, Doubt wide, MoveHistory moves) {
-            this.open = open;
-            this.wide = wide;
-            this.moves = moves;
+        Search(Scope scope) {
+            this.scope = scope;
         }
 
         /** The shard's own results come first, so that any which it never confirmed gives way to another shard's. */
         CompletableFuture<Reply> run() {
-            LostMoves lostMoves = new LostMoves(calls, shard, wide);
-            // Until the fences were up, a step of a lost move could still arrive somewhere.
-            return fetch(shard)
-                    .thenCompose(_ -> Futures.all(IntStream.range(0, calls.shards()).boxed().toList(), this::fetch))
-                    .thenCompose(_ -> lostMoves.redo()).thenCompose(_ -> lostMoves.refuseIfStranded())
-                    .thenCompose(_ -> lostTime.moves()).thenCompose(now -> now.equals(moves)
-                            ? calls.write(shard, new Command.Reclaim(open, List.of(), true))
-                            : completedFuture(Reply.LATER));
+            long since = calls.clock();
+            return fetch(shard).thenCompose(_ -> spreadForcings())
+                    .thenCompose(shards -> Futures.all(IntStream.range(0, shards).boxed().toList(), this::fetch))
+                    .thenCompose(_ -> scope.isOld ? OldMending.afterSearch(calls, scope.wide) : completedFuture(true))
+                    .thenCompose(_ -> end(since));
+        }
+
+        /** Has every shard note the forced quorums that any knows of, and gives how many shards there are. */
+        private CompletableFuture<Integer> spreadForcings() {
+            return calls.hasVersion6(shard).thenCompose(has -> has ? Survey.take(calls).thenCompose(survey -> {
+                List<Forcing> all = Survey.forcingsIn(survey.answers());
+                return Futures
+                        .all(survey.answers().stream().filter(each -> each.forcings().size() < all.size()).toList(),
+                                each -> calls.write(each.shard(), new Command.NoteForcings(all))
+                                        .thenApply(this::requireTaken))
+                        .thenApply(_ -> survey.shards());
+            }) : completedFuture(calls.shards()));
+        }
+
+        private CompletableFuture<Reply> end(long since) {
+            return lostTime.moves().thenCompose(moves -> calls.doubts(shard)
+                    .thenCompose(state -> moves.equals(scope.moves) && Objects.equals(state.password(), scope.password)
+                            ? calls.relay(shard, since, new Command.Reclaim(scope.open, List.of(), true))
+                            : completedFuture(Reply.LATER)));
         }
 
         /** A shard's clock is past the claim of every result that it has, so that is where the search can end. */
         private CompletableFuture<Boolean> fetch(int other) {
             if (searched.get(other)) return completedFuture(true);
-            return fence(other).thenCompose(_ -> {
+            return fence(other, scope.wide).thenCompose(_ -> {
                 long until = calls.clock();
                 return Futures.loop(cursors.getOrDefault(other, new byte[0]), cursor -> page(other, until, cursor));
             });
         }
 
-        /** A shard that has yet to reach this one's cluster version has no password, and its fence would let a paused node by. */
-        private CompletableFuture<?> fence(int other) {
-            CompletableFuture<Reply> fenced = calls.write(other, new Command.Fence(wide));
-            return open.id() == null ? fenced : fenced.thenCompose(_ -> calls.doubts(other)).thenAccept(state -> {
-                if (state.password() == null) throw Unavailable.whileMending(shard);
-            });
-        }
-
         private CompletableFuture<Optional<byte[]>> page(int other, long until, byte[] cursor) {
-            return calls.read(other, new Query.ImpliedClaims(wide, until, cursor)).thenCompose(reply -> {
+            return calls.read(other, new Query.ImpliedClaims(scope.wide, until, cursor)).thenCompose(reply -> {
                 Reply.Parcels page = (Reply.Parcels) reply;
                 CompletableFuture<Reply> delivered = page.parcels().isEmpty()
                         ? completedFuture(Reply.OK)
-                        : calls.write(shard, new Command.Reclaim(open, page.parcels(), false));
-                return delivered.thenCompose(this::requireTaken).thenApply(_ -> {
+                        : calls.write(shard, new Command.Reclaim(scope.open, page.parcels(), false));
+                return delivered.thenApply(this::requireTaken).thenApply(_ -> {
                     cursors.put(other, page.cursor());
                     searched.set(other, page.cursor().length == 0);
                     return Optional.of(page.cursor()).filter(next -> next.length > 0);
@@ -141,10 +150,9 @@ final class Reclaimer {
             });
         }
 
-        private CompletableFuture<Reply> requireTaken(Reply reply) {
-            if (reply instanceof Reply.Ok) return completedFuture(reply);
-            if (!(reply instanceof Reply.Later)) return failedFuture(Unavailable.whileMending(shard));
-            return awaitFinalizing(calls, shard);
+        private Reply requireTaken(Reply reply) {
+            if (!(reply instanceof Reply.Ok)) throw Unavailable.whileMending(shard);
+            return reply;
         }
     }
 }

@@ -10,7 +10,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Consignment;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
@@ -24,7 +26,8 @@ final class SlotMover {
     private final Calls calls;
     /** When the present attempt began. */
     private long since;
-    private PooledGaps pooled = PooledGaps.NONE;
+    /** The place of its next command to the target, or null if that is at cluster version 5, or has the slots already. */
+    private @Nullable Consignment next;
     private int pausedRows;
     private long pausedMicros;
 
@@ -33,13 +36,9 @@ final class SlotMover {
     }
 
     /** A mending waits for a moment with no move, so none begins meanwhile. It waits for a shard that is down anyway. */
-    CompletableFuture<Pause> move(int from, int to, int target, int clusterVersion) {
-        CompletableFuture<PooledGaps> gathered = PooledGaps.gather(calls, clusterVersion);
+    CompletableFuture<Pause> move(int from, int to, int target) {
         return Mender.unmended(calls, calls.shards(), true).thenCompose(due -> {
             if (!due.isEmpty()) throw Unavailable.whileMending(due.getFirst());
-            return gathered;
-        }).thenCompose(gaps -> {
-            pooled = gaps;
             return moveEach(from, to, target);
         });
     }
@@ -79,29 +78,33 @@ final class SlotMover {
     private CompletableFuture<Boolean> attempt(Move move, Function<Command.Accept, CompletableFuture<Boolean>> steps) {
         since = calls.clock();
         return calls.doubts(move.target()).thenCompose(target -> calls.doubts(move.source())
-                .thenCompose(source -> acceptance(move, target, source))).thenCompose(steps)
+                .thenCompose(source -> acceptance(move, target, source)))
+                .thenCompose(accept -> announce(move).thenCompose(_ -> steps.apply(accept)))
                 .exceptionallyCompose(
                         failure -> Unavailable.isOutdated(failure) ? attempt(move, steps) : failedFuture(failure));
     }
 
+    private CompletableFuture<Boolean> announce(Move move) {
+        next = null;
+        return calls.hasVersion6(move.target()).thenCompose(counts -> counts
+                ? pages(_ -> deliver(move, new Command.Expect(move)).thenApply(reply -> {
+                    if (reply instanceof Reply.Expected(long attempt)) next = new Consignment(attempt, 0, null);
+                    return reply;
+                }))
+                : completedFuture(true));
+    }
+
     private CompletableFuture<Command.Accept> acceptance(Move move, Reply.Doubting target, Reply.Doubting source) {
-        Command.Accept accept = new Command.Accept(move, target.forcedQuorums(), source);
+        Command.Accept accept = new Command.Accept(move, target.forcedQuorums(), source, null);
         // A target that has the slots already accepts even a count that it does not have.
-        Command.Accept onlyIfDone = new Command.Accept(move, -1, source);
+        Command.Accept onlyIfDone = new Command.Accept(move, -1, source, null);
         // Rather now than after every claim has been copied.
         if (calls.isOutdated(move.source(), since)) throw Unavailable.outdated();
         return Mender.hasMended(calls, move.source()).thenCompose(isMended -> isMended && source.doubt() == null
                 ? completedFuture(accept)
                 : calls.relay(move.target(), since, onlyIfDone).thenCompose(reply -> reply instanceof Reply.Ok
                         ? completedFuture(onlyIfDone)
-                        : requireUnmended(move.source()).thenCompose(_ -> handOnMending(accept, target))));
-    }
-
-    /** Cluster version 4 has no password that would tell a node that it has been paused for a whole mending. */
-    private CompletableFuture<?> requireUnmended(int shard) {
-        return Mender.hasMended(calls, shard).thenAccept(isMended -> {
-            if (isMended) throw Unavailable.outdated();
-        });
+                        : handOnMending(accept, target)));
     }
 
     /**
@@ -118,7 +121,8 @@ final class SlotMover {
         return Mender.makeDue(calls, move.target()).thenCompose(_ -> doubt == null
                 ? completedFuture(accept)
                 : new LostTime(calls, move.source()).widen(doubt).thenApply(wide -> new Command.Accept(move,
-                        accept.forcedQuorums(), new Reply.Doubting(source.forcedQuorums(), wide, source.password()))));
+                        accept.forcedQuorums(), new Reply.Doubting(source.forcedQuorums(), wide, source.password()),
+                        null)));
     }
 
     /** A source that was forced after the move's first page may have sent too few claims, and have yet to say so. */
@@ -126,7 +130,8 @@ final class SlotMover {
         return Futures.all(deliveries, delivery -> delivery)
                 .thenCombine(calls.doubts(accept.move().source()), (_, now) -> now)
                 .thenCompose(now -> now.forcedQuorums() == accept.source().forcedQuorums()
-                        ? deliver(accept.move(), accept)
+                        ? deliver(accept.move(),
+                                new Command.Accept(accept.move(), accept.forcedQuorums(), accept.source(), next))
                         : failedFuture(Unavailable.whileMending(accept.move().source())));
     }
 
@@ -143,10 +148,11 @@ final class SlotMover {
         List<CompletableFuture<Reply>> deliveries = new ArrayList<>();
         // The slots are paused from here on, so no page waits for the one before it to arrive.
         Function<Reply, Reply> forward = reply -> {
-            if (!(reply instanceof Reply.Parcels(List<Parcel> parcels, byte[] next))) return reply;
+            if (!(reply instanceof Reply.Parcels(List<Parcel> parcels, byte[] cursor, Long handover))) return reply;
+            if (next != null && handover != null) next = new Consignment(next.attempt(), next.number(), handover);
             pausedRows += parcels.size();
-            if (!parcels.isEmpty()) deliveries.add(deliver(move, new Command.Unpack(move, parcels)));
-            return progress(next);
+            if (!parcels.isEmpty()) deliveries.add(send(move, parcels));
+            return progress(cursor);
         };
         return then(
                 pages(cursor -> calls.relay(move.source(), since, new Command.Pack(move, cursor)).thenApply(forward)),
@@ -167,9 +173,15 @@ final class SlotMover {
 
     private CompletableFuture<Boolean> copy(Move move, Function<byte[], Query> query) {
         return pages(cursor -> calls.read(move.source(), query.apply(cursor)).thenCompose(
-                reply -> reply instanceof Reply.Parcels(List<Parcel> parcels, byte[] next)
-                        ? deliver(move, new Command.Unpack(move, pooled.widen(parcels))).thenApply(_ -> progress(next))
+                reply -> reply instanceof Reply.Parcels page
+                        ? send(move, page.parcels()).thenApply(_ -> progress(page.cursor()))
                         : completedFuture(reply)));
+    }
+
+    private CompletableFuture<Reply> send(Move move, List<Parcel> parcels) {
+        Consignment page = next;
+        if (page != null) next = new Consignment(page.attempt(), page.number() + 1, page.handover());
+        return deliver(move, new Command.Unpack(move, parcels, page));
     }
 
     private static Reply progress(byte[] next) {

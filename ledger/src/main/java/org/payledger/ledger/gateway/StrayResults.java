@@ -52,8 +52,6 @@ final class StrayResults {
     private final Map<Doubt, byte[]> cursors = new HashMap<>();
     /** Results that tell no tag, and have no claim where a key without one would. */
     private final Set<Parcel.OfClaim> unclaimed = new LinkedHashSet<>();
-    /** A shard with no password is at cluster version 4, where no owner can take a claim. */
-    private boolean canAdopt;
 
     StrayResults(Calls calls, int shard, LedgerRules rules) {
         this.calls = calls;
@@ -64,12 +62,20 @@ final class StrayResults {
 
     /** No shard may be in doubt. */
     CompletableFuture<Boolean> adopt() {
-        return calls.doubts(shard).thenAccept(state -> canAdopt = state.password() != null)
-                .thenCompose(_ -> lostTime.exists())
+        return lostTime.exists()
                 .thenCompose(applies -> applies ? ofSentSlots().thenCompose(_ -> ofAllSlots()) : completedFuture(true))
-                .thenCompose(_ -> canAdopt
-                        ? Reclaimer.endAwaiting(calls, shard).thenApply(_ -> true)
-                        : completedFuture(true));
+                .thenCompose(_ -> withdrawWait()).thenApply(_ -> true);
+    }
+
+    /** Release 0.5.0 listed this if its mending could not end at cluster version 4. It may have been referred to another shard. */
+    private CompletableFuture<Reply> withdrawWait() {
+        Command withdraw = new Command.Withdraw(
+                new Command.Flag(Anomaly.Kind.STRANDED_SLOTS, "the keys of shard " + shard,
+                        "after a forced quorum, cluster version 4 cannot tie a key to its payment again;"
+                                + " replace the lost nodes and run `payledger cluster finalize`"),
+                null);
+        return calls.write(shard, withdraw).thenCompose(
+                reply -> reply instanceof Reply.Moved(int home) ? calls.write(home, withdraw) : completedFuture(reply));
     }
 
     void startAgain() {
@@ -81,7 +87,7 @@ final class StrayResults {
         // Widening a doubt of no slots leaves just those that the shard has sent.
         SlotMap none = allOf(shard + 1);
         return lostTime.widen(new Doubt(shard, Doubt.OWN_RESULTS, Long.MAX_VALUE, none, null)).thenCompose(
-                sent -> !canAdopt || sent.slots().equals(none) ? completedFuture(true) : adoptAll(sent));
+                sent -> sent.slots().equals(none) ? completedFuture(true) : adoptAll(sent));
     }
 
     private CompletableFuture<Boolean> ofAllSlots() {
@@ -219,7 +225,6 @@ final class StrayResults {
     /** Downtime does not age a key, so only its owner knows whether it has outlived the calendar. */
     private CompletableFuture<Reply> ifAlive(Parcel.OfClaim own, long time, Supplier<CompletableFuture<Reply>> action) {
         if (time <= own.claim().time() + rules.keyLifeMicros()) return action.get();
-        if (!canAdopt) return completedFuture(Reply.OK);
         Query ofItsTime = new Query.FindKey(own.key(), own.claim().time());
         return calls
                 .atOwner(own.key().slot(), owner -> claimOn(owner, own.key())
@@ -264,7 +269,6 @@ final class StrayResults {
 
     /** Former owners keep the replaced claim, and in a move the later of two wins. So the result needs a later one. */
     private CompletableFuture<Reply> replace(Parcel.OfClaim own, long replaced) {
-        if (!canAdopt) return Reclaimer.awaitFinalizing(calls, shard);
         return calls.write(shard, new Command.Restate(own.key(), own.claim().time())).thenCompose(restated -> {
             if (!(restated instanceof Reply.Claimed later)) return completedFuture(restated);
             Command adopt = new Command.Adopt(

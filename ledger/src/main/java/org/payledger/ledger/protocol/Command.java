@@ -170,8 +170,13 @@ public sealed interface Command {
     @Tag(20)
     record Pack(Move move, byte[] cursor) implements Command {}
 
+    /** To a target, before the first page, and again while it replies {@link Reply.More}: makes way for the slots' claims. */
+    @Tag(183)
+    @Since(6)
+    record Expect(Move move) implements Command {}
+
     @Tag(21)
-    record Unpack(Move move, List<Parcel> parcels) implements Command {}
+    record Unpack(Move move, List<Parcel> parcels, @Since(6) @Nullable Consignment consignment) implements Command {}
 
     /**
      * To a target: everything has arrived, so it starts serving the slots.
@@ -180,7 +185,8 @@ public sealed interface Command {
      * @param source the source's count and doubt at that time
      */
     @Tag(122)
-    record Accept(Move move, int forcedQuorums, Reply.Doubting source) implements Command {}
+    record Accept(Move move, int forcedQuorums, Reply.Doubting source,
+            @Since(6) @Nullable Consignment consignment) implements Command {}
 
     /**
      * To a source, after a forced quorum: takes a move up again, unless one is under way.
@@ -270,4 +276,14 @@ public sealed interface Command {
     /** To a shard in doubt: some of the claims that it may have lost. The last call ends the doubt. */
     @Tag(90)
     record Reclaim(Doubt doubt, List<Parcel> claims, boolean last) implements Command {}
+
+    /** In the log entry that forces a quorum: what the shards' answers to the order said. */
+    @Tag(181)
+    @Since(6)
+    record Forced(List<Forcing> forcings, Milestones.Recovery recovery) implements Command {}
+
+    /** To every shard, before a forced one serves: remembers these for good. */
+    @Tag(182)
+    @Since(6)
+    record NoteForcings(List<Forcing> forcings) implements Command {}
 }

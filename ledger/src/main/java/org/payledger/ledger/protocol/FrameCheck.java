@@ -1,6 +1,7 @@
 package org.payledger.ledger.protocol;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.codec.MalformedException;
@@ -21,6 +22,8 @@ public final class FrameCheck {
     private static final long LAST_MICROS = 253_402_300_800_000_000L;
     /** A shard's number takes 16 bits of an id. */
     private static final int SHARDS = 1 << 16;
+    /** A target keeps a bit for each page of a move, which has up to a thousand rows. */
+    private static final int PAGES = 1 << 24;
     /** A journal's 2^48 amounts of up to 2^63 come to no more, and sums of a few of these cannot overflow. */
     private static final Exact LARGEST_SUM = new Exact(1L << 47, 0);
 
@@ -113,12 +116,20 @@ public final class FrameCheck {
             }
             case Command.Unpack unpack -> {
                 move(unpack.move());
+                consignment(unpack.consignment());
                 unpack.parcels().forEach(FrameCheck::parcel);
             }
             case Command.Accept accept -> {
                 move(accept.move());
+                consignment(accept.consignment());
                 if (accept.source().doubt() != null) time(accept.source().doubt().after());
             }
+            case Command.Expect expect -> move(expect.move());
+            case Command.Forced forced -> {
+                command(new Command.NoteForcings(forced.forcings()));
+                time(forced.recovery().soundMicros());
+            }
+            case Command.NoteForcings note -> note.forcings().forEach(forcing -> shard(forcing.shard()));
             case Command.Unopen unopen -> time(Math.abs(unopen.created()));
             case Command.Disown disown -> time(disown.settled());
             case Command.ResumeMove resume -> move(resume.move());
@@ -216,6 +227,10 @@ public final class FrameCheck {
         shard(move.source());
         shard(move.target());
         time(move.started());
+    }
+
+    private static void consignment(@Nullable Consignment page) {
+        require(page == null || (page.number() >= 0 && page.number() < PAGES), "a page's number");
     }
 
     private static void key(KeyHash key) {

@@ -40,4 +40,9 @@ public final class Mended {
         return new Command.SetRegister(REGISTER, old.version(),
                 ByteBuffer.allocate(Integer.BYTES).putInt(count).array());
     }
+
+    public static Command.SetRegister setSound(Register old, long micros) {
+        return new Command.SetRegister(SOUND_REGISTER, old.version(),
+                ByteBuffer.allocate(Long.BYTES).putLong(micros).array());
+    }
 }

@@ -19,7 +19,7 @@ public sealed interface Query {
     /** Whether the reply can be long, so that the query should have a frame to itself. */
     default boolean bulky() {
         return switch (this) {
-            case Homes _,Entries _,Records _,Anomalies _,ParkedNotices _,Referrals _,Claims _,Packed _,FormerHomes _,ImpliedClaims _ ->
+            case Homes _,Entries _,Records _,Anomalies _,ParkedNotices _,Referrals _,Claims _,Packed _,FormerHomes _,ImpliedClaims _,MilestonesOf _ ->
                 true;
             default -> false;
         };
@@ -194,6 +194,11 @@ public sealed interface Query {
     /** The homes that the source gave away with the slots of a move that has ended. */
     @Tag(123)
     record FormerHomes(Move move, byte[] cursor) implements Query {}
+
+    /** Any leader of this release answers it, at any cluster version, with a {@link Reply.Testimony}. */
+    @Tag(181)
+    @Since(6)
+    record MilestonesOf() implements Query {}
 
     /** Whether this shard may have lost claims. */
     @Tag(90)

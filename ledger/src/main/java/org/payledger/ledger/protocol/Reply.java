@@ -199,8 +199,22 @@ public sealed interface Reply {
     @Tag(24)
     record Names(List<String> names, byte[] cursor) implements Reply {}
 
+    /** @param handover in the reply to a {@link Command.Pack}, the {@linkplain Handover#entry entry} that handed the slots over */
     @Tag(25)
-    record Parcels(List<Parcel> parcels, byte[] cursor) implements Reply {}
+    record Parcels(List<Parcel> parcels, byte[] cursor, @Since(6) @Nullable Long handover) implements Reply {
+        public Parcels(List<Parcel> parcels, byte[] cursor) {
+            this(parcels, cursor, null);
+        }
+    }
+
+    /** A move's target is ready for its pages, and will count them under this name. */
+    @Tag(182)
+    @Since(6)
+    record Expected(long attempt) implements Reply {}
+
+    @Tag(181)
+    @Since(6)
+    record Testimony(Milestones milestones) implements Reply {}
 
     @Tag(26)
     record Overdue(List<Long> positions, long upTo) implements Reply {}

@@ -109,7 +109,8 @@ final class Backfill {
 
     private Reply claims(Stored walk, byte[] cursor) {
         Rows.Page<ClaimRow> page = keys.claims.page(cursor, _ -> uses.areKept(), ROWS_PER_PAGE);
-        List<Parcel.OfUse> found = page.rows().stream().filter(row -> row.value().claim().time() <= walk.since)
+        List<Parcel.OfUse> found = page.rows().stream()
+                .filter(row -> row.value().claim().time() <= walk.since && !row.value().equals(ClaimRow.VOID))
                 .map(row -> uses.old(RowKeys.keyOf(row.key()).prefix(), row.value().claim().time())).toList();
         return new Reply.Backfill(found, List.of(), List.of(), walk.place,
                 new BackfillPlace(walk.place.round(), page.isLast() ? null : page.next(), 0));

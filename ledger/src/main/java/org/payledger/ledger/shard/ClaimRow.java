@@ -1,6 +1,7 @@
 package org.payledger.ledger.shard;
 
 import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.protocol.Claim;
 
 /**
@@ -15,6 +16,9 @@ public record ClaimRow(Claim claim, long position) {
         CLAIMS.write(out, row.claim);
         if (row.position != 0) out.writeLong(row.position);
     }, in -> new ClaimRow(CLAIMS.read(in), in.hasMore() ? in.readLong() : 0));
+
+    /** Takes the place of a row that is discarded, since none can be deleted. It has always expired. */
+    static final ClaimRow VOID = new ClaimRow(new Claim(new Digest(0, 0), 0, Long.MIN_VALUE / 2), 0);
 
     /** The position that the row holds for the claim of a time, or 0. */
     public long positionFor(long claimTime) {

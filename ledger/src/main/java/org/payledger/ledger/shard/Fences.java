@@ -10,6 +10,7 @@ import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.StoreReader;
@@ -20,7 +21,7 @@ import org.payledger.ledger.store.Table;
  * before a loss is mended. The mending sees all that such knowledge did before, and the fence stops it afterwards.
  *
  * <p>A fence changes the shard's <b>password</b>, and a gateway must have known the present one before it began to learn
- * what it passes on. That holds whatever the clocks say. Cluster version 4 has no passwords, and relies on times alone.
+ * what it passes on. That holds whatever the clocks say. The log entries of cluster version 4 have no passwords.
  */
 final class Fences {
     private record Fence(Doubt doubt, long until) {}
@@ -67,6 +68,16 @@ final class Fences {
 
     List<Doubt> doubts() {
         return state.all.stream().map(Fence::doubt).toList();
+    }
+
+    /** What the fences, and the shard's own doubt, tell of forced quorums. */
+    Milestones.Older testimony(int forcedQuorums, @Nullable Doubt open) {
+        Stream<Fence> all = Stream.concat(state.all.stream(),
+                Stream.ofNullable(open).map(doubt -> new Fence(doubt, header.clock)));
+        return new Milestones.Older(header.follows(RuleVersion.V0_6), forcedQuorums, state.everyClaimBefore,
+                all.map(fence -> new Milestones.Fence(fence.doubt.shard(), fence.doubt.forcedQuorums(),
+                        fence.doubt.after(), fence.doubt.id(), keys.forgotten(fence.until))).toList(),
+                List.of());
     }
 
     /** Gives a password to the fences that were put up before there were any. */

@@ -28,6 +28,7 @@ final class KeyedOrders {
     private final LostClaims lost;
     private final PassedClaims passed;
     private final MessageDigest sha256 = Hashes.sha256();
+    private long earliestReplaced = Long.MAX_VALUE;
 
     KeyedOrders(Header header, Territory territory, Journal journal, KeyBook keys, Orders orders, EarlyNotices early,
             Moves moves, LostClaims lost, PassedClaims passed) {
@@ -264,7 +265,17 @@ final class KeyedOrders {
         }
     }
 
+    /**
+     * The time of the earliest claim that has been replaced since the shard was opened. If only a deposed leader did that,
+     * the claim may have got a result after all.
+     */
+    long earliestReplaced() {
+        return earliestReplaced;
+    }
+
     private void put(KeyHash key, Claim claim) {
+        Claim replaced = keys.claim(RowKeys.key(key));
+        if (replaced != null) earliestReplaced = Math.min(earliestReplaced, replaced.time());
         keys.replace(key, claim);
         moves.claimed(key, claim);
     }

@@ -1,5 +1,7 @@
 package org.payledger.ledger.shard;
 
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
@@ -12,7 +14,10 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.Forcing;
 import org.payledger.ledger.protocol.Mended;
+import org.payledger.ledger.protocol.Milestones;
+import org.payledger.ledger.protocol.Milestones.Duty;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Reply;
@@ -28,17 +33,25 @@ import org.payledger.ledger.store.Table;
 public final class LostClaims {
     private record Stored(int forcedQuorums, @Nullable Doubt doubt) {}
 
+    private record Due(Duty duty) {}
+
     /** The register with the time of the earliest backup that the shard's rows were restored from. */
     private static final String RESTORED = "restored";
 
     final Fences fences;
+    final MilestoneBook milestones;
 
     private final Rows<Stored> rows;
+    private final Rows<Due> dues;
     private final Registers registers;
     private final Header header;
     private final Territory territory;
     private Stored state;
     private int mended;
+    /** What the shard has to mend whenever it is not sound. */
+    private Duty due;
+    /** Whether the present entry raised the count of forced quorums by one, and has yet to bring the order's record. */
+    private boolean awaitsRecord;
 
     LostClaims(Store store, Header header, Territory territory, Fences fences, Registers registers) {
         rows = new Rows<>(store, Table.REGISTERS, Stored.class);
@@ -46,6 +59,9 @@ public final class LostClaims {
         this.territory = territory;
         this.fences = fences;
         this.registers = registers;
+        milestones = new MilestoneBook(store, header);
+        dues = new Rows<>(store, Table.REGISTERS, Due.class);
+        due = Objects.requireNonNullElse(dues.get(RowKeys.DUTY), new Due(Duty.OLD_MENDING)).duty;
         state = read(rows);
         mended = Mended.count(registers.get(Mended.REGISTER));
     }
@@ -114,7 +130,9 @@ public final class LostClaims {
         if (command.name().equals(Mended.SOUND_REGISTER) && fences.barsFrame()) return fences.refusal();
         Reply reply = registers.set(command);
         if (reply instanceof Reply.Value(Register set) && command.name().equals(Mended.REGISTER)) {
+            boolean wasSound = isSound();
             mended = Mended.count(set);
+            if (wasSound && !isSound()) setDue(Duty.ACCOUNTS);
         }
         return reply;
     }
@@ -125,16 +143,68 @@ public final class LostClaims {
      * @param dateMicros the leader's, which sets this lineage apart from that of a rival with the same count
      */
     void noteForcedQuorums(int count, long dateMicros) {
-        if (count == state.forcedQuorums) return;
-        Doubt doubt = state.doubt;
+        awaitsRecord = count == state.forcedQuorums + 1;
         if (count > state.forcedQuorums) {
-            // Slots that it gave up while in doubt still lack their claims, which their owner may ask for again.
-            SlotMap slots = doubt != null && header.follows(RuleVersion.V0_4) ? doubt.slots() : territory.map();
-            fences.changePassword(Hashes.mix(dateMicros) + count);
-            doubt = new Doubt(territory.shard, count, doubt == null ? header.clock : doubt.after(), slots,
-                    fences.password());
+            beginDoubt(count, Hashes.mix(dateMicros) + count);
+            setDue(Duty.OLD_MENDING);
+            milestones.note(List.of(new Forcing(territory.shard, milestones.entry())));
+        } else if (count < state.forcedQuorums) {
+            save(new Stored(count, state.doubt));
         }
-        save(new Stored(count, doubt));
+        if (header.follows(RuleVersion.V0_6) && mendsWithoutPassword()) beginDoubt(count, milestones.entry());
+    }
+
+    /** Release 0.4.0 began such a mending. Its fences would let a paused node by, and its search passed over some claims. */
+    private boolean mendsWithoutPassword() {
+        return state.doubt != null
+                ? state.doubt.id() == null
+                : state.forcedQuorums > 0 && !isSound() && fences.password() == null;
+    }
+
+    private void beginDoubt(int count, long salt) {
+        Doubt open = state.doubt;
+        // Slots that it gave up while in doubt still lack their claims, which their owner may ask for again.
+        SlotMap slots = open != null && header.follows(RuleVersion.V0_4) ? open.slots() : territory.map();
+        fences.changePassword(salt);
+        save(new Stored(count,
+                new Doubt(territory.shard, count, open == null ? header.clock : open.after(), slots,
+                        fences.password())));
+    }
+
+    /** Takes the record of an order that every shard has answered. A forced quorum that has none is an older release's. */
+    Reply record(Command.Forced order) {
+        if (awaitsRecord && header.follows(RuleVersion.V0_6) && order.recovery().duty() != Duty.OLD_MENDING) {
+            setDue(Duty.KEYS_AND_ACCOUNTS);
+            registers.set(Mended.setSound(registers.get(Mended.SOUND_REGISTER), order.recovery().soundMicros()));
+        }
+        awaitsRecord = false;
+        return milestones.note(order.forcings());
+    }
+
+    Duty duty() {
+        return isSound() ? Duty.NONE : due;
+    }
+
+    /** Whether the shard must end its search before it sends anything more of the slots that are leaving. */
+    boolean searchesFirst() {
+        return inDoubt() && due != Duty.OLD_MENDING;
+    }
+
+    Milestones.Recovery recovery() {
+        boolean hasLost = inDoubt() || duty() == Duty.KEYS_AND_ACCOUNTS || duty() == Duty.OLD_MENDING;
+        long sound = hasLost ? Mended.soundMicros(registers.get(Mended.SOUND_REGISTER)) : header.clock;
+        return new Milestones.Recovery(duty(), inDoubt(),
+                state.doubt == null ? sound : Math.min(sound, state.doubt.after()));
+    }
+
+    Milestones.Older olderMilestones() {
+        return fences.testimony(state.forcedQuorums, state.doubt);
+    }
+
+    private void setDue(Duty duty) {
+        if (!header.follows(RuleVersion.V0_6)) return;
+        due = duty;
+        dues.put(RowKeys.DUTY, new Due(duty));
     }
 
     int forcedQuorums() {
@@ -142,11 +212,12 @@ public final class LostClaims {
     }
 
     /**
-     * The slots of a move that was lost are in doubt too, since the shard may have served them. A source that gave them
-     * up while it was in doubt has sent too few claims, so the search then goes back as far as its own.
+     * Slots that come to a forced shard before it is mended are in doubt too, since it may have served them already. A source
+     * that gave them up during an old mending's doubt has sent too few claims, so the search then goes back as far as its own.
      */
     void received(Move move, Reply.Doubting from) {
         fences.slotsArrived(from);
+        if (duty() == Duty.KEYS_AND_ACCOUNTS) beginDoubt(state.forcedQuorums, milestones.entry());
         Doubt doubt = state.doubt;
         Doubt source = from.doubt();
         // A source in doubt sends slots only to a shard that may have had them already, and lost them.
@@ -171,6 +242,8 @@ public final class LostClaims {
     /** @param adopt takes a claim, and says whether the key now leads to a result */
     Reply reclaim(Command.Reclaim command, BiPredicate<KeyHash, Claim> adopt) {
         if (!command.doubt().equals(state.doubt)) return Reply.ABSENT;
+        // A shard that was searched may since have been forced, and have results that it did not show.
+        if (command.last() && header.follows(RuleVersion.V0_6) && fences.barsFrame()) return fences.refusal();
         boolean allTaken = true;
         for (Parcel parcel : command.claims()) {
             if (parcel instanceof Parcel.OfClaim(KeyHash key, Claim claim)) allTaken &= adopt.test(key, claim);

@@ -24,7 +24,7 @@ final class MoveLog {
 
     void note(Move move, Stage stage) {
         if (!header.follows(RuleVersion.V0_4)) return;
-        rows.put(key(move), new Step(move, stage));
+        rows.put(key(RowKeys.MOVES, move), new Step(move, stage));
     }
 
     /** Whether the shard has done its side of this move, or of a later one, in any of its slots. */
@@ -67,8 +67,8 @@ final class MoveLog {
         return steps;
     }
 
-    private static byte[] key(Move move) {
-        return RowKeys.concat(RowKeys.timed(RowKeys.MOVES, move.started(), move.source()),
+    static byte[] key(byte[] prefix, Move move) {
+        return RowKeys.concat(RowKeys.timed(prefix, move.started(), move.source()),
                 RowKeys.concat(RowKeys.slot(move.from()), RowKeys.slot(move.to())));
     }
 }

@@ -12,9 +12,12 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Consignment;
 import org.payledger.ledger.protocol.Counters;
+import org.payledger.ledger.protocol.Handover;
 import org.payledger.ledger.protocol.Home;
 import org.payledger.ledger.protocol.Link;
+import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Parked;
@@ -45,6 +48,8 @@ final class Moves {
     private final EarlyNotices early;
     private final LostClaims lost;
     private final MoveLog log;
+    private final MilestoneBook milestones;
+    private final Intakes intakes;
     private final InheritedGaps inherited;
     private final PassedClaims passed;
     /** When this replica was last asked for claims. It is not replicated, and only decides when a janitor steps in. */
@@ -55,6 +60,8 @@ final class Moves {
         this.passed = passed;
         this.lost = lost;
         this.log = log;
+        milestones = lost.milestones;
+        intakes = new Intakes(store, territory, keys, lost.fences, milestones);
         inherited = new InheritedGaps(store, header);
         packed = new Rows<>(store, Table.REGISTERS, Parcel.class);
         arrived = new Rows<>(store, Table.REGISTERS, Rows.Present.class);
@@ -78,7 +85,7 @@ final class Moves {
         return leaving();
     }
 
-    /** The target has a step of a move that this shard has lost. */
+    /** In an old mending, the target has a step of a move that this shard has lost. */
     Reply resume(Command.ResumeMove command) {
         Move move = command.move();
         // What the sender saw may be out of date, and a move that has ended must not take the slots away again.
@@ -109,7 +116,8 @@ final class Moves {
 
     /** Answers for a move that is under way. For any other, the reply says that it has ended. */
     Reply during(Move move, Supplier<Reply> answer) {
-        return move.equals(territory.leaving()) ? answer.get() : Reply.ABSENT;
+        if (!move.equals(territory.leaving())) return Reply.ABSENT;
+        return lost.searchesFirst() ? Reply.LATER : answer.get();
     }
 
     /** Like {@link #during}, for a step that relies on those before it, which a forced quorum may have undone. */
@@ -183,7 +191,8 @@ final class Moves {
             return territory.tenure().owned().isEmpty() ? Reply.ABSENT : new Reply.Parcels(ages(move), RowKeys.FIRST);
         if (!move.equals(territory.leaving()) && !hasEnded(move)) return Reply.ABSENT;
         // A claim in doubt may yet give way to an earlier one, and the target would keep the later.
-        if (lost.inDoubt() && move.equals(territory.leaving()) && territory.owns(move.from())) return Reply.LATER;
+        boolean waits = lost.searchesFirst() || (lost.inDoubt() && territory.owns(move.from()));
+        if (waits && move.equals(territory.leaving())) return Reply.LATER;
         noteCopying(move);
         if (KeyUses.isCursor(cursor)) return uses.page(move, cursor);
         boolean isUnknown = cursor.length > 0 && RowKeys.slotOf(cursor) == KeyHash.UNKNOWN_SLOT;
@@ -234,11 +243,18 @@ final class Moves {
 
     /** Packs the waiting notices, and then replies with the homes, so that the target can take one page while the source packs the next. */
     Reply pack(Move move, byte[] cursor) {
+        Reply reply = packNext(move, cursor);
+        return reply instanceof Reply.Parcels page
+                ? new Reply.Parcels(page.parcels(), page.cursor(), milestones.handoverOf(move))
+                : reply;
+    }
+
+    private Reply packNext(Move move, byte[] cursor) {
         if (territory.owns(move.from())) {
             // The slots may not leave without their lost claims.
             if (header.follows(RuleVersion.V0_4) && lost.inDoubt()) return Reply.LATER;
             handOver(move);
-            if (header.follows(RuleVersion.V0_5)) return pack(move, RowKeys.FIRST);
+            if (header.follows(RuleVersion.V0_5)) return packNext(move, RowKeys.FIRST);
         }
         if (header.follows(RuleVersion.V0_5) && (cursor.length == 0 || ParkedNotices.isCursor(cursor))) {
             byte[] next = early.packSome(move, cursor, this::keepNotices);
@@ -285,9 +301,15 @@ final class Moves {
         return new Reply.Parcels(parcels, page.next());
     }
 
-    Reply unpack(Move move, List<Parcel> parcels) {
-        log.note(move, Stage.RECEIVING);
-        for (Parcel parcel : parcels) {
+    Reply expect(Move move) {
+        return header.follows(RuleVersion.V0_6) ? intakes.expect(move) : Reply.LATER;
+    }
+
+    Reply unpack(Command.Unpack command) {
+        Move move = command.move();
+        if (!header.follows(RuleVersion.V0_6)) log.note(move, Stage.RECEIVING);
+        else if (!admit(command)) return Reply.OUTDATED;
+        for (Parcel parcel : command.parcels()) {
             switch (parcel) {
                 case Parcel.OfClaim(KeyHash key, Claim claim) -> keys.adopt(key, claim);
                 case Parcel.OfParked(KeyHash key, Parked parked) -> early.unpack(key, parked);
@@ -304,12 +326,29 @@ final class Moves {
         return Reply.OK;
     }
 
+    /** Claims alone bind the source to nothing. The target remembers the handover from the first page that follows it. */
+    private boolean admit(Command.Unpack command) {
+        Move move = command.move();
+        Consignment page = command.consignment();
+        if (page == null || !intakes.count(move, page)) return false;
+        Long handover = page.handover();
+        if (handover != null) milestones.remember(new Handover(move, handover));
+        if (command.parcels().stream().anyMatch(Parcel.OfHome.class::isInstance)) log.note(move, Stage.RECEIVING);
+        return true;
+    }
+
     Reply accept(Command.Accept command) {
         Move move = command.move();
         // A restore sets the counts back, so they cannot be compared with a fence's. The password does that job.
         boolean sourceWasForced = !header.follows(RuleVersion.V0_5)
                 && lost.fences.hasBeenForcedSince(move.source(), command.source().forcedQuorums());
         if (command.forcedQuorums() != lost.forcedQuorums() || sourceWasForced) return Reply.LATER;
+        if (header.follows(RuleVersion.V0_6)) {
+            Consignment last = command.consignment();
+            if (last == null || !intakes.holdsAllBefore(move, last)) return Reply.OUTDATED;
+            intakes.end(move);
+            milestones.arrive();
+        }
         log.note(move, Stage.RECEIVED);
         territory.reassign(move);
         lost.received(move, command.source());
@@ -324,6 +363,7 @@ final class Moves {
 
     Reply end(Move move) {
         if (header.follows(RuleVersion.V0_4) && territory.owns(move.from())) return Reply.LATER;
+        milestones.beginToEnd(move);
         Rows.Page<Parcel> page = packedPage(RowKeys.FIRST);
         page.rows().forEach(row -> packed.delete(row.key()));
         if (page.next().length > 0) return new Reply.More(page.next());
@@ -331,9 +371,33 @@ final class Moves {
         return Reply.OK;
     }
 
+    Milestones milestones() {
+        Reply.MoveHistory all = (Reply.MoveHistory) log.history();
+        var binding = new Reply.MoveHistory(all.slots(), all.leaving(),
+                all.steps().stream().filter(step -> step.stage() != Stage.RECEIVING || hasHomeOf(step.move())).toList(),
+                all.oldArrivals());
+        return new Milestones(territory.shard, false, lost.recovery(), milestones.forcings(), milestones.handovers(),
+                binding, milestones.isEnding(all.leaving()), lost.olderMilestones());
+    }
+
+    /** Whether a home has come in a slot of the move that has yet to arrive. */
+    private boolean hasHomeOf(Move move) {
+        byte[] cursor = RowKeys.FIRST;
+        do {
+            Rows.Page<AccountRow> page = page(book.rows, move, cursor);
+            if (page.rows().stream().anyMatch(row -> row.value().role() instanceof AccountRow.AtHome
+                    && !territory.owns(RowKeys.slotOf(row.key())))) {
+                return true;
+            }
+            cursor = page.next();
+        } while (cursor.length > 0);
+        return false;
+    }
+
     private void handOver(Move move) {
         territory.reassign(move);
         log.note(move, Stage.SENT);
+        milestones.handOver(move);
         if (!header.follows(RuleVersion.V0_5)) early.pack(move, this::keepNotices);
     }
 

@@ -34,6 +34,11 @@ public final class RowKeys {
     static final byte[] FENCES = {'F'};
     static final byte[] ARRIVED = {'a'};
     static final byte[] MOVES = {'M'};
+    static final byte[] FORCINGS = {'m', 'f'};
+    static final byte[] HANDOVERS = {'m', 'h'};
+    static final byte[] ENDING = {'m', 'e'};
+    static final byte[] INTAKES = {'m', 'i'};
+    static final byte[] DUTY = {'m', 'd'};
     static final byte[] FORMER_HOMES = {'K'};
     static final byte[] PERIODS = {'u'};
     static final byte[] TURN = {'T'};

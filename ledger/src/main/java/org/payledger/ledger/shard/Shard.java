@@ -25,6 +25,7 @@ import org.payledger.ledger.protocol.FrameCheck;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.KeyedCommand;
 import org.payledger.ledger.protocol.Link;
+import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Query;
@@ -167,6 +168,7 @@ public final class Shard {
     public void begin(RuleVersion version, long leaderClockMicros, @Nullable Stopwatch stopwatch, int forcedQuorums) {
         backfill.enter(version);
         header.enter(version);
+        lost.milestones.beginEntry(leaderClockMicros, stopwatch);
         boolean justForced = forcedQuorums > lost.forcedQuorums();
         if (header.follows(RuleVersion.V0_3)) lost.noteForcedQuorums(forcedQuorums, leaderClockMicros);
         fences.beginEntry();
@@ -264,6 +266,21 @@ public final class Shard {
     /** How many forced quorums the entries so far have told of. */
     public int forcedQuorums() {
         return lost.forcedQuorums();
+    }
+
+    /** What the shard answers to an order to force a quorum. */
+    public Milestones milestones() {
+        return moves.milestones();
+    }
+
+    /** The answer of a copy that was opened where its milestones were {@code committed}. See {@link Milestones#asCopy}. */
+    public Milestones milestonesAsCopy(Milestones committed, List<Long> orders) {
+        return milestones().asCopy(committed, orders, keyed.earliestReplaced());
+    }
+
+    /** Whether slots have been handed over or have arrived since the last call. A replica that lacks that cannot be forced. */
+    public boolean takeMilestone() {
+        return lost.milestones.takePassed();
     }
 
     /** Whether every loss that the shard knows of has been mended. */
@@ -429,14 +446,16 @@ public final class Shard {
                 backfill.allowFor(doubt);
                 yield fences.putUp(doubt);
             }
+            case Command.Forced forced -> lost.record(forced);
+            case Command.NoteForcings note -> lost.milestones.note(note.forcings());
             case Command.Pass pass -> fences.pass(pass);
             case Command.Restate restate -> keyed.restate(restate);
             case Command.Adopt adopt -> keyed.adopt(adopt);
             case Command.ResumeMove resume -> moves.resume(resume);
             case Command.BeginMove begin -> lost.inDoubt() || lost.holdsBack() ? lost.doubts() : moves.begin(begin);
             case Command.Pack(Move move, byte[] cursor) -> moves.sending(move, () -> moves.pack(move, cursor));
-            case Command.Unpack(Move move, List<Parcel> parcels) ->
-                moves.receiving(move, () -> moves.unpack(move, parcels));
+            case Command.Expect(Move move) -> moves.receiving(move, () -> moves.expect(move));
+            case Command.Unpack unpack -> moves.receiving(unpack.move(), () -> moves.unpack(unpack));
             case Command.Accept accept -> moves.receiving(accept.move(), () -> moves.accept(accept));
             case Command.Own(Move move) -> moves.receiving(move, () -> moves.own(move));
             case Command.EndMove(Move move) -> moves.sending(move, () -> moves.end(move));
@@ -496,6 +515,7 @@ public final class Shard {
             case Query.Packed(Move move, byte[] cursor) -> moves.during(move, () -> moves.packed(move, cursor));
             case Query.Leaving _ -> moves.unattended();
             case Query.Moves _ -> moveLog.history();
+            case Query.MilestonesOf _ -> new Reply.Testimony(milestones());
             case Query.Doubts _ -> lost.doubts();
             case Query.ImpliedClaims search -> implied.page(search);
             case Query.Ties(int other, byte[] cursor) -> mending.ties(other, cursor);

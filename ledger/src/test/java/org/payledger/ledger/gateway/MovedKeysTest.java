@@ -43,13 +43,6 @@ final class MovedKeysTest {
         assertLasts(key, 32 - daysBefore);
     }
 
-    @ParameterizedTest
-    @CsvSource({"0, 0", "1, 0", "0, 30", "1, 30"})
-    void alsoAtVersion4(int source, int daysBefore) {
-        stayAtVersion4();
-        aKeyKeepsItsShardsDowntime(source, daysBefore);
-    }
-
     @Test
     @ExpectedToFail(value = "under those rules a shard takes no gap from after its first time", withExceptions = AssertionError.class)
     void alsoAStopDuringAGrowthAtVersion4() {

@@ -20,6 +20,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Consignment;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Move;
@@ -62,8 +63,11 @@ final class ClaimRowTest {
 
     @Test
     void theResultOutlastsALaterClaimOfItsKey() {
-        write(new Command.Unpack(new Move(100, 101, 1, 0, nowMicros),
-                List.of(new Parcel.OfClaim(KEY, new Claim(FINGERPRINT, 1, paid.time() + 1)))));
+        Move move = new Move(100, 101, 1, 0, nowMicros);
+        long attempt = ((Reply.Expected) write(new Command.Expect(move))).attempt();
+        write(new Command.Unpack(move,
+                List.of(new Parcel.OfClaim(KEY, new Claim(FINGERPRINT, 1, paid.time() + 1))),
+                new Consignment(attempt, 0, null)));
         assertThat(write(new Command.ClaimKey(KEY, FINGERPRINT, 0, null))).isInstanceOfSatisfying(Reply.Claimed.class,
                 claim -> assertThat(claim.shard()).isOne());
         assertStepTwoIsAReplay();

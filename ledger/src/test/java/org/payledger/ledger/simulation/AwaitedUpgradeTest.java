@@ -3,6 +3,7 @@ package org.payledger.ledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -10,12 +11,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.Janitor;
+import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.Mended;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.RuleVersion;
 
-/** A mending that waits for the upgrade to be finalized is listed for as long as it waits. */
+/** Release 0.5.0 listed a mending that could not end at cluster version 4. */
 final class AwaitedUpgradeTest extends ForcedLedger {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -26,44 +34,22 @@ final class AwaitedUpgradeTest extends ForcedLedger {
         if (hadARival) {
             Runnable forceTheRival = loser.keepRival();
             loser.loseAllBut(surviving);
-            mend();
+            // The rival's mending, as release 0.5.0 did it.
+            Doubt doubt = Objects.requireNonNull(((Reply.Doubting) world.ask(LOSER, new Query.Doubts())).doubt());
+            IntStream.of(SURVIVOR, THIRD).forEach(shard -> world.send(shard, new Command.Fence(doubt)));
+            world.send(LOSER, new Command.Reclaim(doubt, List.of(), true), Mended.set(Register.UNSET, 1));
             applied(name, deposit);
             forceTheRival.run();
         } else {
             loser.deposeAfter(surviving, SECOND, _ -> true);
         }
-        mend();
-        mend();
+        world.await(gateway.flag(Anomaly.Kind.STRANDED_SLOTS, "the keys of shard 0",
+                "after a forced quorum, cluster version 4 cannot tie a key to its payment again;"
+                        + " replace the lost nodes and run `payledger cluster finalize`"));
         assertThat(listed()).contains("STRANDED_SLOTS");
-        world.follow(RuleVersion.V0_5);
         mend();
         assertThat(applied(name, hadARival ? deposit : payment)).isEqualTo(paid);
         assertThat(listed()).doesNotContain("STRANDED_SLOTS");
-    }
-
-    /** The leader is paused after each step of its work in turn. */
-    @Test
-    @ExpectedToFail(value = "a shard takes the exception however late it comes", withExceptions = AssertionError.class)
-    void aLeaderThatWasPausedDoesNotListItAgain() {
-        assertThat(IntStream.range(1, 60).filter(frames -> new AwaitedUpgradeTest().isListedAgain(frames))).isEmpty();
-    }
-
-    private boolean isListedAgain(int framesBeforeThePause) {
-        open(RuleVersion.V0_4);
-        applied(key, payment);
-        loser.deposeAfter(surviving, SECOND, _ -> true);
-        mend();
-        PausingPort port = new PausingPort(world);
-        port.pauseAfter(framesBeforeThePause);
-        Janitor janitor = new Janitor(new Gateway(port, world.rules, world::map), LOSER);
-        loser.inform(janitor);
-        tend(List.of(janitor));
-        world.follow(RuleVersion.V0_5);
-        mend();
-        if (listed().contains("STRANDED_SLOTS")) throw new IllegalStateException("it was never withdrawn");
-        port.resume();
-        mend();
-        return listed().contains("STRANDED_SLOTS");
     }
 
     private int ownerOf(String name) {

@@ -22,6 +22,7 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Consignment;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.RuleVersion;
@@ -46,8 +47,6 @@ abstract class ForcedLedger {
     World.Node node = world.new Node();
     Gateway gateway = node.gateway;
     int surviving;
-    /** An order that 0.4.0 obeyed finalized nothing. */
-    boolean ordersFinalize = true;
 
     void holdBackAStepOfLaterClocks(RuleVersion version) {
         open(version);
@@ -61,7 +60,7 @@ abstract class ForcedLedger {
         assertThat(loser.entries()).isGreaterThan(surviving);
         world.setDate(LOSER, 0);
         loser.loseAllBut(surviving);
-        mendAndFinalize();
+        mend();
         TransactionId paid = applied(key, payout);
         port.resume();
         assertThat(((Outcome.Applied<Recorded>) world.await(held)).value().id()).isEqualTo(paid);
@@ -75,11 +74,14 @@ abstract class ForcedLedger {
         world.await(gateway.moveSlots(slot, slot + 1, THIRD));
         Move back = ((Reply.Moving) world.send(THIRD, new Command.BeginMove(slot, slot + 1, LOSER))).move();
         var page = (Reply.Parcels) world.send(THIRD, new Command.Pack(back, new byte[0]));
+        Consignment first = world.send(LOSER, new Command.Expect(back)) instanceof Reply.Expected(long attempt)
+                ? new Consignment(attempt, 0, page.handover())
+                : null;
         loser.loseAllBut(surviving);
         world.shards.get(THIRD).loseAllBut(0);
-        mendAndFinalize();
+        mend();
         applied(key, payment);
-        world.send(LOSER, new Command.Unpack(back, page.parcels()));
+        world.send(LOSER, new Command.Unpack(back, page.parcels(), first));
         assertThat(balance(shop)).isEqualTo(100);
     }
 
@@ -112,19 +114,15 @@ abstract class ForcedLedger {
         assertThat(world.await(gateway.findByKey(key("unused")))).isEmpty();
     }
 
-    /** The order takes its survivor to the latest rules. The other shards hear of that only after a while. */
-    void mendAndFinalize() {
-        if (!ordersFinalize) {
-            mend();
-            return;
+    /** This release takes a ledger of version 4 to the latest before it does anything. Release 0.4.0 may have begun to mend it. */
+    void leaveVersion4() {
+        for (int shard = 0; shard < world.shards.size(); shard++) {
+            SimulatedShard old = world.shards.get(shard);
+            if (old.version.atLeast(RuleVersion.V0_5)) continue;
+            if (old.wasForced()) world.send(shard, new Command.Tick());
+            old.version = RuleVersion.LATEST;
+            world.send(shard, new Command.Tick());
         }
-        world.shards.stream().filter(SimulatedShard::wasForced).forEach(shard -> shard.version = RuleVersion.LATEST);
-        mend();
-        boolean allHaveHeard = world.shards.stream().allMatch(shard -> shard.version == RuleVersion.LATEST);
-        assertThat(world.await(Janitor.hasMended(gateway, LOSER))).isEqualTo(allHaveHeard);
-        if (!allHaveHeard) assertUnavailable(gateway.findByKey(key));
-        world.follow(RuleVersion.LATEST);
-        if (!allHaveHeard) mend();
     }
 
     void mend() {
@@ -132,6 +130,7 @@ abstract class ForcedLedger {
     }
 
     List<Janitor> janitors() {
+        leaveVersion4();
         return IntStream.range(0, world.shards.size()).mapToObj(shard -> {
             Janitor janitor = new Janitor(gateway, shard);
             world.shards.get(shard).inform(janitor);

@@ -98,7 +98,7 @@ final class ForcedQuorumTest {
     @Test
     void aPausedNodeDoesNoHarmAtVersion4() {
         play(LongStream.concat(seeds(SEEDS / 2), LongStream.of(1989, 8_018_187, 8_025_887)),
-                seed -> new LossStory(seed, seed % 4 == 3).atVersion4().withPausedNode().withFinalizingOrders());
+                seed -> new LossStory(seed, seed % 4 == 3).atVersion4().withPausedNode());
     }
 
     /** No slots move in these stories. */

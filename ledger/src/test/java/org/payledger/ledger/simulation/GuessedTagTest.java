@@ -43,14 +43,14 @@ final class GuessedTagTest extends ForcedLedger {
 
     @ParameterizedTest
     @CsvSource({"V0_3,false", "V0_3,true", "V0_5,false", "V0_5,true"})
-    void alsoIfItIsNotKnownToHaveBeenCommitted(RuleVersion ofThePayment, boolean losesTheClaim) {
+    void aRefundThatIsNotKnownToBeCommittedIsReplayedAfterARival(RuleVersion ofThePayment, boolean losesTheClaim) {
         assertRefundedOnce(ofThePayment, true, losesTheClaim);
     }
 
     /** The tag is none of the accounts. All shards are forced, as when two of three nodes are lost, so no rival is ruled out. */
     @ParameterizedTest
     @CsvSource({"REFUND,V0_3", "REFUND,V0_4", "VOID,V0_3", "VOID,V0_4", "REVERSAL,V0_3", "REVERSAL,V0_4"})
-    void aTaggedKeyKeepsNoShardWaitingAtVersion4(Kind kind, RuleVersion madeBy) {
+    void aTaggedKeyOfAnOlderReleaseIsReplayed(Kind kind, RuleVersion madeBy) {
         open(madeBy);
         Order order = prepare(kind);
         TransactionId made = inTwoSteps(order);
@@ -63,7 +63,7 @@ final class GuessedTagTest extends ForcedLedger {
 
     @ParameterizedTest
     @EnumSource
-    void norIsItClaimedInAnotherSlotAtVersion5(Kind kind) {
+    void aTaggedKeyIsNotClaimedInAnotherSlot(Kind kind) {
         open(RuleVersion.LATEST);
         inTwoSteps(prepare(kind));
         forceAllLater();
@@ -79,7 +79,7 @@ final class GuessedTagTest extends ForcedLedger {
     }
 
     @Test
-    void alsoIfAMendingTookItForAPlainKey() {
+    void aRenewedKeyThatAMendingTookForPlainLeadsToItsFirstResult() {
         assertRenewedKeyIsReplayed(Kind.REFUND, true);
     }
 
@@ -89,7 +89,7 @@ final class GuessedTagTest extends ForcedLedger {
     }
 
     @Test
-    void alsoIfAMoveBroughtAGuess() {
+    void aKeyWithALostClaimPaysOnceThoughAMoveBroughtAGuess() {
         assertPaidOnceAfterAMove(true);
     }
 
@@ -103,7 +103,7 @@ final class GuessedTagTest extends ForcedLedger {
 
     /** The first mending gives the key a claim in the plain slot, which outlives the true one. */
     @Test
-    void itsNextUseIsNoContradiction() {
+    void theNextUseOfAKeyWithAGuessedClaimIsNoContradiction() {
         TransactionId made = payUnderATagLikeAGuess();
         world.pass(20 * DAY);
         forceAllLater();
@@ -118,7 +118,7 @@ final class GuessedTagTest extends ForcedLedger {
     /** No move brought the first, and no search guesses for the second. */
     @ParameterizedTest
     @EnumSource(names = {"V0_3", "V0_4"})
-    void aTagThatCannotBeAGuessKeepsNoShardWaitingAtVersion4(RuleVersion madeBy) {
+    void aKeyWhoseTagCannotBeAGuessIsReplayed(RuleVersion madeBy) {
         open(madeBy);
         Order refund = prepare(Kind.REFUND);
         node.grown = world.map;
@@ -134,22 +134,14 @@ final class GuessedTagTest extends ForcedLedger {
         assertThat(applied(taggedWith(shop), refund)).isEqualTo(made);
     }
 
-    @Test
-    void aTagOnAnotherShardKeepsNoShardWaitingAtVersion4() {
-        assertMendedAtVersion4(RuleVersion.V0_3);
-    }
-
-    @Test
-    @ExpectedToFail(value = "such a result does not keep its tag", withExceptions = AssertionError.class)
-    void norDoesOneOfTheFirstReleases() {
-        assertMendedAtVersion4(RuleVersion.V0_2);
-    }
-
-    @Test
-    void finalizingEndsThatWait() {
-        TransactionId made = forceAfterAForeignTag(RuleVersion.V0_2);
-        world.follow(RuleVersion.LATEST);
-        mend();
+    @ParameterizedTest
+    @EnumSource(names = {"V0_2", "V0_3"})
+    void anOldKeyWithATagOnAnotherShardKeepsNoShardWaiting(RuleVersion madeBy) {
+        open(madeBy);
+        TransactionId made = applied(taggedElsewhere, deposit);
+        world.follow(RuleVersion.V0_4);
+        forceAllLater();
+        assertThat(world.await(Janitor.hasMended(gateway, LOSER))).isTrue();
         assertThat(applied(taggedElsewhere, deposit)).isEqualTo(made);
     }
 
@@ -182,20 +174,6 @@ final class GuessedTagTest extends ForcedLedger {
         world.follow(RuleVersion.LATEST);
         move(SlotMap.slotOf(cy), THIRD);
         move(SlotMap.slotOf(cy), LOSER);
-        return made;
-    }
-
-    private void assertMendedAtVersion4(RuleVersion madeBy) {
-        TransactionId made = forceAfterAForeignTag(madeBy);
-        assertThat(world.await(Janitor.hasMended(gateway, LOSER))).isTrue();
-        assertThat(applied(taggedElsewhere, deposit)).isEqualTo(made);
-    }
-
-    private TransactionId forceAfterAForeignTag(RuleVersion madeBy) {
-        open(madeBy);
-        TransactionId made = applied(taggedElsewhere, deposit);
-        world.follow(RuleVersion.V0_4);
-        forceAllLater();
         return made;
     }
 

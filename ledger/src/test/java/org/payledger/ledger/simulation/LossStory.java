@@ -63,13 +63,11 @@ final class LossStory {
     int moves;
     boolean deposing;
     boolean checkingTails;
-    boolean finalizing;
     boolean clocksAhead;
     boolean restoring;
     boolean pausing;
     boolean oldMoves;
     boolean refunding;
-    boolean finalizedThroughout = true;
 
     LossStory(long seed, boolean restless) {
         this.restless = restless;
@@ -109,14 +107,8 @@ final class LossStory {
     }
 
     LossStory atVersion4() {
-        finalizedThroughout = false;
-        world.follow(RuleVersion.V0_4);
-        return this;
-    }
 
-    /** The orders take the cluster to the latest rules, as they do when a node is silent. */
-    LossStory withFinalizingOrders() {
-        finalizing = true;
+        world.follow(RuleVersion.V0_4);
         return this;
     }
 
@@ -159,11 +151,6 @@ final class LossStory {
             race();
             if (restoring) restore();
             sweep(moving ? 12 : 4);
-            if (isListed("cluster finalize")) {
-                assertThat(refunding && !deposing).as("waits with no cause").isFalse();
-                world.follow(RuleVersion.LATEST);
-                sweep(4);
-            }
             if (oldMoves && refusesStrandedSlots()) return;
             if (paused != null) wake(paused);
             trade(5);
@@ -177,7 +164,7 @@ final class LossStory {
         check();
         assertThat(transactions().filter(made -> made.cause() instanceof Cause.Opening)
                 .map(opening -> opening.entries().getLast().account())).doesNotHaveDuplicates()
-                .containsAll(finalizedThroughout ? BusyLedger.CUSTOMERS : List.of());
+                .containsAll(BusyLedger.CUSTOMERS);
     }
 
     /** An account whose creation was lost is opened again, even if it has come back with its other entries. */
@@ -350,10 +337,10 @@ final class LossStory {
             else
                 loser.loseAllBut(kept);
             if (checkingTails) checkTail(shard, kept);
-            if (finalizing) loser.version = RuleVersion.LATEST;
+            loser.version = RuleVersion.LATEST;
             loser.inform(janitors.get(shard));
         }
-        if (finalizing) world.scheduler.after(SECOND / 2, () -> world.follow(RuleVersion.LATEST));
+        world.scheduler.after(SECOND / 2, () -> world.follow(RuleVersion.LATEST));
     }
 
     /** A committed entry must be kept. */

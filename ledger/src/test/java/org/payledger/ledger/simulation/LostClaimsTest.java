@@ -117,11 +117,9 @@ final class LostClaimsTest {
         tend();
         assertThat(world.await(gateway.submit(key, order))).isInstanceOf(Outcome.Applied.class);
         Command held = new Command.Execute(hash, ((Reply.Claimed) claimed).time(), order, List.of(), List.of());
-        Reply reply = world.send(executor, held);
-        if (version == RuleVersion.V0_5) {
-            // The password alone does not let it through.
-            reply = world.send(executor, new Command.Pass(((Reply.Barred) reply).password(), 0), held);
-        }
+        long password = ((Reply.Barred) world.send(executor, held)).password();
+        // The password alone does not let it through.
+        Reply reply = world.send(executor, new Command.Pass(password, 0), held);
         assertThat(reply).isEqualTo(new Reply.Lapsed());
     }
 
@@ -149,6 +147,8 @@ final class LostClaimsTest {
     }
 
     private void tend() {
+        // This release mends nothing at version 4.
+        if (world.shards.get(LOSER).version == RuleVersion.V0_4) world.follow(RuleVersion.LATEST);
         for (int round = 0; round < 3; round++) {
             janitor.run();
             world.pass(1_000_000);

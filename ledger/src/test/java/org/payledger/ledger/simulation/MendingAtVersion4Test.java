@@ -2,71 +2,69 @@ package org.payledger.ledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.shard.RuleVersion;
 
-/** The quorum is forced before an upgrade from 0.4.0 has been finalized. */
+/** Release 0.4.0 obeyed the order, and this one mends the shard. */
 final class MendingAtVersion4Test extends ForcedLedger {
     @Test
-    void atVersion4SuchAClaimIsNamedAndWaitsForTheUpgrade() {
+    void aDeposedLeadersLaterClaimGivesWayToTheOneThatPaid() {
         open(RuleVersion.V0_4);
         TransactionId paid = applied(key, payment);
         loser.deposeAfter(surviving, SECOND, _ -> true);
-        mend();
-        assertUnavailable(gateway.submit(key, payment));
-        assertThat(world.await(gateway.anomalies(true, null, 10)).toString()).contains("cluster finalize");
-        world.follow(RuleVersion.V0_5);
         mend();
         assertThat(applied(key, payment)).isEqualTo(paid);
     }
 
     @Test
-    void aHeldBackStepPaysNothingThoughTheLostClocksWereAheadAtVersion4() {
+    void aHeldBackStepPaysNothingThoughTheLostClocksWereAhead() {
         holdBackAStepOfLaterClocks(RuleVersion.V0_4);
     }
 
     @Test
-    void aHeldBackPageOfALostMoveReplacesNoHomeAtVersion4() {
+    void aHeldBackPageOfALostMoveReplacesNoHome() {
         holdBackAPageOfAMove(RuleVersion.V0_4);
     }
 
-    /** The order finalizes, as {@code ForcedAtVersion4Test.butOneWhoseSurvivorMissedAMoveDoes} shows. This is the mending that follows. */
     @Test
     void anAccountThatMovedBeforeItsOpeningWasLostCanBeOpenedAgain() {
-        openAMovedAccountAgain();
-    }
-
-    @Test
-    @ExpectedToFail(value = "version 4 fences by time alone", withExceptions = AssertionError.class)
-    void nothingPaysTwiceIfTheReleaseBeforeObeyedTheOrder() {
-        ordersFinalize = false;
-        holdBackAStepOfLaterClocks(RuleVersion.V0_4);
-    }
-
-    @Test
-    @ExpectedToFail(value = "version 4 does not fence a move's pages", withExceptions = AssertionError.class)
-    void norIsAHomeReplaced() {
-        ordersFinalize = false;
-        holdBackAPageOfAMove(RuleVersion.V0_4);
-    }
-
-    @Test
-    @ExpectedToFail(value = "version 4 has no command that opens an account again", withExceptions = AssertionError.class)
-    void norAnOpeningBalanceLost() {
-        ordersFinalize = false;
-        openAMovedAccountAgain();
-    }
-
-    private void openAMovedAccountAgain() {
         open(RuleVersion.V0_4);
         world.await(gateway.createAccount(bob));
         move(SlotMap.slotOf(bob.id()), THIRD);
         loser.loseAllBut(surviving);
-        mendAndFinalize();
+        mend();
         world.await(gateway.createAccount(bob));
         assertThat(balance(bob.id())).isEqualTo(50);
+    }
+
+    /** Only a search with a password takes the claims of results that do not tell their tags. */
+    @Test
+    void aSearchThatBeganWithNoPasswordStartsAgain() {
+        String tagged = "{" + account("basket", LOSER) + "}order";
+        open(RuleVersion.V0_2);
+        TransactionId paid = applied(tagged, payment);
+        world.follow(RuleVersion.V0_4);
+        loser.loseAllBut(surviving);
+        mend();
+        assertThat(applied(tagged, payment).position()).isEqualTo(paid.position());
+    }
+
+    @Test
+    void theSearchWaitsForEveryShardToLeaveVersion4() {
+        open(RuleVersion.V0_4);
+        TransactionId paid = applied(key, payment);
+        loser.loseAllBut(surviving);
+        loser.version = RuleVersion.LATEST;
+        Janitor janitor = new Janitor(gateway, LOSER);
+        loser.inform(janitor);
+        tend(List.of(janitor));
+        assertUnavailable(gateway.findByKey(key));
+        mend();
+        assertThat(applied(key, payment)).isEqualTo(paid);
     }
 }

@@ -28,7 +28,7 @@ final class OldMover {
 
     private static void copy(World world, Move move, Query query) {
         Reply.Parcels page = (Reply.Parcels) world.ask(move.source(), query);
-        write(world, move.target(), new Command.Unpack(move, page.parcels()));
+        write(world, move.target(), new Command.Unpack(move, page.parcels(), null));
     }
 
     private static Reply write(World world, int shard, Command command) {

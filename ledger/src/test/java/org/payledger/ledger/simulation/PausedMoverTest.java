@@ -10,7 +10,7 @@ import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.RuleVersion;
 
-/** At cluster version 4, a node that drives a move is paused as the source is forced, and wakes once that has been mended. */
+/** A node that drives a move is paused as the source is forced, and wakes once that has been mended. */
 final class PausedMoverTest extends ForcedLedger {
     static IntStream pauses() {
         return IntStream.range(0, 30).map(step -> 400 * step);
@@ -19,7 +19,7 @@ final class PausedMoverTest extends ForcedLedger {
     @ParameterizedTest
     @MethodSource("pauses")
     void itBeginsNoNeedlessMending(int pausedAfterMicros) {
-        open(RuleVersion.V0_4);
+        open(RuleVersion.LATEST);
         PausingPort port = new PausingPort(world);
         int slot = SlotMap.slotOf(shop);
         new Gateway(port, world.rules, world::map).moveSlots(slot, slot + 1, THIRD);

@@ -65,12 +65,8 @@ final class RivalSurvivorTest extends ForcedLedger {
     }
 
     @Test
-    void atVersion4ItIsNamedAndWaitsForTheUpgrade() {
+    void aKeyOfVersion4ThatWasRenewedLeadsToItsFirstResultAgain() {
         TransactionId paid = loseTwice(RuleVersion.V0_4);
-        mend();
-        assertUnavailable(gateway.submit(foreignKey, deposit));
-        assertThat(world.await(gateway.anomalies(true, null, 10)).toString()).contains("cluster finalize");
-        world.follow(RuleVersion.LATEST);
         mend();
         assertPaidOnce(paid);
     }
@@ -98,9 +94,6 @@ final class RivalSurvivorTest extends ForcedLedger {
         TransactionId paid = applied(foreignKey, deposit);
         world.shards.get(SURVIVOR).loseAllBut(unclaimed);
         loseAndMend().run();
-        mend();
-        if (version == RuleVersion.V0_4) assertUnavailable(gateway.submit(foreignKey, deposit));
-        world.follow(RuleVersion.LATEST);
         mend();
         assertPaidOnce(paid);
     }
