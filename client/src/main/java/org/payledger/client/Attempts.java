@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,8 @@ final class Attempts {
      */
     record Lines(long firstId, @Nullable Errand[] errands, boolean last) {}
 
+    record Superseded(List<Errand> written, List<Errand> unwritten) {}
+
     private static final class Packet {
         final long number;
         final long madeNanos = System.nanoTime();
@@ -48,6 +51,8 @@ final class Attempts {
         int left;
         boolean written;
         long writtenNanos;
+        /** When the node was first known to have read it. */
+        long reachedNanos;
         boolean watched;
 
         Packet(long number) {
@@ -59,10 +64,13 @@ final class Attempts {
     private final AtomicReference<@Nullable Errand> arrivals = new AtomicReference<>();
     private final Map<Long, Packet> packets = new LinkedHashMap<>();
     private final ArrayDeque<Packet> unwritten = new ArrayDeque<>();
+    /** The written packets that may still lie in a socket, as nothing in them or after them has been answered. */
+    private final ArrayDeque<Packet> unreached = new ArrayDeque<>();
     private final ArrayDeque<Errand> inOrder = new ArrayDeque<>();
     /** Answers come in runs from one packet. */
     private Packet lastAnswered = new Packet(0);
     private long lastNumber;
+    private long lastReached;
     private volatile int packed;
     private volatile int packedBytes;
     private volatile long busySinceNanos = System.nanoTime();
@@ -117,6 +125,8 @@ final class Attempts {
             if (errand != null && (packet.superseded.get(i) || errand.call.hasEnded())) remove(packet, i, errand);
         }
         if (packet.left == 0) packets.remove(packet.number);
+        else
+            unreached.add(packet);
         return new Lines(packet.number * IDS_IN_PACKET, packet.errands.toArray(new Errand[0]), unwritten.isEmpty());
     }
 
@@ -126,6 +136,7 @@ final class Attempts {
         int place = (int) (id % IDS_IN_PACKET);
         if (packet == null || !packet.written || place < 0 || place >= packet.errands.size()) return null;
         lastAnswered = packet;
+        if (packet.number > lastReached) reach(packet.number);
         Errand errand = packet.errands.get(place);
         if (errand == null) return null;
         Attempt attempt = remove(packet, place, errand);
@@ -133,14 +144,24 @@ final class Attempts {
         return attempt;
     }
 
+    private void reach(long number) {
+        lastReached = number;
+        long nowNanos = System.nanoTime();
+        while (!unreached.isEmpty() && unreached.getFirst().number <= number)
+            unreached.removeFirst().reachedNanos = nowNanos;
+    }
+
     /** Removes every attempt. */
     synchronized List<Attempt> takeAll() {
         pack();
         unwritten.clear();
-        return takeIf(packet -> true, attempt -> true);
+        return takeIf(packet -> true, (packet, errand) -> true);
     }
 
-    /** Removes the attempts that have had their time, and has the deadline watched of each call that has waited a while. */
+    /**
+     * Removes the attempts that have had their time, and has the deadline watched of each call that has waited a while. An
+     * attempt's time begins when the node reaches it. Until then it only stands in line, and a resend would lengthen that.
+     */
     synchronized List<Attempt> takeLate(Transport transport) {
         pack();
         long nowNanos = System.nanoTime();
@@ -152,20 +173,25 @@ final class Attempts {
                 if (errand != null) errand.call.watchDeadline();
             }
         }
-        return takeIf(packet -> packet.written && nowNanos - packet.writtenNanos >= transport.attemptNanos(0),
-                attempt -> nowNanos - attempt.writtenNanos() >= transport
-                        .attemptNanos(attempt.errand().call.unsettledAttempts()));
+        return takeIf(
+                packet -> packet.number <= lastReached && nowNanos - packet.reachedNanos >= transport.attemptNanos(0),
+                (packet, errand) -> nowNanos - packet.reachedNanos >= transport
+                        .attemptNanos(errand.call.unsettledAttempts()));
     }
 
-    /** Gives up the calls that it has not given up before, for another node to try. Their answers here still count. */
-    synchronized List<Errand> supersede() {
+    /**
+     * Gives up calls that it has not given up before, for another node to try: all that are unwritten, and at most this many
+     * others. Their answers here still count.
+     */
+    synchronized Superseded supersede(int mostWritten) {
         pack();
-        List<Errand> errands = new ArrayList<>();
+        var errands = new Superseded(new ArrayList<>(), new ArrayList<>());
         for (Packet packet : packets.values()) {
             for (int i = 0; i < packet.errands.size(); i++) {
+                if (packet.written && errands.written().size() == mostWritten) break;
                 Errand errand = packet.errands.get(i);
                 if (errand == null || packet.superseded.get(i) || !errand.mayBeCopied()) continue;
-                errands.add(errand);
+                (packet.written ? errands.written() : errands.unwritten()).add(errand);
                 packet.superseded.set(i);
             }
         }
@@ -173,29 +199,25 @@ final class Attempts {
     }
 
     /** Looks at the packets from the oldest, until one is not {@code due}. */
-    private List<Attempt> takeIf(Predicate<Packet> due, Predicate<Attempt> wanted) {
+    private List<Attempt> takeIf(Predicate<Packet> due, BiPredicate<Packet, Errand> wanted) {
         List<Attempt> taken = new ArrayList<>();
         for (Iterator<Packet> oldest = packets.values().iterator(); oldest.hasNext();) {
             Packet packet = oldest.next();
             if (!due.test(packet)) break;
             for (int i = 0; i < packet.errands.size(); i++) {
                 Errand errand = packet.errands.get(i);
-                if (errand != null && wanted.test(attempt(packet, i, errand))) taken.add(remove(packet, i, errand));
+                if (errand != null && wanted.test(packet, errand)) taken.add(remove(packet, i, errand));
             }
             if (packet.left == 0) oldest.remove();
         }
         return taken;
     }
 
-    private static Attempt attempt(Packet packet, int place, Errand errand) {
-        return new Attempt(errand, packet.superseded.get(place), packet.writtenNanos);
-    }
-
     private Attempt remove(Packet packet, int place, Errand errand) {
         packet.errands.set(place, null);
         packet.left--;
         count(-1, -errand.size);
-        return attempt(packet, place, errand);
+        return new Attempt(errand, packet.superseded.get(place), packet.writtenNanos);
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only the holder of the lock writes them.

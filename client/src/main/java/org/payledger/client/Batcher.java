@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -35,7 +34,6 @@ final class Batcher {
     private record Batch(List<Item> items, Set<URI> avoided) {}
 
     private final Transport transport;
-    private final Endings callbacks;
     private final String path;
     private final byte[] opening;
     private final Function<byte[], Map<String, String>> credentials;
@@ -53,7 +51,6 @@ final class Batcher {
             Function<byte[], Map<String, String>> credentials,
             int connections, int maxPending) {
         this.transport = transport;
-        callbacks = new Endings(transport);
         this.path = path;
         this.opening = ("{\"" + field + "\":[").getBytes(UTF_8);
         this.credentials = credentials;
@@ -144,7 +141,7 @@ final class Batcher {
     private void settle(List<Item> batch, Reply whole) {
         // One item can spoil a whole batch, and must not get the others rejected.
         boolean split = (whole.status() == 400 || whole.status() == 413) && batch.size() > 1;
-        callbacks.run(IntStream.range(0, batch.size()).<Runnable>mapToObj(i -> () -> {
+        for (int i = 0; i < batch.size(); i++) {
             Item item = batch.get(i);
             Reply reply = whole.succeeded() ? part(whole, i) : whole;
             if (whole.copied()) item.errand().resent();
@@ -154,7 +151,7 @@ final class Batcher {
                 // Whatever is said of a batch as a whole is recorded under none of its keys.
                 item.errand().settle(reply, whole.succeeded() && reply.recorded());
             }
-        }).toList());
+        }
     }
 
     private static Reply part(Reply whole, int index) {

@@ -6,17 +6,28 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Problem;
 
-/** One request, from its first attempt to its outcome. It decides when to try again, and when to stop. */
+/**
+ * One request, from its first attempt to its outcome. It decides when to try again, and when to stop. Its outcome is
+ * fixed first, on any thread, and {@linkplain Endings delivered} afterwards, since that runs the caller's code.
+ */
 final class Call<T> {
     private static final long FIRST_BACKOFF_MILLIS = 20;
     private static final long LONGEST_BACKOFF_MILLIS = 1_000;
     @SuppressWarnings("rawtypes")
     private static final AtomicIntegerFieldUpdater<Call> ENDED = AtomicIntegerFieldUpdater.newUpdater(Call.class,
             "ended");
+    @SuppressWarnings("rawtypes")
+    private static final AtomicReferenceFieldUpdater<Call, @Nullable Outcome> DECIDED = AtomicReferenceFieldUpdater
+            .newUpdater(Call.class, Outcome.class, "decided");
+    /** How often a thread that waits for the future looks for an outcome that no other has been free to deliver. */
+    private static final long COLLECT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     final long deadlineNanos;
     private final Transport transport;
@@ -25,7 +36,8 @@ final class Call<T> {
     private final Runnable whenEnded;
     private final CompletableFuture<Outcome<T>> outcome = new Result();
     private volatile int ended;
-    private volatile boolean watched;
+    private volatile @Nullable Outcome<T> decided;
+    private volatile Deadlines.@Nullable Place watched;
     private volatile @Nullable Problem lastProblem;
     /** Only the latest attempt changes these, and each is handed to the next through an executor or a lock. */
     private int unsettledAttempts;
@@ -42,15 +54,19 @@ final class Call<T> {
     }
 
     /** Sees to it that the call ends by its deadline. Whoever may keep it for long calls this. */
-    void watchDeadline() {
-        if (watched) return;
-        watched = true;
-        transport.deadlines().add(this);
-        if (hasEnded()) transport.deadlines().remove(this);
+    synchronized void watchDeadline() {
+        if (watched != null) return;
+        watched = transport.deadlines().add(this);
+        if (hasEnded()) unwatch();
+    }
+
+    private void unwatch() {
+        Deadlines.Place place = watched;
+        if (place != null) transport.deadlines().remove(place);
     }
 
     boolean hasEnded() {
-        return ended != 0;
+        return decided != null || ended != 0;
     }
 
     CompletableFuture<Outcome<T>> outcome() {
@@ -80,17 +96,16 @@ final class Call<T> {
         return rejectedBy;
     }
 
-    void countResend() {
-        transport.resends.increment();
-    }
-
+    /** Ends it on the caller's own thread. */
     void giveUp(Problem problem) {
-        finish(new Outcome.Unknown<>(problem));
+        decide(new Outcome.Unknown<>(problem));
+        deliver();
     }
 
     void expire() {
         Problem last = lastProblem;
-        giveUp(last != null ? last : new Problem(0, "timeout", "no answer within " + timeout.toMillis() + " ms"));
+        finish(new Outcome.Unknown<>(
+                last != null ? last : new Problem(0, "timeout", "no answer within " + timeout.toMillis() + " ms")));
     }
 
     /**
@@ -115,26 +130,37 @@ final class Call<T> {
         } else {
             return false;
         }
-        finish(verdict);
+        if (finish(verdict)) transport.resends().earn(1);
         return true;
     }
 
-    /** Reads the body of a yes, and returns what completes the call with it. It is null if that is not the ledger's. */
+    /** Reads the body of a yes. It gives null if that is not the ledger's. */
     @Nullable
-    Runnable applied(AnswerLines line) {
+    Outcome<T> applied(AnswerLines line) {
         T value = line.body(shape);
-        if (value == null) return null;
-        Outcome<T> verdict = new Outcome.Applied<>(value, line.replayed());
-        return () -> finish(verdict);
+        return value == null ? null : new Outcome.Applied<>(value, line.replayed());
     }
 
-    private void finish(Outcome<T> result) {
-        outcome.complete(result);
+    /** Fixes the outcome, unless it has one. If it returns true, the caller must see to {@link #deliver}. */
+    boolean decide(Outcome<T> result) {
+        return DECIDED.compareAndSet(this, null, result);
+    }
+
+    /** Completes the future, if the outcome is fixed. */
+    void deliver() {
+        Outcome<T> result = decided;
+        if (result != null) outcome.complete(result);
+    }
+
+    private boolean finish(Outcome<T> result) {
+        boolean first = decide(result);
+        if (first) transport.endings().add(this);
+        return first;
     }
 
     private void end() {
         if (!ENDED.compareAndSet(this, 0, 1)) return;
-        if (watched) transport.deadlines().remove(this);
+        unwatch();
         whenEnded.run();
     }
 
@@ -145,20 +171,23 @@ final class Call<T> {
         Problem last = lastProblem;
         if (last == null || last.status() == 0 || !problem.code().equals("unreachable")) lastProblem = problem;
         Duration pause = Duration.ZERO;
-        if (reply.rejected()) {
+        boolean rejected = reply.rejected();
+        if (rejected) {
             rejectedBy = new HashSet<>(rejectedBy);
             rejectedBy.add(reply.node());
         } else {
             pause = backoff(unsettledAttempts);
             unsettledAttempts++;
-            countResend();
         }
         if (transport.nodes().suffice(rejectedBy)) {
             expire();
             return;
         }
         transport.after(pause.plus(transport.nodes().shortestRest(rejectedBy)), () -> {
-            if (!hasEnded()) retry.run();
+            if (hasEnded()) return;
+            if (rejected) retry.run();
+            else
+                transport.resends().retry(this, retry);
         });
     }
 
@@ -167,8 +196,43 @@ final class Call<T> {
         return Duration.ofMillis(transport.surroundings().random().nextLong(ceiling / 2, ceiling + 1));
     }
 
-    /** Ends the call first, whoever completes it. */
+    /** Ends the call first, whoever completes it. Whoever waits for it need not wait for other calls' callbacks. */
     private final class Result extends CompletableFuture<Outcome<T>> {
+        @Override
+        public Outcome<T> get(long time, TimeUnit unit)
+                throws InterruptedException, ExecutionException, TimeoutException {
+            long endNanos = System.nanoTime() + unit.toNanos(time);
+            for (long left = unit.toNanos(time); left > COLLECT_NANOS; left = endNanos - System.nanoTime()) {
+                try {
+                    return super.get(COLLECT_NANOS, TimeUnit.NANOSECONDS);
+                } catch (TimeoutException e) {
+                    deliver();
+                }
+            }
+            return super.get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        }
+
+        @Override
+        public Outcome<T> get() throws InterruptedException, ExecutionException {
+            try {
+                return get(Long.MAX_VALUE, TimeUnit.NANOSECONDS);
+            } catch (TimeoutException e) {
+                throw new IllegalStateException("every deadline comes sooner", e);
+            }
+        }
+
+        @Override
+        public Outcome<T> join() {
+            try {
+                return get();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                return super.join();
+            } catch (ExecutionException e) {
+                return super.join();
+            }
+        }
+
         @Override
         public boolean complete(Outcome<T> value) {
             end();

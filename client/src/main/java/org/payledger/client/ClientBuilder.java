@@ -66,7 +66,10 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** How many writes may be unanswered. Further ones are unsent, and unknown at once. The default is 100,000. */
+    /**
+     * How many writes may be pending, and likewise notifications and look-ups. Further ones are unsent, and unknown at once.
+     * The default is 100,000.
+     */
     public ClientBuilder maxPending(int maxPending) {
         if (maxPending < 1) throw new IllegalArgumentException("maxPending must be at least 1");
         this.maxPending = maxPending;

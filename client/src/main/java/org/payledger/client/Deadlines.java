@@ -1,13 +1,11 @@
 package org.payledger.client;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,23 +18,35 @@ final class Deadlines {
     /** Keeps a run of deadlines from causing a sweep each. */
     private static final long SHORTEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    record Place(long deadlineNanos, long number) implements Comparable<Place> {
+        @Override
+        public int compareTo(Place other) {
+            return Long.signum(
+                    deadlineNanos == other.deadlineNanos ? number - other.number : deadlineNanos - other.deadlineNanos);
+        }
+    }
+
     private record Alarm(long nanos, Future<?> timer) {}
 
     private final Transport transport;
-    private final Set<Call<?>> calls = ConcurrentHashMap.newKeySet();
+    /** In order, so that a sweep costs no more for the calls that are not yet due. */
+    private final ConcurrentNavigableMap<Place, Call<?>> calls = new ConcurrentSkipListMap<>();
+    private final AtomicLong added = new AtomicLong();
     private volatile @Nullable Alarm alarm;
 
     Deadlines(Transport transport) {
         this.transport = transport;
     }
 
-    void add(Call<?> call) {
-        calls.add(call);
+    Place add(Call<?> call) {
+        var place = new Place(call.deadlineNanos, added.incrementAndGet());
+        calls.put(place, call);
         if (isTooLate(alarm, call.deadlineNanos)) wakeBy(call.deadlineNanos);
+        return place;
     }
 
-    void remove(Call<?> call) {
-        calls.remove(call);
+    void remove(Place place) {
+        calls.remove(place);
     }
 
     private static boolean isTooLate(@Nullable Alarm alarm, long nanos) {
@@ -56,16 +66,13 @@ final class Deadlines {
             alarm = null;
         }
         long nowNanos = transport.surroundings().nanoTime();
-        long shortest = Long.MAX_VALUE;
-        List<Call<?>> due = new ArrayList<>();
-        for (Call<?> call : calls) {
-            long left = call.deadlineNanos - nowNanos;
-            if (left > 0) shortest = Math.min(shortest, left);
-            else
-                due.add(call);
+        for (var first = calls.firstEntry(); first != null; first = calls.firstEntry()) {
+            if (first.getKey().deadlineNanos() - nowNanos > 0) {
+                wakeBy(first.getKey().deadlineNanos());
+                return;
+            }
+            calls.remove(first.getKey());
+            first.getValue().expire();
         }
-        due.sort(Comparator.comparingLong(call -> call.deadlineNanos - nowNanos));
-        due.forEach(call -> transport.execute(call::expire));
-        if (shortest < Long.MAX_VALUE) wakeBy(nowNanos + shortest);
     }
 }

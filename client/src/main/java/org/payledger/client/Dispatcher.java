@@ -32,6 +32,8 @@ final class Dispatcher {
     private final Batcher notifications;
     private final AtomicInteger pendingWrites = new AtomicInteger();
     private final AtomicInteger pendingNotifications = new AtomicInteger();
+    private final AtomicInteger pendingLookUps = new AtomicInteger();
+    private final Runnable endLookUp = pendingLookUps::decrementAndGet;
     private final Runnable endWrite = pendingWrites::decrementAndGet;
     private final Runnable endNotification = pendingNotifications::decrementAndGet;
     private final Deque<LookUp> waitingReads = new ArrayDeque<>();
@@ -61,7 +63,7 @@ final class Dispatcher {
     <T> CompletableFuture<Outcome<T>> write(String path, @Nullable String key, Object body, IntSupplier target,
             Duration timeout, Shape<T> shape, Runnable whenResent) {
         JsonText item = Bodies.item(new JsonText(USUAL_WRITE_BYTES), path, key, body);
-        if (!admit(pendingWrites)) return overloaded();
+        if (!admit(pendingWrites)) return overloaded("writes");
         Call<T> call = new Call<>(transport, timeout, shape, endWrite);
         new Write(call, target, whenResent, item, shape.equals(Shape.ID)).send();
         return call.outcome();
@@ -70,7 +72,7 @@ final class Dispatcher {
     <T> CompletableFuture<Outcome<T>> report(Notification notification, Duration timeout, Shape<T> shape) {
         if (signer == null) throw new IllegalStateException("build the client with a webhook secret");
         JsonText item = Bodies.write(new JsonText(USUAL_NOTIFICATION_BYTES), notification);
-        if (!admit(pendingNotifications)) return overloaded();
+        if (!admit(pendingNotifications)) return overloaded("notifications");
         Call<T> call = new Call<>(transport, timeout, shape, endNotification);
         new Report(call, notification, item).send();
         return call.outcome();
@@ -78,8 +80,11 @@ final class Dispatcher {
 
     /** Reads one thing that has an id. The path is escaped as for a URL, and so needs no escaping in JSON. */
     <T> Call<T> lookUp(String path, IntSupplier target, Duration timeout, Shape<T> shape) {
-        Call<T> call = new Call<>(transport, timeout, shape, () -> {});
-        new LookUp(call, target, path).send();
+        boolean admitted = admit(pendingLookUps);
+        Call<T> call = new Call<>(transport, timeout, shape, admitted ? endLookUp : () -> {});
+        if (admitted) new LookUp(call, target, path).send();
+        else
+            call.giveUp(tooMany("look-ups"));
         return call;
     }
 
@@ -89,9 +94,12 @@ final class Dispatcher {
         return false;
     }
 
-    private <T> CompletableFuture<Outcome<T>> overloaded() {
-        return CompletableFuture.completedFuture(new Outcome.Unknown<>(
-                new Problem(0, "overloaded", "this client already has " + maxPending + " writes pending")));
+    private <T> CompletableFuture<Outcome<T>> overloaded(String calls) {
+        return CompletableFuture.completedFuture(new Outcome.Unknown<>(tooMany(calls)));
+    }
+
+    private Problem tooMany(String calls) {
+        return new Problem(0, "overloaded", "this client already has " + maxPending + " " + calls + " pending");
     }
 
     private static String newMessageId() {

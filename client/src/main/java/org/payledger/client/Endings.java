@@ -1,70 +1,135 @@
 package org.payledger.client;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Completes the calls of packets and batches that have been read. They are known to have ended, so if callbacks hold
- * up a packet, more and more threads share the rest of it.
+ * Completes the futures of calls that have their outcomes, which runs the callers' callbacks. The client's threads run
+ * callbacks nowhere else, so none can hold up reading, retries or deadlines.
+ *
+ * <p>About one thread for each core may do this at once. While slow callbacks keep others waiting, that number doubles, up
+ * to {@link #MOST_THREADS}. A backlog of quick callbacks adds no thread, since it only shows that the cores are busy.
  */
 final class Endings {
+    static final int MOST_THREADS = 256;
+
+    private static final int USUAL_THREADS = Math.max(2, Math.min(16, Runtime.getRuntime().availableProcessors()));
     private static final Duration PATIENCE = Duration.ofMillis(10);
+    /** Callbacks are slow if each thread begins fewer than this between two looks. */
+    private static final int QUICK_CALLBACKS = 50;
+    /** After this many looks with no callback begun, those that run may be waiting for those that cannot. */
+    private static final int LOOKS_IN_DEADLOCK = 100;
 
-    private final class Packet {
-        final List<Runnable> endings;
+    private static final class Packet {
+        final List<Call<?>> calls;
+        final long look;
         final AtomicInteger taken = new AtomicInteger();
-        /** How many threads to add at the next look. */
-        volatile int wanted;
+        /** How many of the taken calls have been counted as begun. */
+        int counted;
 
-        Packet(List<Runnable> endings) {
-            this.endings = endings;
+        Packet(List<Call<?>> calls, long look) {
+            this.calls = calls;
+            this.look = look;
         }
 
-        void run() {
-            for (int next = taken.getAndIncrement(); next < endings.size(); next = taken.getAndIncrement()) {
-                if (next == endings.size() - 1) unfinished.remove(this);
-                endings.get(next).run();
-            }
+        int left() {
+            return Math.max(0, calls.size() - taken.get());
         }
     }
 
-    private final Transport transport;
-    private final Set<Packet> unfinished = ConcurrentHashMap.newKeySet();
-    private final AtomicBoolean watching = new AtomicBoolean();
+    private final Surroundings surroundings;
+    private final Deque<Packet> waiting = new ArrayDeque<>();
+    private int threads;
+    private int allowed = USUAL_THREADS;
+    private boolean watching;
+    private long looks;
+    private long begun;
+    private int stuckLooks;
 
-    Endings(Transport transport) {
-        this.transport = transport;
+    Endings(Surroundings surroundings) {
+        this.surroundings = surroundings;
     }
 
-    /** Runs them on this thread, as far as no other has to take over. */
-    void run(List<Runnable> endings) {
-        var packet = new Packet(endings);
-        try {
-            if (endings.size() > 1) {
-                unfinished.add(packet);
-                watch();
-            }
-        } finally {
-            packet.run();
+    /** Has another thread complete the call. */
+    void add(Call<?> call) {
+        if (enlist(List.of(call))) surroundings.executeBlocking(this::work);
+    }
+
+    /** Queues the calls, and returns whether there is room for another thread. If so, the caller must {@link #work}. */
+    synchronized boolean enlist(List<Call<?>> calls) {
+        waiting.add(new Packet(calls, looks));
+        boolean room = threads < allowed;
+        if (!room || waiting.size() > 1 || calls.size() > 1) watch();
+        if (room) threads++;
+        return room;
+    }
+
+    /** Completes calls until none waits. */
+    void work() {
+        work(false);
+    }
+
+    private void work(boolean latestFirst) {
+        for (Packet packet = next(latestFirst); packet != null; packet = next(latestFirst)) {
+            for (int i = packet.taken.getAndIncrement(); i < packet.calls.size(); i = packet.taken.getAndIncrement())
+                packet.calls.get(i).deliver();
         }
+    }
+
+    /** A packet with calls left. If it gives none, the thread no longer counts. */
+    private synchronized @Nullable Packet next(boolean latestFirst) {
+        while (!waiting.isEmpty() && (latestFirst || threads <= MOST_THREADS)) {
+            Packet packet = latestFirst ? waiting.getLast() : waiting.getFirst();
+            if (packet.left() > 0) return packet;
+            countBegun(latestFirst ? waiting.removeLast() : waiting.removeFirst());
+        }
+        threads--;
+        return null;
+    }
+
+    private void countBegun(Packet packet) {
+        int taken = packet.calls.size() - packet.left();
+        begun += taken - packet.counted;
+        packet.counted = taken;
     }
 
     private void watch() {
-        if (!watching.getAndSet(true)) transport.after(PATIENCE, this::look);
+        if (!watching) surroundings.after(PATIENCE, this::look);
+        watching = true;
     }
 
-    private void look() {
-        watching.set(false);
-        if (!unfinished.isEmpty()) watch();
-        for (Packet packet : unfinished) {
-            int threads = Math.min(packet.wanted, packet.endings.size() - packet.taken.get());
-            packet.wanted = Math.max(1, 2 * threads);
-            for (int i = 0; i < threads; i++)
-                transport.execute(packet::run);
+    private synchronized void look() {
+        int overdue = 0;
+        for (Packet packet : waiting) {
+            if (packet.look == looks || overdue >= MOST_THREADS) break;
+            countBegun(packet);
+            overdue += packet.left();
         }
+        while (!waiting.isEmpty() && waiting.getFirst().left() == 0)
+            countBegun(waiting.removeFirst());
+        stuckLooks = overdue > 0 && begun == 0 ? stuckLooks + 1 : 0;
+        if (overdue == 0) {
+            allowed = Math.min(MOST_THREADS, threads + USUAL_THREADS);
+        } else if (threads < MOST_THREADS && begun < (long) QUICK_CALLBACKS * threads) {
+            for (int more = Math.min(overdue, Math.min(threads, MOST_THREADS - threads)); more > 0; more--)
+                addThread(false);
+        } else if (stuckLooks >= LOOKS_IN_DEADLOCK) {
+            stuckLooks = 0;
+            // What callbacks wait for is mostly calls that they made themselves, which were answered last.
+            addThread(true);
+        }
+        begun = 0;
+        looks++;
+        watching = false;
+        if (!waiting.isEmpty()) watch();
+    }
+
+    private void addThread(boolean latestFirst) {
+        threads++;
+        surroundings.executeBlocking(() -> work(latestFirst));
     }
 }

@@ -1,6 +1,7 @@
 package org.payledger.client;
 
 import java.net.URI;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A write, a notification or a look-up: a call that is safe to repeat, and small enough to share a stream. */
@@ -61,16 +62,20 @@ abstract class Errand {
     }
 
     final boolean mayBeCopied() {
-        return copies < MOST_COPIES;
+        return copies < MOST_COPIES && !call.hasEnded();
     }
 
     /** Sends it again while a silent node still has it. */
     final void copy() {
+        resent();
+        move();
+    }
+
+    /** Takes it from a silent node's stream to another. */
+    final void move() {
         int earlierCopies = copies;
         copies = earlierCopies + 1;
         call.watchDeadline();
-        call.countResend();
-        resent();
         send();
     }
 
@@ -83,14 +88,17 @@ abstract class Errand {
         }
     }
 
-    /** See {@link Call#applied}. */
-    final @Nullable Runnable applied(AnswerLines line) {
-        Runnable ending = call.applied(line);
-        if (ending == null || call.unsettledAttempts() == 0) return ending;
-        return () -> {
-            resent();
-            ending.run();
-        };
+    /** Reads a yes, and returns whether it is the ledger's. If it decides the call, the call is added to the list. */
+    final boolean accept(AnswerLines line, List<Call<?>> decided) {
+        return accept(call, line, decided);
+    }
+
+    private <T> boolean accept(Call<T> typed, AnswerLines line, List<Call<?>> decided) {
+        Outcome<T> outcome = typed.applied(line);
+        if (outcome == null) return false;
+        if (typed.unsettledAttempts() > 0) resent();
+        if (typed.decide(outcome)) decided.add(typed);
+        return true;
     }
 
     /** Ends the call, or sends it again. */

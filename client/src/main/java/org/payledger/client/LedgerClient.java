@@ -47,7 +47,7 @@ import tools.jackson.databind.JsonNode;
  *
  * <p>Concurrent calls share packets. Writes return at once. Each is retried with its key, on any node, until it has an answer or its
  * time is up; its future then completes normally with an {@link Outcome}. Writes pending together may be applied in
- * any order. Callbacks run on the client's threads, where blocking delays the answers that came in the same packet.
+ * any order. Callbacks run on the client's threads, where blocking delays other calls' callbacks.
  *
  * <p>Reads block, are retried in the same way, and throw {@link LedgerException} if refused or unanswered. The
  * commonest have a form that returns a future, which fails in the same way.
@@ -94,7 +94,7 @@ public final class LedgerClient {
 
     /** How many times this client has sent a request again because a node failed, fell silent or had no room. */
     public long resends() {
-        return transport.resends.sum();
+        return transport.resends().made();
     }
 
     /** Creates an account. Its id serves as the key: the same definition replays, and another is refused. */
@@ -106,7 +106,7 @@ public final class LedgerClient {
      * As {@link #createAccount}, for opening many: only the id comes back, and a caller that counts new accounts is told
      * when {@code replayed} may be this client's doing.
      *
-     * @param whenResent runs before the outcome is known, if the request was sent more than once
+     * @param whenResent runs before the outcome is known, if the request was sent more than once. It must not block.
      */
     public CompletableFuture<Outcome<String>> createAccountForId(NewAccount account, Runnable whenResent) {
         return create(account, Shape.ID, whenResent);
@@ -182,7 +182,7 @@ public final class LedgerClient {
         Range range = as(Range.class).apply(first);
         return new Statement(range.openingBalance(), range.closingBalance(), range.asOf(),
                 new Pages<>(cursor -> page(cursor == null ? first : readPage(query, cursor), Statement.Line.class),
-                        transport::execute));
+                        transport::executeBlocking));
     }
 
     public Optional<Payment> payment(String id) {
@@ -373,12 +373,13 @@ public final class LedgerClient {
     }
 
     private <T> Pages<T> list(Query query, Class<T> row) {
-        return new Pages<>(cursor -> page(readPage(query, cursor), row), transport::execute);
+        return new Pages<>(cursor -> page(readPage(query, cursor), row), transport::executeBlocking);
     }
 
     /** A list that is short as a rule, and so is asked for without a page size. */
     private <T> List<T> all(Query query, Class<T> row) {
-        return new Pages<>(cursor -> page(get(query.with("cursor", cursor).text(), "data"), row), transport::execute)
+        return new Pages<>(cursor -> page(get(query.with("cursor", cursor).text(), "data"), row),
+                transport::executeBlocking)
                 .stream().toList();
     }
 

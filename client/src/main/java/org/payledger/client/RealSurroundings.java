@@ -9,8 +9,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import javax.net.ssl.SSLContext;
@@ -19,13 +21,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Real clocks, threads and HTTP. The threads are daemons, and end when idle. */
 final class RealSurroundings implements Surroundings {
+    private static final int WORKERS = 2;
+    /** The JDK looks names up on these, which can block, so they are apart from the workers. */
+    private static final int HTTP_THREADS = 8;
+
     private final HttpClient http;
-    private final ExecutorService workers = Executors.newCachedThreadPool(RealSurroundings::daemon);
+    private final ExecutorService workers = pool(WORKERS);
+    private final ExecutorService blocking = Executors.newCachedThreadPool(RealSurroundings::daemon);
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, RealSurroundings::daemon);
 
     /** @param secure whether any URL has TLS */
     RealSurroundings(boolean secure, @Nullable SSLContext tls, Duration connectTimeout) {
-        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(workers)
+        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1)
+                .executor(pool(HTTP_THREADS))
                 .connectTimeout(connectTimeout);
         // The JDK would otherwise load its authorities and its ciphers, which is a fifth of a short command's time.
         if (!secure) builder.sslContext(new NoTls()).sslParameters(new SSLParameters());
@@ -50,7 +58,11 @@ final class RealSurroundings implements Surroundings {
         workers.execute(task);
     }
 
-    /** Not on the timer's thread, since a task may run a caller's callbacks. */
+    @Override
+    public void executeBlocking(Runnable task) {
+        blocking.execute(task);
+    }
+
     @Override
     public Future<?> after(Duration delay, Runnable task) {
         return timer.schedule(() -> workers.execute(task), delay.toNanos(), TimeUnit.NANOSECONDS);
@@ -77,6 +89,13 @@ final class RealSurroundings implements Surroundings {
         NoTls() {
             super(null, null, "none");
         }
+    }
+
+    private static ExecutorService pool(int threads) {
+        var pool = new ThreadPoolExecutor(threads, threads, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(),
+                RealSurroundings::daemon);
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
     }
 
     private static Thread daemon(Runnable task) {

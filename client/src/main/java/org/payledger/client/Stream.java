@@ -26,6 +26,7 @@ import tools.jackson.databind.node.MissingNode;
  * <p>The thread that has read some answers completes their calls itself, so no answer waits for a thread to wake. A
  * callback that blocks cannot stop the stream, as another thread then takes over the reading: beforehand on a quiet
  * stream, and after two milliseconds on a busy one, where waking a thread for each packet would cost more than its calls.
+ * While enough threads are running callbacks, the reader leaves its calls to them, and reads on.
  */
 final class Stream {
     private static final long SHORTEST_GAP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
@@ -52,7 +53,6 @@ final class Stream {
     private final Duplex socket;
     private final Runnable whenChanged;
     private final Attempts attempts = new Attempts();
-    private final Endings callbacks;
     private final AtomicBoolean closed = new AtomicBoolean();
     /** Guards the socket's output and {@code routesNanos}. */
     private final ReentrantLock writing = new ReentrantLock();
@@ -77,7 +77,6 @@ final class Stream {
         this.node = node;
         this.transport = transport;
         this.whenChanged = whenChanged;
-        callbacks = new Endings(transport);
         socket = new Duplex(Transport.locate(node, "/v1/stream"));
     }
 
@@ -86,7 +85,7 @@ final class Stream {
      * for the end of the request or of the answer.
      */
     void start(String authorization) {
-        transport.execute(() -> {
+        transport.executeBlocking(() -> {
             try {
                 socket.post(transport::tls, authorization);
                 connected = true;
@@ -97,7 +96,7 @@ final class Stream {
                 breakOff(e);
                 return;
             }
-            transport.execute(this::writePackets);
+            transport.executeBlocking(this::writePackets);
             readAnswers();
         });
     }
@@ -153,8 +152,12 @@ final class Stream {
         if (silent && (load() == 0 || quietNanos() >= transport.attemptNanos(0))) close(Reply.late(node));
     }
 
-    List<Errand> supersede() {
-        return attempts.supersede();
+    /** Has other nodes try its calls too, as far as the budget of resends allows. */
+    void sendElsewhere() {
+        Attempts.Superseded errands = attempts.supersede(transport.resends().available());
+        transport.resends().spend(errands.written().size());
+        errands.written().forEach(Errand::copy);
+        errands.unwritten().forEach(Errand::move);
     }
 
     /** Closes it if it has no calls. */
@@ -248,22 +251,27 @@ final class Stream {
 
     private void readAnswers() {
         for (boolean reading = true; reading;) {
-            List<Runnable> endings = new ArrayList<>();
+            List<Call<?>> decided = new ArrayList<>();
             boolean more = false;
             try {
-                while (endings.isEmpty())
-                    more = readPacket(endings);
+                while (decided.isEmpty())
+                    more = readPacket(decided);
             } catch (IOException | RuntimeException e) {
                 breakOff(e);
+            }
+            transport.resends().earn(decided.size());
+            if (decided.isEmpty() || !transport.endings().enlist(decided)) {
+                reading = !isClosed();
+                continue;
             }
             reading = !isClosed() && load() >= BUSY_LOAD;
             var away = new Absence();
             try {
                 if (reading) absence.set(away);
-                else if (!isClosed()) transport.execute(this::readAnswers);
+                else if (!isClosed()) transport.executeBlocking(this::readAnswers);
             } finally {
                 // Even if no thread could be made, since nothing else would end these calls.
-                callbacks.run(endings);
+                transport.endings().work();
             }
             reading = reading && absence.compareAndSet(away, null);
             if (reading && !more) LockSupport.parkNanos(away.sinceNanos + gapNanos / 2 - System.nanoTime());
@@ -274,12 +282,12 @@ final class Stream {
         Absence away = absence.get();
         if (away != null && System.nanoTime() - away.sinceNanos > LONGEST_CALLBACKS_NANOS
                 && absence.compareAndSet(away, null)) {
-            transport.execute(this::readAnswers);
+            transport.executeBlocking(this::readAnswers);
         }
     }
 
     /** Returns whether more has probably come already. */
-    private boolean readPacket(List<Runnable> endings) throws IOException {
+    private boolean readPacket(List<Call<?>> decided) throws IOException {
         if (answersLength == MOST_ANSWER_BYTES) throw new ProtocolException("an answer is too long");
         if (answersLength == answers.length) answers = Arrays.copyOf(answers, 2 * answersLength);
         int before = answersLength;
@@ -289,20 +297,20 @@ final class Stream {
             end--;
         if (end == before) return true;
         try (var lines = new AnswerLines(answers, end)) {
-            receive(lines, endings);
+            receive(lines, decided);
         }
         answersLength -= end;
         System.arraycopy(answers, end, answers, 0, answersLength);
         return answersLength > 0 || socket.hasInput();
     }
 
-    private void receive(AnswerLines lines, List<Runnable> endings) throws ProtocolException {
+    private void receive(AnswerLines lines, List<Call<?>> decided) throws ProtocolException {
         Attempt last = null;
         while (lines.next()) {
             if (lines.id() == ROUTES_ID) learn(lines.body(Shape.ANY));
             Attempt attempt = attempts.take(lines.id());
             if (attempt == null) continue;
-            endings.add(ending(attempt, lines));
+            settle(attempt, lines, decided);
             // A node that is cut off from the others still says 503, and that must not count for it.
             if (lines.status() != 503) last = attempt;
         }
@@ -315,17 +323,14 @@ final class Stream {
         gapNanos = Math.max(SHORTEST_GAP_NANOS, gap + (fitting - gap) / 8);
     }
 
-    /** Reads the body of an answer, and returns what is then to be done. It throws nothing, so no call is dropped. */
-    private Runnable ending(Attempt attempt, AnswerLines line) {
-        if (line.status() / 100 == 2) {
-            Runnable applied = attempt.errand().applied(line);
-            if (applied != null) return applied;
-        }
+    /** Reads the body of an answer, and acts on it. It throws nothing, so no call is dropped. */
+    private void settle(Attempt attempt, AnswerLines line, List<Call<?>> decided) {
+        if (line.status() / 100 == 2 && attempt.errand().accept(line, decided)) return;
         JsonNode body = line.status() / 100 == 2 ? null : line.body(Shape.ANY);
         Reply reply = body == null
                 ? Reply.foreign(node, line.status())
                 : Reply.of(node, line.status(), body, line.replayed(), answer -> false);
-        return () -> attempt.settle(reply);
+        attempt.settle(reply);
     }
 
     private void learn(@Nullable JsonNode newRoutes) {

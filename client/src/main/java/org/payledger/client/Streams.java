@@ -153,7 +153,7 @@ final class Streams {
         arrange();
         if (destinations.streams().stream().anyMatch(stream -> !stream.isSilent())) {
             for (Stream stream : streams) {
-                if (stream.isSilent()) stream.supersede().forEach(Errand::copy);
+                if (stream.isSilent()) stream.sendElsewhere();
             }
         }
         if (needed || !streams.isEmpty()) {

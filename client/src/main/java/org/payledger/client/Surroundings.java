@@ -18,6 +18,9 @@ interface Surroundings extends Executor {
 
     RandomGenerator random();
 
+    /** Runs a task that may block, as no other may. Each gets a thread, so the caller must bound how many there are. */
+    void executeBlocking(Runnable task);
+
     Future<?> after(Duration delay, Runnable task);
 
     /** Makes one exchange. Cancelling the future abandons it. */

@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
@@ -31,12 +30,12 @@ final class Transport {
     private static final Duration LEAST_SILENCE = Duration.ofMillis(250);
     private static final Duration SILENCE_POLL = Duration.ofMillis(50);
 
-    /** Counts the times that a call was sent again after an attempt that may have been applied. */
-    final LongAdder resends = new LongAdder();
     private final Nodes nodes;
     private final Duration silence;
     private final Duration attemptTimeout;
     private final Surroundings surroundings;
+    private final Resends resends;
+    private final Endings endings;
     private final Deadlines deadlines = new Deadlines(this);
 
     Transport(List<URI> urls, Surroundings surroundings, Duration attemptTimeout) {
@@ -44,6 +43,8 @@ final class Transport {
         nodes = new Nodes(urls, silence, surroundings);
         this.attemptTimeout = attemptTimeout;
         this.surroundings = surroundings;
+        resends = new Resends(surroundings);
+        endings = new Endings(surroundings);
     }
 
     Surroundings surroundings() {
@@ -56,6 +57,14 @@ final class Transport {
 
     Deadlines deadlines() {
         return deadlines;
+    }
+
+    Resends resends() {
+        return resends;
+    }
+
+    Endings endings() {
+        return endings;
     }
 
     SSLContext tls() {
@@ -79,6 +88,10 @@ final class Transport {
 
     void execute(Runnable task) {
         surroundings.execute(task);
+    }
+
+    void executeBlocking(Runnable task) {
+        surroundings.executeBlocking(task);
     }
 
     /** Asks a failed node for its health, if one is due. */
@@ -189,13 +202,13 @@ final class Transport {
             URI second;
             synchronized (this) {
                 if (ended > 0) return;
-                second = nodes.beginInsteadOf(first, avoided).orElse(null);
+                second = resends.available() == 0 ? null : nodes.beginInsteadOf(first, avoided).orElse(null);
                 if (second == null) {
                     watch = after(SILENCE_POLL, this::copyIfSilent);
                     return;
                 }
                 sent++;
-                resends.increment();
+                resends.spend(1);
             }
             sender.apply(second).thenAccept(this::end);
         }

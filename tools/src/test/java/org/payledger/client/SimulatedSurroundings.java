@@ -49,6 +49,12 @@ public final class SimulatedSurroundings implements Surroundings {
         scheduler.after(random.nextLong(10_000), task);
     }
 
+    /** Nothing blocks in a simulation. */
+    @Override
+    public void executeBlocking(Runnable task) {
+        task.run();
+    }
+
     @Override
     public Future<?> after(Duration delay, Runnable task) {
         var due = new CompletableFuture<Boolean>();

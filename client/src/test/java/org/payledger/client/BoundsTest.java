@@ -1,0 +1,159 @@
+package org.payledger.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.payledger.client.FakeNode.applied;
+import static org.payledger.client.FakeNode.failed;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.payledger.client.model.NewTransfer;
+import org.payledger.client.model.Transfer;
+import tools.jackson.databind.JsonNode;
+
+/** A client's threads, resends and queues are bounded. Where a bound grows with time, a test allows for the time it took. */
+@Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BoundsTest {
+    private static final NewTransfer TRANSFER = new NewTransfer("a", "b", 1, "USD");
+    private static final int MOST_CALLBACKS = 256;
+
+    private final StreamingNode node = new StreamingNode();
+    private final ClientBuilder builder = LedgerClient.builder(List.of(node.url()), "secret")
+            .attemptTimeout(Duration.ofSeconds(60)).timeout(Duration.ofSeconds(80));
+    private final CompletableFuture<Boolean> answering = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> released = new CompletableFuture<>();
+    private final long startNanos = System.nanoTime();
+
+    BoundsTest() throws IOException {}
+
+    @AfterEach
+    void release() {
+        answering.complete(true);
+        released.complete(true);
+        node.close();
+    }
+
+    private LedgerClient streamingClient() {
+        LedgerClient client = builder.build();
+        while (node.lines.isEmpty())
+            client.transfer("opening", TRANSFER).join().orThrow();
+        node.lines.clear();
+        node.script = line -> answering.join() ? applied(key(line)) : null;
+        return client;
+    }
+
+    private static List<CompletableFuture<Outcome<Transfer>>> transfers(LedgerClient client, int count) {
+        return IntStream.range(0, count).mapToObj(i -> client.transfer("k" + i, TRANSFER)).toList();
+    }
+
+    private static String key(JsonNode line) {
+        return line.path("key").asString();
+    }
+
+    private int secondsSoFar() {
+        return 1 + (int) TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
+    }
+
+    @Test
+    void blockedCallbacksTakeBoundedThreadsAndCallsStillEnd() throws InterruptedException {
+        LedgerClient client = streamingClient();
+        var blocked = new AtomicInteger();
+        var full = new CountDownLatch(MOST_CALLBACKS);
+        var callbacks = transfers(client, 2_000).stream().map(call -> call.thenApply(outcome -> {
+            blocked.incrementAndGet();
+            full.countDown();
+            released.join();
+            return outcome;
+        })).toList();
+        answering.complete(true);
+        full.await();
+
+        assertThat(client.transfer("answered", TRANSFER).join()).isInstanceOf(Outcome.Applied.class);
+        node.script = line -> key(line).equals("unanswered") ? null : applied(key(line));
+        assertThat(client.withTimeout(Duration.ofSeconds(1)).transfer("unanswered", TRANSFER).join())
+                .isInstanceOf(Outcome.Unknown.class);
+        assertThat(blocked.get()).isLessThanOrEqualTo(MOST_CALLBACKS + secondsSoFar());
+
+        released.complete(true);
+        assertThat(callbacks).allMatch(callback -> callback.join() instanceof Outcome.Applied);
+    }
+
+    @Test
+    void moreCallbacksThanThreadsMayEachWaitForAFutureMadeFromALaterCall() {
+        LedgerClient client = streamingClient();
+        var callbacks = transfers(client, 600).stream().map(call -> call.thenRun(
+                () -> CompletableFuture.allOf(client.transfer("nested", TRANSFER)).join())).toList();
+        answering.complete(true);
+        assertThat(CompletableFuture.allOf(callbacks.toArray(CompletableFuture[]::new)))
+                .succeedsWithin(Duration.ofSeconds(80));
+    }
+
+    @Test
+    void aNodeThatTurnsEverythingAwayGetsBoundedResendsAndThenEveryCall() throws InterruptedException {
+        LedgerClient client = streamingClient();
+        node.script = line -> failed(429, "overloaded");
+        var calls = transfers(client, 8_000);
+        Thread.sleep(3_000);
+        assertThat(node.lines.size()).isLessThanOrEqualTo(calls.size() + 10_000 + 1_000 * secondsSoFar());
+
+        node.script = line -> applied(key(line));
+        assertThat(calls).allMatch(call -> call.join() instanceof Outcome.Applied);
+    }
+
+    @Test
+    void anAttemptThatItsNodeHasNotReachedDoesNotTimeOut() throws InterruptedException {
+        Duration attemptTimeout = Duration.ofMillis(1);
+        var transport = new Transport(List.of(node.url()), new RealSurroundings(false, null, attemptTimeout),
+                attemptTimeout);
+        var attempts = new Attempts();
+        Attempts.Lines passedOver = writeOneCall(transport, attempts);
+        Attempts.Lines answered = writeOneCall(transport, attempts);
+        writeOneCall(transport, attempts);
+
+        attempts.take(answered.firstId());
+        Thread.sleep(10);
+        assertThat(attempts.takeLate(transport)).extracting(Attempts.Attempt::errand)
+                .containsExactly(passedOver.errands()[0]);
+    }
+
+    private static Attempts.Lines writeOneCall(Transport transport, Attempts attempts) {
+        var call = new Call<>(transport, Duration.ofMinutes(1), Shape.ID, () -> {});
+        attempts.add(new Errand(new Streams(transport, transport.nodes().urls(), ""), call, 1, () -> {}) {
+            @Override
+            void writeFields(JsonText line) {}
+
+            @Override
+            int target() {
+                return Targets.ANY;
+            }
+
+            @Override
+            void sendWithoutStream() {}
+        });
+        return Objects.requireNonNull(attempts.nextPacket(System.nanoTime(), Integer.MAX_VALUE));
+    }
+
+    @Test
+    void pendingLookUpsAreBounded() {
+        builder.maxPending(2);
+        LedgerClient client = streamingClient();
+        node.script = line -> answering.join() ? failed(404, "account_not_found") : null;
+        var pending = List.of(client.accountAsync("a"), client.accountAsync("b"));
+        assertThatThrownBy(() -> client.withTimeout(Duration.ofSeconds(1)).account("c"))
+                .hasMessageStartingWith("overloaded")
+                .isInstanceOfSatisfying(LedgerException.class, e -> assertThat(e.retryable()).isTrue());
+        answering.complete(true);
+        assertThat(pending).allMatch(account -> account.join().isEmpty());
+        assertThat(client.account("c")).isEmpty();
+    }
+}
