@@ -22,7 +22,9 @@ final class Adjustments {
         /** It moved nothing, or only released an amount that was never captured. */
         VOID,
         /** More must be known of the charge first. */
-        WAITS
+        WAITS,
+        /** Its own label names another payment, and the ledger has not heard of it. */
+        ASTRAY
     }
 
     /** What a refund or a dispute has taken. */
@@ -37,10 +39,15 @@ final class Adjustments {
     private final List<Adjustment> disputes;
     private final Map<String, Nature> natures = new HashMap<>();
     private final String release;
+    private final Predicate<String> isHeldBack;
 
-    /** @param sent the ids of those that the ledger may have counted */
-    Adjustments(ChargeState charge, List<Adjustment> all, Set<String> sent) {
+    /**
+     * @param sent the ids of those that the ledger may have counted
+     * @param astray the ids of those whose {@linkplain Labels label} names another payment
+     */
+    Adjustments(ChargeState charge, List<Adjustment> all, Set<String> sent, Set<String> astray) {
         this.charge = charge;
+        isHeldBack = id -> astray.contains(id) && !sent.contains(id);
         refunds = all.stream().filter(Adjustment::isRefund).toList();
         disputes = all.stream().filter(one -> !one.isRefund()).toList();
         for (Adjustment refund : refunds) {
@@ -75,6 +82,7 @@ final class Adjustments {
 
     Verdict of(Adjustment one) {
         if (one.type() == null || (one.isDismissal() && !endsHold(one))) return Verdict.VOID;
+        if (isHeldBack.test(one.id())) return Verdict.ASTRAY;
         if (!charge.currency().isEmpty() && !charge.currency().equals(one.currency())) return Verdict.WAITS;
         if (!one.isRefund()) return Verdict.COUNTS;
         if (mayReleaseAll(one)) return charge.stage() == Stage.ENDED ? Verdict.VOID : Verdict.WAITS;
@@ -82,7 +90,8 @@ final class Adjustments {
         if (one.id().equals(release) || natures.get(one.id()) == Nature.RELEASE) return Verdict.VOID;
         if (charge.failed()) return charge.declined() && isBooked(one) ? Verdict.COUNTS : Verdict.VOID;
         if (charge.stage() == Stage.AUTHORIZED) return Verdict.WAITS;
-        boolean undecided = release.isEmpty() && charge.release() == Release.UNKNOWN && mayBeRelease(one);
+        boolean undecided = release.isEmpty() && charge.release() == Release.UNKNOWN
+                && (mayBeRelease(one) || (charge.captured() > 0 && charge.amount() == 0));
         return undecided ? Verdict.WAITS : Verdict.COUNTS;
     }
 
@@ -97,7 +106,8 @@ final class Adjustments {
 
     /** A caller may give the release of a whole authorisation a reason or metadata, but Stripe books nothing for it. */
     private boolean mayReleaseAll(Adjustment refund) {
-        return refund.type() == Fact.Type.REFUND_SUCCEEDED && refund.amount() == charge.amount()
+        boolean mayBeAll = charge.amount() == 0 ? charge.stage() == Stage.ENDED : refund.amount() == charge.amount();
+        return refund.type() == Fact.Type.REFUND_SUCCEEDED && mayBeAll
                 && charge.captured() == 0 && !charge.declined()
                 && (charge.stage() == Stage.AUTHORIZED || charge.stage() == Stage.ENDED)
                 && natures.get(refund.id()) == Nature.GENUINE && refund.origin().transaction().isEmpty();
@@ -135,7 +145,16 @@ final class Adjustments {
         long known = refunds.stream().filter(counted)
                 .collect(Collectors.toMap(Adjustment::id, Adjustment::amount, Math::max)).values().stream()
                 .reduce(0L, (sum, amount) -> Math.min(sum + amount, total));
-        long released = release.isEmpty() && charge.restWasRefunded() ? charge.rest() : 0;
-        return charge.holdsMoney() && total > known + released;
+        return charge.holdsMoney() && total > known + (lacksRelease() ? charge.rest() : 0);
+    }
+
+    /** Whether events have described fewer of the charge's refunds than this. */
+    boolean areFewerThan(long count) {
+        long known = refunds.stream().map(Adjustment::id).distinct().count();
+        return charge.holdsMoney() && count > known + (lacksRelease() ? 1 : 0);
+    }
+
+    private boolean lacksRelease() {
+        return release.isEmpty() && charge.restWasRefunded();
     }
 }

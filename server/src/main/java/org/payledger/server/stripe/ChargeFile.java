@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -30,8 +31,10 @@ final class ChargeFile {
     /** Each event rewrites the file, so its size is bounded. */
     static final int MAX_ENTRIES = 500;
 
+    /** Every entry may be an exception, and so may those for which there was no room. */
+    private static final int MAX_LISTED = 2 * MAX_ENTRIES;
     private static final int FORMAT = 1;
-    /** Release 0.4.0 refuses it. That release would take a withdrawal for what a dismissal has given back. */
+    /** Release 0.5.0 wrote it to keep 0.4.0 from some files. It means the same. */
     private static final int FORMAT_WITH_DISMISSAL = 2;
 
     /**
@@ -58,6 +61,8 @@ final class ChargeFile {
 
     final String account;
     final String id;
+    /** Until the cluster is at version 6, release 0.5.0 must read the file as this one does. */
+    final boolean version6;
     @Nullable
     PaymentName name;
     String payment;
@@ -69,15 +74,17 @@ final class ChargeFile {
     /** The exceptions that no longer hold, the latest first. A withdrawal may be lost, so each event repeats it. */
     List<String> settled;
     Moves moves;
+    Labels labels;
 
     private final List<Entry> entries;
 
-    ChargeFile(String account, String id, Stored stored) {
+    ChargeFile(String account, String id, Stored stored, boolean version6) {
         if (stored.format != FORMAT && stored.format != FORMAT_WITH_DISMISSAL) {
             throw new IllegalStateException("a charge's file has format " + stored.format);
         }
         this.account = account;
         this.id = id;
+        this.version6 = version6;
         name = stored.name;
         payment = stored.payment;
         vouched = stored.vouched;
@@ -87,6 +94,7 @@ final class ChargeFile {
         notes = margin.notes();
         moves = margin.moves();
         settled = margin.settled();
+        labels = Objects.requireNonNullElse(margin.labels(), Labels.NONE);
         entries = new ArrayList<>(stored.entries);
         entries.removeIf(Margin::isIn);
         listed = new ArrayList<>(margin.listed());
@@ -95,13 +103,11 @@ final class ChargeFile {
 
     /** An entry past the limit is delivered or listed as an exception by its own event, and is then forgotten. */
     Stored stored() {
-        List<String> kept = listed.stream().limit(MAX_ENTRIES).toList();
-        var margin = new Margin(notes.stored(), kept.stream().filter(not(Complaints::isKnownToEarlierRelease)).toList(),
-                settled.stream().limit(MAX_ENTRIES).toList(), moves);
-        return new Stored(sentDismissals().isEmpty() ? FORMAT : FORMAT_WITH_DISMISSAL, name, payment, vouched, fetched,
-                state,
+        var margin = new Margin(notes.stored(), List.of(), settled.stream().limit(MAX_ENTRIES).toList(), moves,
+                labels.stored());
+        return new Stored(FORMAT, name, payment, vouched, fetched, state,
                 Stream.concat(margin.entry().stream(), entries.stream().limit(MAX_ENTRIES)).toList(),
-                kept.stream().filter(Complaints::isKnownToEarlierRelease).toList());
+                listed.stream().limit(MAX_LISTED).toList());
     }
 
     /** Notes all that hold, before they are listed. Returns whether that has changed. */
@@ -122,7 +128,8 @@ final class ChargeFile {
 
     /** Adds what an object says of the charge and its adjustments. Its name is the caller's to judge. */
     void add(Sighting sighting) {
-        state = state.join(sighting.state());
+        state = state.join(version6 ? sighting.stateOfCharge() : sighting.state());
+        if (version6) sighting.labels().forEach(label -> labels = labels.with(label));
         for (Adjustment added : sighting.adjustments()) {
             long givenBack = added.isDismissal() ? givenBackBeforeReopening(added) : 0;
             if (givenBack > 0) add(added.after(givenBack));
@@ -253,7 +260,8 @@ final class ChargeFile {
 
     Adjustments adjustments() {
         return new Adjustments(state, all(),
-                entries.stream().filter(Entry::sent).map(entry -> entry.adjustment.id()).collect(toSet()));
+                entries.stream().filter(Entry::sent).map(entry -> entry.adjustment.id()).collect(toSet()),
+                labels.astray().stream().map(Labels.Label::object).collect(toSet()));
     }
 
     List<Adjustment> all() {
@@ -277,29 +285,8 @@ final class ChargeFile {
         return owed().stream().filter(one -> name == null || verdicts.of(one) == Verdict.WAITS).toList();
     }
 
-    /** Whether it is worth looking for more refunds. */
-    boolean lacksRefunds() {
-        return lacksRefundsInAll() || totalsThatNeedFailedRefunds().findAny().isPresent();
-    }
-
-    /** Whether the largest running total holds refunds that no event has described. */
-    boolean lacksRefundsInAll() {
-        return !isFull() && adjustments().lacksRefunds(state.refunded(), _ -> true);
-    }
-
-    /**
-     * A total that only a failed refund could explain. Stripe does not say whether its totals leave those out, so one is
-     * believed to hold them if the refund that it announced is known.
-     */
-    Optional<RefundNotes.Total> unexplainedTotal() {
-        return totalsThatNeedFailedRefunds().filter(total -> all().stream().noneMatch(total::announces)).findFirst();
-    }
-
-    private Stream<RefundNotes.Total> totalsThatNeedFailedRefunds() {
-        if (isFull()) return Stream.empty();
-        Adjustments verdicts = adjustments();
-        return notes.totalsAfterAFailure()
-                .filter(total -> verdicts.lacksRefunds(total.amount(), notes.standingAt(total)));
+    MissingRefunds missingRefunds() {
+        return new MissingRefunds(this, adjustments());
     }
 
     /** The refunds that only released the charge as it failed, and that the ledger has not heard of. */

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.protocol.Mended;
 import org.payledger.server.routing.BackgroundGateway;
@@ -49,8 +50,13 @@ final class ChargeFiles {
 
         /** Returns false if another node has changed the file since it was read. */
         boolean save() {
+            return save(false);
+        }
+
+        /** @param evenIfUnchanged whether whoever has read the file before must read it again in any case */
+        boolean save(boolean evenIfUnchanged) {
             byte[] value = CODEC.encode(file.stored());
-            if (file.id.isEmpty() || Arrays.equals(value, saved.value())) return true;
+            if (file.id.isEmpty() || (!evenIfUnchanged && Arrays.equals(value, saved.value()))) return true;
             if (!counted.contains(shard)) {
                 ledger.call(gateway -> gateway.compareAndSet(shard, SHARDS, 0, encode(shards))).join();
                 counted.add(shard);
@@ -77,7 +83,8 @@ final class ChargeFiles {
                 ? Register.UNSET
                 : ledger.call(gateway -> gateway.register(shard, name)).join();
         ChargeFile.Stored stored = saved.version() == 0 ? ChargeFile.Stored.EMPTY : CODEC.decode(saved.value());
-        return new Opened(new ChargeFile(account, charge, stored), ledger, shard, name, saved);
+        boolean version6 = ledger.gateway().clusterVersion() >= Gateway.VERSION_6;
+        return new Opened(new ChargeFile(account, charge, stored, version6), ledger, shard, name, saved);
     }
 
     private int shards(BackgroundGateway ledger) {

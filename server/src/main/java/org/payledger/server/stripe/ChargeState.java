@@ -1,6 +1,5 @@
 package org.payledger.server.stripe;
 
-import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
 import org.payledger.ledger.model.Charge;
@@ -12,7 +11,7 @@ import tools.jackson.databind.JsonNode;
  * minor units, and a number that is not known is 0.
  *
  * @param currency empty until some event has described the charge
- * @param created in microseconds. An intent's event gives only its own time, which is later, or the intent's if it was canceled
+ * @param created in microseconds. Until the charge itself has been seen, it is the time of an event about it, which is later
  * @param declined whether the attempt failed. That ends a payment only if the money had been under way
  * @param refunded the largest running total of refunds
  * @param captureRequest the API request that made the final capture, or empty
@@ -24,11 +23,6 @@ record ChargeState(String currency, long amount, long captured, long created, St
     /** Stripe books these when it submits them, and learns days later whether they were paid. */
     private static final Set<String> DEBITS = Set.of("ach_debit", "acss_debit", "au_becs_debit", "bacs_debit",
             "nz_bank_account", "payto", "sepa_debit", "sofort", "us_bank_account");
-
-    /** An authorisation may be lowered, so its amount at a capture supersedes any from before. */
-    private static final Comparator<ChargeState> BY_AMOUNT = Comparator
-            .comparing((ChargeState state) -> state.captured > 0 && state.amount > 0)
-            .thenComparingLong(ChargeState::amount);
 
     /** Stored by ordinal. A later constant supersedes an earlier one. */
     enum Stage {
@@ -94,7 +88,7 @@ record ChargeState(String currency, long amount, long captured, long created, St
         return refunded >= rest ? Release.LIKELY : Release.NONE;
     }
 
-    /** What an intent says of its latest charge. */
+    /** An intent as an attempt of its own. */
     static ChargeState ofIntent(JsonNode intent, Envelope event) {
         String status = intent.path("status").stringValue("");
         boolean succeeded = status.equals("succeeded") || event.is("payment_intent.succeeded");
@@ -124,14 +118,29 @@ record ChargeState(String currency, long amount, long captured, long created, St
                 collected && !succeeded ? Release.NONE_AFTER_SEVERAL_CAPTURES : Release.UNKNOWN, "");
     }
 
+    /** What an intent in this state shows of its latest charge. Its own amount may have changed since, and it may be much older. */
+    ChargeState ofLatestCharge(long eventTime) {
+        Release rest = release == Release.UNKNOWN && captured > 0 && captured >= amount ? Release.NONE : release;
+        return new ChargeState(currency, 0, captured, eventTime, stage, declined, refunded, rest, captureRequest);
+    }
+
+    /** @param other what one more object says */
     ChargeState join(ChargeState other) {
-        return new ChargeState(currency.isEmpty() ? other.currency : currency,
-                BY_AMOUNT.compare(this, other) >= 0 ? amount : other.amount,
+        // An authorisation may be lowered, so the charge's amount at a capture supersedes any from before.
+        long authorised = other.showsCapture()
+                ? other.amount
+                : showsCapture() ? amount : Math.max(amount, other.amount);
+        return new ChargeState(currency.isEmpty() || (amount == 0 && other.amount > 0) ? other.currency : currency,
+                authorised,
                 Math.max(captured, other.captured),
                 created == 0 || (other.created != 0 && other.created < created) ? other.created : created,
                 stage.compareTo(other.stage) >= 0 ? stage : other.stage, declined || other.declined,
                 Math.max(refunded, other.refunded), release.compareTo(other.release) >= 0 ? release : other.release,
                 captureRequest.isEmpty() ? other.captureRequest : captureRequest);
+    }
+
+    private boolean showsCapture() {
+        return captured > 0 && amount > 0;
     }
 
     /** A cancellation gives the amount, currency and time of its intent, which may not be those of the charge. */

@@ -4,18 +4,21 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Fact;
 import org.payledger.server.stripe.Adjustments.Payout;
+import org.payledger.server.stripe.RefundNotes.Turn;
 
 /**
  * What a charge's file shows and the ledger does not follow. Each text is an exception for as long as it is among these.
  *
  * @param requests reads the payment's recorded refunds that count by the caller's word alone
- * @param requestsOutliveCharges whether such a refund counts again under the next charge, as before cluster version 5
+ * @param requestsOutliveCharges whether such a refund counts again under the next charge, as one from before cluster version 5 does
  */
 record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean requestsOutliveCharges) {
     private static final String UNNAMED = "the charge has neither " + PaymentName.ID + " nor " + PaymentName.KEY
@@ -28,21 +31,19 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
     private static final String RECORDED = "the recorded refund ";
     private static final String WAITS = " is not applied, since its charge's payment, capture or currency is unknown or does not fit";
     private static final String RETURNED = "the refund ";
+    private static final String LABEL = "the label of ";
 
     static Anomaly.Kind kindOf(String complaint) {
         if (isPaidOut(complaint)) return Anomaly.Kind.EXCESS;
         if (complaint.startsWith(RETURNED)) return Anomaly.Kind.UNFOLLOWED;
         return DisputeReports.isContradiction(complaint) || complaint.startsWith(TAKEN_BACK)
-                || complaint.startsWith(RECORDED) ? Anomaly.Kind.CONTRADICTION : Anomaly.Kind.UNMATCHED;
+                || complaint.startsWith(RECORDED) || complaint.startsWith(LABEL)
+                        ? Anomaly.Kind.CONTRADICTION
+                        : Anomaly.Kind.UNMATCHED;
     }
 
     static boolean isPaidOut(String complaint) {
         return complaint.startsWith(PAID_OUT);
-    }
-
-    /** Release 0.4.0 takes any other for settled. */
-    static boolean isKnownToEarlierRelease(String complaint) {
-        return kindOf(complaint) == Anomaly.Kind.UNMATCHED && !complaint.startsWith(UNEXPLAINED);
     }
 
     /** It belongs in the file of the charge that collected the payment, whose refund will settle it. */
@@ -59,12 +60,15 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
         boolean described = !file.state.currency().isEmpty();
         List<String> complaints = new ArrayList<>(file.notes.returned().stream()
                 .map(turn -> returned(turn.refund(), turn.returns())).toList());
-        if (file.name == null && described && ignoreUnnamed) return List.of();
+        if (file.name == null && described && ignoreUnnamed) {
+            return file.waiting().stream().filter(one -> file.labels.namesAPayment(one.id())).map(Complaints::waiting)
+                    .distinct().toList();
+        }
         if (file.name == null && file.state.holdsMoney()) complaints.add(UNNAMED);
-        if (file.name != null && file.lacksRefundsInAll()) {
+        if (file.name != null && file.missingRefunds().showInLargestTotal()) {
             complaints.add(lacking(file, file.state.refunded()));
         } else if (file.name != null) {
-            file.unexplainedTotal().ifPresent(total -> complaints.add(unexplained(file, total)));
+            file.missingRefunds().unexplainedTotal().ifPresent(total -> complaints.add(unexplained(file, total)));
         }
         file.waiting().forEach(one -> complaints.add(waiting(one)));
         if (file.name != null) complaints.addAll(unfollowedMoney(file));
@@ -86,7 +90,7 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
                 .forEach(times -> complaints.add(returned(turn.refund(), times))));
         file.notes.totals().forEach(total -> complaints.add(lacking(file, total.amount())));
         if (file.state.refunded() > 0) complaints.add(lacking(file, file.state.refunded()));
-        file.notes.totalsAfterAFailure().forEach(total -> complaints.add(unexplained(file, total)));
+        file.notes.totals().forEach(total -> complaints.add(unexplained(file, total)));
         file.all().forEach(one -> complaints.addAll(about(one, file)));
         return complaints;
     }
@@ -126,9 +130,16 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
         return file.state.failed() ? List.of(waiting(one), paidOut, paidOut + MAY_COUNT) : List.of(waiting(one));
     }
 
-    /** Whether it is about an entry for which the file had no room. */
+    /** Whether it is about an entry or a return for which the file had no room. */
     private static boolean isForgotten(String complaint, ChargeFile file) {
-        return file.isFull() && (complaint.endsWith(WAITS) || isPaidOut(complaint))
+        Predicate<String> isAbout = id -> complaint.contains(" " + id + " ");
+        if (complaint.startsWith(RETURNED)) {
+            List<Turn> turns = file.notes.turns();
+            return turns.size() >= ChargeFile.MAX_ENTRIES && turns.stream().map(Turn::refund).noneMatch(isAbout);
+        }
+        if (!file.isFull()) return false;
+        if (complaint.startsWith(LABEL)) return file.all().stream().map(Adjustment::id).noneMatch(isAbout);
+        return (complaint.endsWith(WAITS) || isPaidOut(complaint))
                 && file.all().stream().noneMatch(one -> about(one, file).contains(complaint));
     }
 
@@ -137,10 +148,22 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
                 && requests.get().stream().anyMatch(request -> complaint.startsWith(doubtOf(request)));
     }
 
+    /** Each state that is not applied is a matter of its own, since the operator may have corrected the books for the last. */
+    private static List<String> astray(Labels.Label label, ChargeFile file, Adjustments adjustments) {
+        String names = " names " + Objects.requireNonNull(label.name()).text() + ", which is not its charge's payment";
+        return file.all().stream().filter(one -> one.id().equals(label.object()))
+                .flatMap(one -> switch (adjustments.of(one)) {
+                    case ASTRAY -> Stream.of(LABEL + one.describe() + names + "; it is not applied");
+                    case COUNTS -> Stream.of(LABEL + one.id() + names + "; it already counts for the charge's payment");
+                    case VOID, WAITS -> Stream.<String>empty();
+                }).toList();
+    }
+
     /** What Stripe has moved, and the ledger's rules cannot follow. */
     private List<String> unfollowedMoney(ChargeFile file) {
         List<String> complaints = new ArrayList<>(DisputeReports.contradictions(file.all()));
         Adjustments adjustments = file.adjustments();
+        file.labels.astray().forEach(label -> complaints.addAll(astray(label, file, adjustments)));
         adjustments.wronglyTakenBack(file.notes.takenBack()).forEach(one -> complaints
                 .add(TAKEN_BACK + one.describe() + ", which is a refund after all and no longer counts"));
         List<Payout> payouts = adjustments.paidOutOfFailedCharge();

@@ -22,11 +22,10 @@ import tools.jackson.databind.node.MissingNode;
  *        platform's own. Until {@link OwnAccount} has found that it is, it is the {@code account} too
  * @param live false for an event of test mode
  * @param time in microseconds, or 0
- * @param seen the earliest that its object can have been as it shows, which for a thin event may be much later
  * @param request the API request that caused it, or empty
  * @param before its {@code previous_attributes}
  */
-record Envelope(String name, String type, String account, String context, boolean live, long time, long seen,
+record Envelope(String name, String type, String account, String context, boolean live, long time,
         String request, JsonNode before) {
     static final String REFUNDED = "charge.refunded";
 
@@ -42,7 +41,7 @@ record Envelope(String name, String type, String account, String context, boolea
         boolean connected = event.path("account").isString() || !account.equals(path);
         long time = micros(event.path("created"));
         return new Envelope(nameOf(event), typeOf(event), account, connected ? "" : account,
-                event.path("livemode").booleanValue(false), time, time,
+                event.path("livemode").booleanValue(false), time,
                 idOf(event.path("request")), event.at("/data/previous_attributes"));
     }
 
@@ -57,7 +56,7 @@ record Envelope(String name, String type, String account, String context, boolea
 
     /** The envelope of an object that was fetched because of this event. */
     Envelope fetched() {
-        return new Envelope(name, "", account, context, live, time, seen, "", MissingNode.getInstance());
+        return new Envelope(name, "", account, context, live, time, "", MissingNode.getInstance());
     }
 
     /** The envelope of a thin event's own object, which was asked for at a time. */
@@ -68,11 +67,11 @@ record Envelope(String name, String type, String account, String context, boolea
         // A dispute's states are ordered by their times, and this state may be much later than the event. A date
         // that is too early is corrected by the state's own event. One that is too late would hide the next state for good.
         return new Envelope(name, KEPT_TYPES.contains(type) ? type : "", account, context, live,
-                kind == Sighting.Kind.DISPUTE ? earliest : time, earliest, "", MissingNode.getInstance());
+                kind == Sighting.Kind.DISPUTE ? earliest : time, "", MissingNode.getInstance());
     }
 
     Envelope ofOwnAccount() {
-        return new Envelope(name, type, "", context, live, time, seen, request, before);
+        return new Envelope(name, type, "", context, live, time, request, before);
     }
 
     boolean is(String name) {

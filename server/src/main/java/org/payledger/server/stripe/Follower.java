@@ -3,15 +3,15 @@ package org.payledger.server.stripe;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Delivery;
-import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
 import org.payledger.server.api.Notification;
 import org.payledger.server.routing.BackgroundGateway;
 import org.payledger.server.stripe.Adjustment.Nature;
 import org.payledger.server.stripe.ChargeFiles.Opened;
+import org.payledger.server.stripe.RefundNotes.Turn;
 import org.payledger.server.stripe.StripeEvents.Result;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -33,13 +33,16 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             file.vouched |= connected.isListed(file.account) || !file.account.equals(event.account());
             Naming naming = new Naming(ledger, file);
             file.add(sighting);
-            file.notes = file.notes.with(sighting, event);
+            file.notes = file.notes.withTotal(sighting, event, file.version6);
+            boolean asked = noteTurn(file, sighting.turn());
             agrees &= naming.add(sighting.nameFor(file, event));
+            agrees &= naming.addOwnLabel(sighting.ownLabel());
             agrees &= lookUp(file, naming, sighting);
-            if (file.hasUnsentRelease() && opened.mayHaveGoneBack())
+            if ((file.hasUnsentRelease() || !file.labels.astray().isEmpty()) && opened.mayHaveGoneBack())
                 new Recollection(ledger, naming, file).recallSent();
             List<Notice> notices = file.send();
-            if (!opened.save()) continue;
+            // Of two nodes that have asked Stripe at once, the second to save must ask again.
+            if (!opened.save(asked)) continue;
 
             agrees &= naming.finishMove(event);
             Result result = deliver(file, naming, notices);
@@ -59,6 +62,21 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         throw Docket.contended();
     }
 
+    /** An event about a refund that has come back only causes a fetch, if Stripe can be asked. Returns whether it was. */
+    private boolean noteTurn(ChargeFile file, @Nullable Turn reported) {
+        if (reported == null) return false;
+        JsonNode refund = file.notes.isInQuestion(reported)
+                ? api.object(Sighting.Kind.REFUND, reported.refund(), file.account).orElse(null)
+                : null;
+        if (refund == null) {
+            file.notes = file.notes.withReport(reported);
+            return false;
+        }
+        file.add(Sighting.ofFetched(file.id, List.of(refund), event));
+        file.notes = file.notes.withAnswer(Turn.ofOneThatHadLeft(refund, event));
+        return true;
+    }
+
     /** The refund of a failed charge may have ended a request that is in doubt in the file of the payment's charge. */
     private void settleDoubts(ChargeFile file, Naming naming) {
         if (!file.state.failed() || file.all().stream().noneMatch(Adjustment::isRefund)) return;
@@ -74,7 +92,8 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         boolean adjusts = !sighting.adjustments().isEmpty() || sighting.state().refunded() > 0;
         // No event tells of a label that is added to the intent, so each one that matters looks again.
         boolean lacksName = file.name == null && (adjusts || (moved && !foreign));
-        boolean lacksCapture = file.name != null && file.state.stage() == ChargeState.Stage.AUTHORIZED
+        boolean lacksCapture = file.name != null
+                && (file.state.stage() == ChargeState.Stage.AUTHORIZED || file.state.amount() == 0)
                 && !file.waiting().isEmpty();
         boolean lacksTime = file.name != null && file.payment.isEmpty() && file.state.created() == 0 && !file.fetched
                 && moved;
@@ -93,6 +112,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                 file.waiting().forEach(refund -> file.learn(refund.id(), Nature.RELEASE));
             }
         }
+        file.labels = file.labels.judged(naming::allows);
         if (file.name == null) return agrees;
         var recollection = new Recollection(ledger, naming, file);
         recollection.recallDisputes();
@@ -100,12 +120,12 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         for (Adjustment overtaken : recollection.overtakenRefunds()) {
             file.forget(overtaken);
             api.object(Sighting.Kind.REFUND, overtaken.id(), file.account)
-                    .ifPresent(refund -> addFetched(file, Stream.of(refund)));
+                    .ifPresent(refund -> addFetched(file, naming, List.of(refund)));
         }
-        if (file.lacksRefunds()) recollection.recallRefunds();
-        if (file.lacksRefunds()) {
+        if (file.missingRefunds().arePossible()) recollection.recallRefunds();
+        if (file.missingRefunds().arePossible()) {
             api.refunds(file.id, file.account).ifPresent(page -> {
-                addFetched(file, page.path("data").valueStream());
+                addFetched(file, naming, page.path("data").valueStream().toList());
                 if (!page.path("has_more").booleanValue(false)) file.notes = file.notes.explained();
             });
         }
@@ -118,14 +138,13 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         return agrees;
     }
 
-    private void addFetched(ChargeFile file, Stream<JsonNode> refunds) {
-        file.add(new Sighting(file.id, null, ChargeState.UNKNOWN,
-                refunds.flatMap(refund -> Adjustment.ofRefund(refund, event.fetched()).stream()).toList(), null, ""));
+    private void addFetched(ChargeFile file, Naming naming, List<JsonNode> refunds) {
+        file.add(Sighting.ofFetched(file.id, refunds, event));
+        file.labels = file.labels.judged(naming::allows);
     }
 
     private Docket docket() {
-        return new Docket(ledger, files, ignoreUnnamed,
-                ledger.gateway().clusterVersion() < Gateway.VERSION_5);
+        return new Docket(ledger, files, ignoreUnnamed, false);
     }
 
     private Result deliver(ChargeFile file, Naming naming, List<Notice> notices) {

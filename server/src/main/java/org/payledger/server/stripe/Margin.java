@@ -3,20 +3,23 @@ package org.payledger.server.stripe;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Since;
 import org.payledger.server.stripe.Adjustment.Nature;
 import org.payledger.server.stripe.Adjustment.Origin;
 import org.payledger.server.stripe.ChargeFile.Entry;
 
 /**
- * The part of a charge's file that release 0.4.0 does not know. That release drops an added field when it rewrites the
- * file, but it keeps a refund that has moved nothing, and makes nothing of it. So this is stored as such a refund's id.
+ * The part of a charge's file that came after release 0.4.0. It is stored as the id of a refund that has moved nothing,
+ * which is where release 0.5.0 looks for it.
  *
- * @param listed the exceptions that may be open, of the kinds that only this release can judge
+ * @param listed more of the exceptions that may be open, in a file that release 0.5.0 wrote
  * @param settled see {@link ChargeFile#settled}
  */
-record Margin(RefundNotes notes, List<String> listed, List<String> settled, Moves moves) {
-    static final Margin EMPTY = new Margin(RefundNotes.NONE, List.of(), List.of(), Moves.NONE);
+record Margin(RefundNotes notes, List<String> listed, List<String> settled, Moves moves,
+        @Since(6) @Nullable Labels labels) {
+    static final Margin EMPTY = new Margin(RefundNotes.NONE, List.of(), List.of(), Moves.NONE, null);
 
     private static final Codec<Margin> CODEC = Codec.of(Margin.class);
 

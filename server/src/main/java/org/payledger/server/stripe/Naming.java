@@ -58,6 +58,26 @@ final class Naming {
     }
 
     /**
+     * Takes the label of a refund or a dispute for its charge's only where that cannot differ: if it has no charge, or the
+     * payment is bound to this one. Before version 6 it always does. Returns as {@link #add} does.
+     */
+    boolean addOwnLabel(@Nullable PaymentName label) {
+        if (label == null) return true;
+        boolean isCharges = !file.version6 || file.id.isEmpty()
+                || (file.name == null && find(resolve(label, 0)).filter(this::hasThisCharge).isPresent());
+        return !isCharges || add(label);
+    }
+
+    /** Whether the label of a refund or a dispute names the charge's payment, or is a mistake that names none. */
+    boolean allows(PaymentName label) {
+        PaymentName own = file.name;
+        if (own == null || label.equals(own) || madeBy(label, file.payment)) return true;
+        String payment = resolve(label, Long.MAX_VALUE);
+        if (file.payment.isEmpty()) return madeBy(own, payment) || meansNone(label);
+        return payment.equals(file.payment) || payment.equals(present(file.payment)) || isCorrected(label, payment);
+    }
+
+    /**
      * Fails the charge under a key that it has left, since what waits there cannot be recalled, and would confirm a
      * second payment. That is final, so call it only once the file is saved. Returns as {@link #add} does.
      */

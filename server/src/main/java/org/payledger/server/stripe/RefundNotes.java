@@ -4,10 +4,12 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Since;
 import org.payledger.ledger.model.Fact;
 import tools.jackson.databind.JsonNode;
 
@@ -21,8 +23,18 @@ import tools.jackson.databind.JsonNode;
 record RefundNotes(List<Total> totals, List<Failure> failures, List<String> takenBack, List<Turn> turns) {
     static final RefundNotes NONE = new RefundNotes(List.of(), List.of(), List.of(), List.of());
 
-    /** @param time its event's */
-    record Total(long amount, long time) {
+    /**
+     * @param time its event's
+     * @param event the name of that event, from cluster version 6
+     */
+    record Total(long amount, long time, @Since(6) @Nullable String event) {
+        /** One that was noted without its event is taken for any other of its amount and time. */
+        private boolean isSameAs(Total other) {
+            return event != null && other.event != null
+                    ? event.equals(other.event)
+                    : (amount == other.amount && time == other.time);
+        }
+
         boolean announces(Adjustment refund) {
             return refund.isRefund() && refund.origin().created() == time;
         }
@@ -35,13 +47,10 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
      * How a refund stands. For some payment methods, one that had succeeded comes back, and may succeed again.
      *
      * @param time when it was last seen to stand so
-     * @param dated the times of the events that have shown it change from a success to a return
-     * @param seen how often it has been seen to go from a success to a return, which is all that thin events show
+     * @param dated in a file that release 0.5.0 wrote, a time for each return
+     * @param seen how often the file has gone to a return
      */
     record Turn(String refund, long time, Way way, List<Long> dated, int seen) {
-        private static final int MAX_DATES = 8;
-        /** Several types of event tell of one change, and their times may differ a little. */
-        private static final long SAME_CHANGE_MICROS = 60_000_000;
         private static final Comparator<Turn> ORDER = Comparator.comparing((Turn turn) -> turn.way == Way.FAILED)
                 .thenComparingLong(Turn::time).thenComparing(Turn::way);
 
@@ -50,55 +59,58 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
             SUCCEEDED, RETURNED, FAILED
         }
 
+        /** What an event shows, or null for a refund that is on its way. */
         static @Nullable Turn of(JsonNode refund, Envelope event) {
-            boolean hadSucceeded = event.before().path("status").stringValue("").equals("succeeded");
-            boolean hadLeft = hadSucceeded || refund.hasNonNull("failure_balance_transaction");
+            Turn turn = ofOneThatHadLeft(refund, event);
+            boolean hadLeft = event.before().path("status").stringValue("").equals("succeeded")
+                    || refund.hasNonNull("failure_balance_transaction");
+            boolean isBack = hadLeft && refund.path("status").stringValue("").equals("requires_action");
+            return turn.way != Way.RETURNED || isBack ? turn : null;
+        }
+
+        static Turn ofOneThatHadLeft(JsonNode refund, Envelope event) {
             Way way = switch (refund.path("status").stringValue("")) {
                 case "succeeded" -> Way.SUCCEEDED;
                 case "failed", "canceled" -> Way.FAILED;
-                case "requires_action" -> hadLeft ? Way.RETURNED : null;
-                default -> null;
+                default -> Way.RETURNED;
             };
-            if (way == null) return null;
-            boolean back = way == Way.RETURNED;
-            return new Turn(Envelope.idOf(refund), event.seen(), way,
-                    back && hadSucceeded ? List.of(event.time()) : List.of(), back ? 1 : 0);
+            return new Turn(Envelope.idOf(refund), event.time(), way, List.of(), way == Way.RETURNED ? 1 : 0);
         }
 
-        /** How often it is known to have come back. */
+        /** The number of its latest return, which tells that one's exception from those before it. */
         int returns() {
             return Math.max(dated.size(), seen);
         }
 
-        private Turn join(Turn news) {
-            Turn later = ORDER.compare(this, news) >= 0 ? this : news;
-            boolean again = way != Way.RETURNED && later.way == Way.RETURNED;
-            // A late success shows that it has come back since its last dated return.
-            boolean since = later.way == Way.RETURNED && news.way == Way.SUCCEEDED
-                    && dated.stream().allMatch(date -> date < news.time);
-            int count = again ? returns() + 1 : since ? Math.max(seen, dated.size() + 1) : seen;
-            Stream<Long> fresh = (again || since) && isNearADate(later.time)
-                    ? Stream.of(later.time)
-                    : news.dated.stream().filter(date -> !isNearADate(date));
-            return new Turn(refund, later.time, later.way,
-                    Stream.concat(dated.stream(), fresh).limit(MAX_DATES).toList(), count);
-        }
-
-        private boolean isNearADate(long other) {
-            return dated.stream().anyMatch(date -> Math.abs(other - date) < SAME_CHANGE_MICROS);
+        private Turn followedBy(Turn next) {
+            boolean again = way != Way.RETURNED && next.way == Way.RETURNED;
+            return new Turn(refund, Math.max(time, next.time), next.way, dated, returns() + (again ? 1 : 0));
         }
     }
 
-    RefundNotes with(Sighting sighting, Envelope event) {
-        RefundNotes next = withTotal(sighting, event);
-        Turn turn = sighting.turn();
-        if (turn == null) return next;
+    /** Whether a report or the file has a refund as returned, so that only Stripe can say how it stands now. */
+    boolean isInQuestion(Turn reported) {
+        List<Turn.Way> ways = Stream.concat(turns.stream(), Stream.of(reported))
+                .filter(turn -> turn.refund.equals(reported.refund)).map(Turn::way).toList();
+        return ways.contains(Turn.Way.RETURNED) && !ways.contains(Turn.Way.FAILED);
+    }
+
+    /** Takes what Stripe answered after the file was read, which is later than all that the file has. */
+    RefundNotes withAnswer(Turn answer) {
+        return with(answer, Turn::followedBy);
+    }
+
+    /** Takes what an event shows, in the order of the events' own times. */
+    RefundNotes withReport(Turn reported) {
+        return with(reported, (known, news) -> Turn.ORDER.compare(known, news) >= 0 ? known : known.followedBy(news));
+    }
+
+    private RefundNotes with(Turn turn, BinaryOperator<Turn> join) {
         // Those that have come back are first, in the order of their listing, so that the limit drops none that is listed.
         List<Turn> latest = Stream.concat(turns.stream(), Stream.of(turn))
-                .collect(Collectors.toMap(Turn::refund, one -> one, Turn::join,
-                        LinkedHashMap::new))
+                .collect(Collectors.toMap(Turn::refund, one -> one, join, LinkedHashMap::new))
                 .values().stream().sorted(Comparator.comparing(one -> one.way != Turn.Way.RETURNED)).toList();
-        return new RefundNotes(next.totals, next.failures, takenBack, latest);
+        return new RefundNotes(totals, failures, takenBack, latest);
     }
 
     /** A turn past the limit is forgotten once its own event has listed it. */
@@ -117,7 +129,7 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
     }
 
     /** An object that was fetched may have failed long after its event, unless the event says so. */
-    private RefundNotes withTotal(Sighting sighting, Envelope event) {
+    RefundNotes withTotal(Sighting sighting, Envelope event, boolean version6) {
         if (event.time() == 0 || event.type().isEmpty()) return this;
         List<Failure> fresh = sighting.adjustments().stream()
                 .filter(one -> one.type() == Fact.Type.REFUND_FAILED && !hadFailed(one.id(), event.time() + 1))
@@ -125,10 +137,11 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
         List<Failure> all = Stream.concat(fresh.stream(),
                 failures.stream().filter(old -> fresh.stream().noneMatch(one -> one.refund.equals(old.refund))))
                 .limit(ChargeFile.MAX_ENTRIES).toList();
-        Stream<Total> reported = event.is(Envelope.REFUNDED)
-                ? Stream.of(new Total(sighting.state().refunded(), event.time()))
+        var total = new Total(sighting.state().refunded(), event.time(), version6 ? event.name() : null);
+        Stream<Total> reported = event.is(Envelope.REFUNDED) && totals.stream().noneMatch(total::isSameAs)
+                ? Stream.of(total)
                 : Stream.empty();
-        return new RefundNotes(Stream.concat(totals.stream(), reported).distinct()
+        return new RefundNotes(Stream.concat(totals.stream(), reported)
                 .sorted(Comparator.comparingLong(Total::time).thenComparingLong(Total::amount).reversed())
                 .limit(ChargeFile.MAX_ENTRIES).toList(), all, takenBack, turns);
     }
@@ -139,15 +152,29 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
                 turns);
     }
 
-    /** Stripe's times are whole seconds, so a total in the second of a failure may have followed it. */
+    /**
+     * How many refunds the totals announce. Stripe may tell of one refund under two event ids, and a total can recur only after
+     * a failure.
+     */
+    long leastRefunds() {
+        return totals.stream().collect(Collectors.groupingBy(Total::amount, Collectors.counting())).values().stream()
+                .mapToLong(events -> Math.min(events, 1L + failures.size())).sum();
+    }
+
+    /** Those in the second of the first failure too. */
     Stream<Total> totalsAfterAFailure() {
         long first = failures.stream().mapToLong(Failure::time).min().orElse(Long.MAX_VALUE);
         return totals.stream().filter(total -> total.time >= first);
     }
 
-    /** The refunds that had been made by the time of a total, and cannot have failed before it. */
-    Predicate<Adjustment> standingAt(Total total) {
-        Set<String> failed = failures.stream().filter(failure -> failure.time <= total.time).map(Failure::refund)
+    /**
+     * The refunds that had been made by the time of a total, and had not failed before it.
+     *
+     * @param sameSecond whether a failure in the total's own second counts as before it
+     */
+    Predicate<Adjustment> standingAt(Total total, boolean sameSecond) {
+        Set<String> failed = failures.stream().filter(failure -> failure.time < total.time + (sameSecond ? 1 : 0))
+                .map(Failure::refund)
                 .collect(Collectors.toSet());
         return refund -> refund.origin().created() <= total.time && !failed.contains(refund.id());
     }

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.payledger.server.stripe.Labels.Label;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -12,11 +13,14 @@ import tools.jackson.databind.JsonNode;
  * comes under several types of event.
  *
  * @param charge the charge's id, or empty if the object names none
+ * @param name the label of the charge or its intent
  * @param turn how the object stands, if it is a refund
  * @param intent the object's id, if it is an intent, or empty
+ * @param labels those of its refunds and disputes
+ * @param time its event's
  */
 record Sighting(String charge, @Nullable PaymentName name, ChargeState state, List<Adjustment> adjustments,
-        RefundNotes.@Nullable Turn turn, String intent) {
+        RefundNotes.@Nullable Turn turn, String intent, List<Label> labels, long time) {
     private static final Set<String> BETWEEN_CHARGES = Set.of("requires_payment_method", "requires_confirmation",
             "requires_action");
 
@@ -48,6 +52,23 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
                     event);
             case DISPUTE -> ofAdjustment(object, Adjustment.ofDispute(object, event).stream().toList(), null, event);
         };
+    }
+
+    /** Some refunds of a charge that Stripe was asked for. */
+    static Sighting ofFetched(String charge, List<JsonNode> refunds, Envelope event) {
+        return new Sighting(charge, null, ChargeState.UNKNOWN, List.of(), null, "", List.of(), event.time())
+                .withRefunds(refunds, event.fetched());
+    }
+
+    /** An intent gives neither the amount nor the age of a charge. */
+    ChargeState stateOfCharge() {
+        return intent.isEmpty() || intent.equals(charge) ? state : state.ofLatestCharge(time);
+    }
+
+    /** The object's own label, if it is a refund or a dispute that does not describe its charge. */
+    @Nullable
+    PaymentName ownLabel() {
+        return labels.isEmpty() || !state.currency().isEmpty() ? null : labels.getFirst().name();
     }
 
     /** Whether there is nothing in it to apply or to remember. */
@@ -86,7 +107,7 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
 
     /** The same as an attempt of its own. */
     Sighting withoutCharge() {
-        return new Sighting(intent, name, state, adjustments, turn, intent);
+        return new Sighting(intent, name, state, adjustments, turn, intent, labels, time);
     }
 
     /**
@@ -103,9 +124,14 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
         PaymentName name = PaymentName.in(charge);
         // API versions before 2022-11-15 embed the latest refunds.
         return new Sighting(Envelope.idOf(charge), name == null ? PaymentName.in(charge.path("payment_intent")) : name,
-                ChargeState.ofCharge(charge, event), charge.at("/refunds/data").valueStream()
-                        .flatMap(refund -> Adjustment.ofRefund(refund, event).stream()).toList(),
-                null, "");
+                ChargeState.ofCharge(charge, event), List.of(), null, "", List.of(), event.time())
+                .withRefunds(charge.at("/refunds/data").valueStream().toList(), event);
+    }
+
+    private Sighting withRefunds(List<JsonNode> refunds, Envelope event) {
+        return new Sighting(charge, name, state,
+                refunds.stream().flatMap(refund -> Adjustment.ofRefund(refund, event).stream()).toList(), null, "",
+                refunds.stream().map(refund -> Label.of(refund, event)).toList(), time);
     }
 
     private static Sighting ofIntent(JsonNode intent, Envelope event) {
@@ -122,7 +148,7 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
         }
         // A decline may have made no charge, and its label then says nothing of the latest.
         return new Sighting(charge, state.isMereDecline() ? null : PaymentName.in(intent), state, List.of(), null,
-                Envelope.idOf(intent));
+                Envelope.idOf(intent), List.of(), event.time());
     }
 
     private static Sighting ofAdjustment(JsonNode object, List<Adjustment> adjustments, RefundNotes.@Nullable Turn turn,
@@ -130,8 +156,8 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
         JsonNode reference = object.path("charge");
         Sighting charge = reference.isObject()
                 ? ofCharge(reference, event.fetched())
-                : new Sighting(Envelope.idOf(reference), null, ChargeState.UNKNOWN, List.of(), null, "");
-        return new Sighting(charge.charge, charge.name == null ? PaymentName.in(object) : charge.name, charge.state,
-                adjustments, turn, "");
+                : ofFetched(Envelope.idOf(reference), List.of(), event);
+        return new Sighting(charge.charge, charge.name, charge.state, adjustments, turn, "",
+                List.of(Label.of(object, event)), event.time());
     }
 }

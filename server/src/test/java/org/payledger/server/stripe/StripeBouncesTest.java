@@ -27,7 +27,7 @@ class StripeBouncesTest extends StripeScript {
 
     @ParameterizedTest
     @ValueSource(strings = {"label", "stripe's id", "no id"})
-    void itStaysFailedAndHidesNoRefundOfTheCard(String recordedUnder) throws IOException {
+    void aRefundThatFailedWithItsDebitStaysFailedAndHidesNoRefundOfTheCard(String recordedUnder) throws IOException {
         restart(false, false);
         Sale sale = sale().submitDebit();
         var refund = sale.refund(3_000, "pending", labelFor(recordedUnder));
@@ -85,32 +85,6 @@ class StripeBouncesTest extends StripeScript {
         sale.finish(refund, false);
         rig.push();
         expect("succeeded 10000");
-    }
-
-    @Test
-    void underVersion4ItSaysThatARecordedRefundCountsAgain() throws IOException {
-        restart(true, false, RuleVersion.V0_4);
-        rig.ledger.announce(RuleVersion.V0_4.number());
-        Sale sale = sale().submitDebit().succeed();
-        var refund = sale.refund(3_000, "succeeded", labelFor("label"));
-        record("label", refund);
-        String paidOut = "the charge has failed, but Stripe has paid out 3000 USD for the refund " + refund.getId();
-        sale.bounce().pay();
-        List<Event> events = rig.account.take();
-        rig.send(events);
-        expect("succeeded 7000", "excess");
-        assertThat(details()).containsExactly(paidOut
-                + "; that may be a recorded refund, which the ledger takes from the next charge that collects the payment");
-
-        rig.ledger.follow(RuleVersion.LATEST);
-        rig.ledger.announce(RuleVersion.LATEST.number());
-        rig.send(events);
-        expect("succeeded 10000", "excess");
-        assertThat(details()).containsExactly(paidOut);
-    }
-
-    private List<String> details() {
-        return rig.exceptions().stream().map(one -> one.required("detail").asString()).toList();
     }
 
     /** Release 0.4.0 filed such a refund as one that had moved nothing, and told the ledger only of the charge. */
@@ -295,21 +269,22 @@ class StripeBouncesTest extends StripeScript {
     }
 
     @Test
-    void anExcessIsWithdrawnThoughTheEarlierReleaseHasRewrittenItsFile() {
-        Sale sale = sale().submitDebit().succeed();
-        var refund = sale.refund(3_000);
+    void aBouncedDebitKeepsItsOwnAmountAndAgeThoughItsIntentWasRaisedAndCanceled() {
+        Sale sale = sale();
+        sale.intent.setCreated(rig.account.second - 3_600);
+        sale.submitDebit();
+        rig.push();
         sale.bounce();
+        List<Event> late = rig.account.take();
+        sale.intent.setAmount(10_500L);
+        sale.cancel();
         rig.push();
-        expect("failed 0", "excess");
-
-        // That release keeps its own fields and every entry, and forgets each exception that it would not list itself.
-        ChargeFile.Stored file = rig.file(sale);
-        rig.replaceFile(sale, new ChargeFile.Stored(file.format(), file.name(), file.payment(), file.vouched(),
-                file.fetched(), file.state(), file.entries(), List.of()));
-
-        sale.finish(refund, false);
-        rig.push();
+        rig.send(late);
         expect("failed 0");
+        assertThat(rig.file(sale).state()).extracting(ChargeState::amount, ChargeState::created)
+                .containsExactly(10_000L, sale.charge.getCreated() * 1_000_000);
+        assertThat(rig.node.get("/v1/payments/" + id + "/timeline").body()).contains("payment.failed")
+                .doesNotContain(":10500");
     }
 
     private static Map<String, String> labelFor(String recordedUnder) {

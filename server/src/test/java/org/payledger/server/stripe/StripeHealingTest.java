@@ -90,6 +90,19 @@ class StripeHealingTest {
     }
 
     @Test
+    void aHealedRefundThatIsLabelledForAnotherPaymentIsListedAndMovesNothing() throws InterruptedException {
+        String other = rig.pay("other", 4_000);
+        Sale sale = rig.sale("k", 10_000).pay();
+        sale.refund(300);
+        var astray = sale.refund(4_000, "succeeded", Map.of("payledger_payment", other));
+        try (var _ = healer()) {
+            await(() -> rig.node.balance("k") < 10_000 && rig.exceptionKinds().contains("contradiction"));
+        }
+        assertThat(List.of(rig.state("k"), rig.state("other"))).containsExactly("succeeded 9700", "pending 4000");
+        assertThat(rig.exceptions()).singleElement().asString().contains(astray.getId());
+    }
+
+    @Test
     void aChargeThatStripeLacksOrCannotGiveHoldsUpNothing() throws InterruptedException {
         rig.pay("gone", 500);
         rig.pay("broken", 500);

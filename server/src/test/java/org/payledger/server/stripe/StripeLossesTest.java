@@ -208,17 +208,6 @@ class StripeLossesTest extends StripeScript {
         expect("succeeded 10000");
     }
 
-    @Test
-    void theEarlierReleaseCannotReadAFileOnceItsDismissalHasGivenMoneyBack() {
-        Sale sale = sale().pay();
-        Dispute dispute = tell(sale, "warning_closed, needs_response");
-        rig.push();
-        assertThat(rig.file(sale).format()).isEqualTo(1);
-        sale.close(dispute, "prevented", 0);
-        rig.push();
-        assertThat(rig.file(sale).format()).isNotEqualTo(1);
-    }
-
     /** Each step is an event of a dispute for 30.00: a status, and the balance transaction that it adds, if any. */
     private Dispute tell(Sale sale, String steps) {
         Dispute dispute = sale.inquire(3_000);

@@ -1,13 +1,19 @@
 package org.payledger.server.stripe;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stripe.model.Event;
+import com.stripe.model.Refund;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -16,7 +22,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.server.healing.FakeProcessor;
+import org.payledger.server.healing.Remote;
 
 /** A charge stands, and its refunds fail, come back or look like the release of what was not captured. */
 class StripeRefundsTest extends StripeScript {
@@ -47,7 +55,7 @@ class StripeRefundsTest extends StripeScript {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void norOneThatIsMadeInTheSecondOfItsFailure(boolean withApi) throws IOException {
+    void aFailedRefundHidesNoneThatIsMadeInTheSecondOfItsFailure(boolean withApi) throws IOException {
         restart(withApi, false);
         Sale sale = sale().pay();
         sale.finish(sale.refund(3_000), false);
@@ -64,21 +72,19 @@ class StripeRefundsTest extends StripeScript {
     }
 
     @Test
-    void norIfBothAreMadeInThatSecond() {
+    void aRetryInTheSecondOfTheFirstTryIsFetched() {
         refundFailAndRetryInOneSecond();
         expect("succeeded 7000");
     }
 
     @Test
-    @ExpectedToFail(value = "the two totals look like one event that came twice", withExceptions = AssertionError.class)
-    void whichIsListedIfStripeCannotBeAsked() throws IOException {
+    void aRetryInTheSecondOfTheFirstTryIsListedIfStripeCannotBeAsked() throws IOException {
         restart(false, false);
         refundFailAndRetryInOneSecond();
         expect("succeeded 10000", "unmatched");
     }
 
     @Test
-    @ExpectedToFail(value = "that total may be of a retry", withExceptions = AssertionError.class)
     void aLoneRefundThatFailsInTheSecondOfItsTotalIsNotListed() throws IOException {
         restart(false, false);
         Sale sale = sale().pay();
@@ -95,6 +101,34 @@ class StripeRefundsTest extends StripeScript {
         expect("succeeded 10000");
     }
 
+    @Test
+    void oneRefundThatIsAnnouncedUnderTwoEventIdsIsNotListed() throws IOException {
+        restart(false, false);
+        Sale sale = sale().pay();
+        sale.refund(3_000);
+        rig.account.emit("charge.refunded", sale.charge);
+        rig.push();
+        expect("succeeded 7000");
+    }
+
+    @Test
+    void aFileHoldsNoEventIdOrLabelUntilVersion6() throws IOException {
+        restart(false, false, RuleVersion.V0_5);
+        rig.ledger.announce(RuleVersion.V0_5.number());
+        Sale sale = sale().pay();
+        sale.finish(sale.refund(3_000, "succeeded", Map.of("payledger_key", "k")), false);
+        List<Event> events = rig.account.take();
+        rig.send(events);
+        Margin margin = Margin.of(rig.file(sale).entries());
+        assertThat(margin.labels()).isNull();
+        assertThat(margin.notes().totals()).singleElement().matches(total -> total.event() == null);
+
+        rig.ledger.follow(RuleVersion.LATEST);
+        rig.ledger.announce(RuleVersion.LATEST.number());
+        rig.send(events);
+        expect("succeeded 10000");
+    }
+
     private void refundFailAndRetryInOneSecond() {
         Sale sale = sale().pay();
         var first = sale.refund(3_000);
@@ -107,7 +141,7 @@ class StripeRefundsTest extends StripeScript {
     }
 
     @Test
-    void norDoesItInThinEvents() {
+    void aFailedRefundHidesNoSecondOneInThinEvents() {
         Sale sale = sale().pay();
         var first = sale.refund(3_000);
         rig.push();
@@ -119,7 +153,7 @@ class StripeRefundsTest extends StripeScript {
     }
 
     @Test
-    void norDoesAThirdRefundWhoseEventsComeHideIt() throws IOException {
+    void aThirdRefundWhoseEventsComeHidesNoRetry() throws IOException {
         restart(false, false);
         Sale sale = sale().pay();
         sale.finish(sale.refund(3_000), false);
@@ -163,12 +197,15 @@ class StripeRefundsTest extends StripeScript {
         expect(succeeds ? "succeeded 7000" : "succeeded 10000");
     }
 
-    @Test
-    void aSecondReturnIsListedThoughTheFirstWasClosed() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSecondReturnIsListedThoughTheFirstWasClosed(boolean withApi) throws IOException {
+        restart(withApi, false);
         Sale sale = sale().pay();
         var refund = sale.refund(3_000);
         for (int turn = 0; turn < 2; turn++) {
             sale.finish(refund, true);
+            rig.push();
             rig.account.second++;
             refund.setStatus("requires_action");
             rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
@@ -204,7 +241,7 @@ class StripeRefundsTest extends StripeScript {
     }
 
     @Test
-    void orThoughTwoTypesOfEventTellOfItASecondApart() {
+    void oneReturnStaysClosedThoughTwoTypesOfEventTellOfIt() {
         var refund = sale().pay().refund(3_000);
         refund.setStatus("requires_action");
         for (String type : List.of("refund.updated", "charge.refund.updated")) {
@@ -216,43 +253,28 @@ class StripeRefundsTest extends StripeScript {
         }
     }
 
-    @Test
-    void twoReturnsAreCountedThoughTheSuccessBetweenThemIsLate() {
-        var refund = sale().pay().refund(3_000);
-        refund.setStatus("requires_action");
-        for (int turn = 0; turn < 2; turn++) {
-            rig.account.second += 61;
-            rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
-            rig.push();
-            expect("succeeded 7000", "unfollowed");
-            closeFirstException();
-        }
-    }
-
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void andWithinAMinuteOnceThatSuccessComes(int inOrder) {
+    @ValueSource(booleans = {false, true})
+    void returnsWhoseSuccessNoFetchHasShownAreOneException(boolean closed) {
         var refund = sale().pay().refund(3_000);
-        for (int turn = 0; turn < 4; turn++) {
-            rig.account.second += 5;
+        rig.push();
+        for (int turn = 0; turn < 3; turn++) {
+            rig.account.second += 61;
             refund.setStatus("succeeded");
             rig.account.emit("refund.updated", refund);
-            List<Event> success = rig.account.take();
-            if (turn < inOrder) rig.send(success);
-            rig.account.second += 5;
+            rig.account.second++;
             refund.setStatus("requires_action");
             rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
-            rig.push();
-            rig.send(success);
-            expect("succeeded 7000", "unfollowed");
-            closeFirstException();
-            rig.send(success);
-            expect("succeeded 7000");
+            List<Event> events = rig.account.take();
+            rig.send(turn == 1 ? events.reversed() : events);
+            if (closed && turn == 0) closeFirstException();
+            assertThat(rig.state("k")).isEqualTo("succeeded 7000");
+            assertThat(rig.exceptionKinds()).isEqualTo(closed ? List.of() : List.of("unfollowed"));
         }
     }
 
     @Test
-    void soIsOneThatOnlyThinEventsTellOf() {
+    void eachReturnThatOnlyThinEventsTellOfIsListed() {
         var refund = sale().pay().refund(3_000);
         rig.push();
         refund.setFailureBalanceTransaction("txn_back");
@@ -292,8 +314,7 @@ class StripeRefundsTest extends StripeScript {
     }
 
     @Test
-    @ExpectedToFail(value = "the fetch may have come before those events", withExceptions = AssertionError.class)
-    void norIfTheyAreUnderFiveMinutesOld() {
+    void aRecentReturnThatAThinEventShowedFirstIsNotListedAgainByTheFullEvents() {
         rig.account.second = Instant.now().getEpochSecond() - 5;
         closeAFetchedReturnBeforeItsFullEvents();
     }
@@ -314,16 +335,52 @@ class StripeRefundsTest extends StripeScript {
 
     /** The fetch was answered before the refund came back, and its answer is applied after. */
     @Test
-    void norOneThatOvertakesIt() {
+    void aFetchedSuccessHidesNoReturnThatOvertakesIt() {
         var refund = sale().pay().refund(3_000);
         rig.push();
-        rig.account.second = Instant.now().getEpochSecond();
-        refund.setStatus("requires_action");
-        rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
+        String stale = refund.toJson();
+        comeBack(refund);
         rig.push();
-        refund.setStatus("succeeded");
+        answerOnce(() -> stale);
         rig.thin("refund.created", refund.getId());
         expect("succeeded 7000", "unfollowed");
+    }
+
+    /** The other node finds the file as it would leave it. */
+    @Test
+    void aFetchedSuccessHidesNoReturnThatAnotherNodeFetchesMeanwhile() throws IOException {
+        var refund = sale().pay().refund(3_000);
+        rig.push();
+        String stale = refund.toJson();
+        refund.setBalanceTransaction(null);
+        comeBack(refund);
+        Event returned = rig.account.take().getFirst();
+        rig.send(List.of(returned));
+        var json = StripeApi.read(returned.toJson().getBytes(UTF_8));
+        try (var stripe = new FakeProcessor(rig.account::answer);
+                var remote = new Remote(stripe.url(), FakeProcessor.API_KEY, Duration.ofMillis(1))) {
+            var other = new Follower(rig.background, new ChargeFiles(), new StripeApi(remote), false,
+                    new ConnectedAccounts(Set.of(), InstantSource.system()), Envelope.of(json));
+            answerOnce(() -> {
+                other.follow(Sighting.of(Sighting.Kind.REFUND, json.at("/data/object"), other.event()));
+                return stale;
+            });
+            assertThat(rig.send(List.of(returned))).containsExactly("200 exception");
+        }
+        expect("succeeded 7000", "unfollowed");
+    }
+
+    private void comeBack(Refund refund) {
+        rig.account.second++;
+        refund.setStatus("requires_action");
+        rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
+    }
+
+    private void answerOnce(Supplier<String> answer) {
+        rig.answers = _ -> {
+            rig.answers = rig.account::answer;
+            return answer.get();
+        };
     }
 
     @Test
@@ -332,8 +389,7 @@ class StripeRefundsTest extends StripeScript {
     }
 
     @Test
-    @ExpectedToFail(value = "the fetch may have come before that return", withExceptions = AssertionError.class)
-    void alsoOneThatIsUnderFiveMinutesOld() {
+    void aFetchedSuccessEndsARecentReturn() {
         fetchASuccessAfterAReturn(100);
     }
 
@@ -368,7 +424,7 @@ class StripeRefundsTest extends StripeScript {
 
     @Test
     @Timeout(600)
-    void moreThanTheFileHoldsAreListedAllTheSame() throws IOException {
+    void moreReturnsThanTheFileHoldsAreListedAllTheSame() throws IOException {
         restart(false, false);
         Sale sale = sale().pay();
         rig.push();

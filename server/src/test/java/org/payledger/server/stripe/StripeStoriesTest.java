@@ -24,6 +24,7 @@ import tools.jackson.databind.JsonNode;
  */
 class StripeStoriesTest {
     private static final int FACTOR = Integer.getInteger("stories", 1);
+    private static final String ELSEWHERE = "elsewhere";
 
     /** Amounts are few, so that refunds often look like each other and like the rest of a capture. */
     private static final class Story {
@@ -32,8 +33,14 @@ class StripeStoriesTest {
         final RandomGenerator random;
         final Sale sale;
         final long amount;
+        /** Whether refunds name a payment too, which may be another one. */
+        final boolean labels;
+        boolean hasStrayed;
+        /** What Stripe has paid out for the refunds that name another payment. */
+        long astray;
 
-        Story(RandomGenerator random, Sale sale) {
+        Story(RandomGenerator random, Sale sale, boolean labels) {
+            this.labels = labels;
             this.random = random;
             this.sale = sale;
             amount = sale.intent.getAmount();
@@ -83,11 +90,16 @@ class StripeStoriesTest {
 
         void refund() {
             boolean slow = random.nextInt(3) == 0;
-            Refund refund = sale.refund(upTo(sale.gross), slow ? "pending" : "succeeded", Map.of());
-            for (int edits = random.nextInt(8) - 5; edits > 0; edits--) {
+            boolean strays = labels && random.nextInt(3) == 0;
+            Map<String, String> own = labels && random.nextBoolean() ? sale.intent.getMetadata() : Map.of();
+            Refund refund = sale.refund(upTo(sale.gross), slow ? "pending" : "succeeded",
+                    strays ? Map.of("payledger_key", ELSEWHERE) : own);
+            for (int edits = strays ? 0 : random.nextInt(8) - 5; edits > 0; edits--) {
                 sale.label(refund, "own-" + random.nextLong());
             }
             if (random.nextInt(3) == 0) sale.finish(refund, random.nextBoolean());
+            hasStrayed |= strays;
+            if (strays && !refund.getStatus().equals("failed")) astray += refund.getAmount();
         }
 
         void dispute() {
@@ -119,31 +131,36 @@ class StripeStoriesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, 120", "true, 15"})
-    void theMerchantHoldsWhatStripeMoved(boolean withApi, int stories, @TempDir Path dir) throws IOException {
+    @CsvSource({"false, 120, false", "true, 15, false", "false, 60, true", "true, 10, true"})
+    void theMerchantHoldsWhatStripeMoved(boolean withApi, int stories, boolean labels, @TempDir Path dir)
+            throws IOException {
         try (var rig = new StripeRig(dir, withApi, false)) {
+            rig.pay(ELSEWHERE, 1);
             for (int seed = 0; seed < stories * FACTOR; seed++) {
-                play(rig, "story-" + seed, new SplittableRandom(withApi ? ~seed : seed));
+                play(rig, "story-" + seed, new SplittableRandom(withApi ? ~seed : seed), labels);
             }
+            assertThat(rig.state(ELSEWHERE)).isEqualTo("pending 1");
         }
     }
 
-    private static void play(StripeRig rig, String key, RandomGenerator random) {
+    private static void play(StripeRig rig, String key, RandomGenerator random, boolean labels) {
         long amount = Story.UNIT * random.nextInt(2, 7);
         boolean paidFirst = random.nextInt(4) > 0;
         String id = paidFirst ? rig.pay(key, amount) : "";
         Map<String, String> name = paidFirst && random.nextBoolean()
                 ? Map.of("payledger_payment", id)
                 : Map.of("payledger_key", key);
-        var first = new Story(random, new Sale(rig.account, amount, "usd", name));
+        var first = new Story(random, new Sale(rig.account, amount, "usd", name), labels);
         boolean collected = first.tell();
-        long gross = first.sale.gross;
+        long gross = first.sale.gross + first.astray;
+        boolean strayed = first.hasStrayed;
         boolean twice = false;
         if (random.nextInt(4) == 0) {
-            var second = new Story(random, new Sale(rig.account, amount, "usd", name));
+            var second = new Story(random, new Sale(rig.account, amount, "usd", name), labels);
             twice = second.tell() && collected;
             // The ledger follows one charge, and lists the other.
-            if (!twice) gross += second.sale.gross;
+            if (!twice) gross += second.sale.gross + second.astray;
+            strayed |= second.hasStrayed;
         }
 
         List<Event> events = rig.account.take();
@@ -157,9 +174,12 @@ class StripeStoriesTest {
         String told = key + ": " + events.stream().map(Event::getType).toList();
         assertThat(answers).as(told).allMatch(answer -> answer.startsWith("20"));
         assertThat(rig.node.balance(key)).as(told).isEqualTo(gross);
+        List<String> kinds = new ArrayList<>();
+        if (twice) kinds.add("second_charge");
+        if (strayed) kinds.add("contradiction");
         List<JsonNode> exceptions = rig.exceptions();
         assertThat(exceptions.stream().map(one -> one.required("kind").asString()).distinct())
-                .as("%s %s", told, exceptions).isEqualTo(twice ? List.of("second_charge") : List.of());
+                .as("%s %s", told, exceptions).containsExactlyInAnyOrderElementsOf(kinds);
         exceptions.forEach(one -> rig.node.keyed("/v1/exceptions/" + one.required("id").asString() + "/close", key,
                 "{'note':'seen'}"));
     }

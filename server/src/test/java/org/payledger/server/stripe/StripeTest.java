@@ -24,7 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Outcome;
@@ -33,6 +32,7 @@ import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.server.api.Notification;
 import org.payledger.server.api.TestNode;
 import org.payledger.server.http.Json;
+import org.payledger.testkit.KnownIssue;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Signatures, captures, refunds and look-ups. */
@@ -107,7 +107,7 @@ class StripeTest extends StripeScript {
     }
 
     @Test
-    @ExpectedToFail(value = "a charge's file may be on any shard", withExceptions = AssertionError.class)
+    @KnownIssue(symptom = "answers while another shard is down.* did not: .*503 unavailable")
     void anEventThatNamesAnIdNeedsOnlyItsPaymentsShard() {
         new Sale(rig.account, 10_000, "usd", Map.of("payledger_payment", id)).authorize();
         rig.push();
@@ -115,7 +115,7 @@ class StripeTest extends StripeScript {
         rig.ledger.down().add(1 - ((Outcome.Applied<Tracked>) payment).value().recorded().shard());
         IntStream.range(0, 8)
                 .forEach(_ -> new Sale(rig.account, 10_000, "usd", Map.of("payledger_payment", id)).submitDebit());
-        assertThat(rig.push()).allMatch(answer -> answer.startsWith("200"));
+        assertThat(rig.push()).as("answers while another shard is down").allMatch(answer -> answer.startsWith("200"));
     }
 
     @Test
