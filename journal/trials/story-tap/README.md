@@ -8,3 +8,4 @@ It made `ledger/src/test/stories/0.5.0.gz`. [The journal entry](../../version-4.
 3. Compile `Pick.java`, `ShardStory` and `ReplayTest` against the release's own, unpatched jar, and run `Pick "$STORIES" FILE 3000`.
 
 The tap supplies only the logs. All expected hashes come from step 3.
+`0.5.0-rare.gz` adds nine stories that this sample had left out, each of which shows a rule that no other does.

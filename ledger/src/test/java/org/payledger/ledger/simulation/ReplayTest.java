@@ -43,7 +43,7 @@ import org.payledger.ledger.store.Table;
  */
 final class ReplayTest {
     private static final Path RELEASES = Path.of("src/test/releases");
-    private static final Path STORIES = Path.of("src/test/stories/0.5.0.gz");
+    private static final Path STORIES = Path.of("src/test/stories");
     private static final int SEEDS = 60;
     private static final Codec<Release> CODEC = Codec.of(Release.class);
 
@@ -77,11 +77,15 @@ final class ReplayTest {
 
     /** The stories of each of 0.5.0's test classes. journal/trials/story-tap made them. */
     static Stream<Named<List<Played>>> stories() throws IOException {
-        try (InputStream in = new GZIPInputStream(Files.newInputStream(STORIES))) {
-            return Codec.of(Stories.class).decode(in.readAllBytes()).played().stream()
-                    .collect(groupingBy(then -> then.story.test().replaceFirst("\\..*", ""), TreeMap::new, toList()))
-                    .entrySet().stream().map(test -> Named.of(test.getKey(), test.getValue()));
+        List<Played> all = new ArrayList<>();
+        for (String name : List.of("0.5.0.gz", "0.5.0-rare.gz")) {
+            try (InputStream in = new GZIPInputStream(Files.newInputStream(STORIES.resolve(name)))) {
+                all.addAll(Codec.of(Stories.class).decode(in.readAllBytes()).played());
+            }
         }
+        return all.stream()
+                .collect(groupingBy(then -> then.story.test().replaceFirst("\\..*", ""), TreeMap::new, toList()))
+                .entrySet().stream().map(test -> Named.of(test.getKey(), test.getValue()));
     }
 
     @ParameterizedTest

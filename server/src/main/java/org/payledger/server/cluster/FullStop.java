@@ -48,7 +48,7 @@ public final class FullStop {
     public static List<String> problems(Maps maps) {
         return maps.awaitsVersion()
                 ? List.of(
-                        "It serves nothing until it has heard of the cluster's version. Start most of shard 0's nodes with"
+                        "It serves nothing until it has heard of the cluster's version. Start shard 0's nodes with"
                                 + " this release, or force that shard's quorum.")
                 : List.of();
     }
