@@ -16,8 +16,9 @@ import org.payledger.ledger.protocol.Reply;
 record Backfiller(Gateway gateway, int shard, FailedCharges charges) {
     /** Does one page, and completes with whether there was one. */
     CompletableFuture<Boolean> step() {
-        if (gateway.clusterVersion() < Gateway.VERSION_5) return completedFuture(false);
         return gateway.calls.read(shard, new Query.Backfill()).thenCompose(reply -> {
+            if (reply instanceof Reply.Backfilling(int forcedQuorums))
+                return endWait(forcedQuorums).thenApply(_ -> false);
             if (!(reply instanceof Reply.Backfill page)) return completedFuture(false);
             var byOwner = page.uses().stream().collect(
                     Collectors.groupingBy(use -> gateway.calls.shardOf(use.slot()), TreeMap::new, Collectors.toList()));
@@ -29,6 +30,18 @@ record Backfiller(Gateway gateway, int shard, FailedCharges charges) {
                     .thenCompose(_ -> gateway.calls.write(shard, new Command.StepBackfill(page.from(), page.to())))
                     .thenApply(_ -> true);
         });
+    }
+
+    /** Asks the shards in turn, so that a long wait costs few calls. One that has never had a slot has no key, and no janitor. */
+    private CompletableFuture<Boolean> endWait(int forcedQuorums) {
+        int[] shards = {1};
+        return Futures.loop(0, other -> other == shards[0]
+                ? gateway.calls.write(shard, new Command.EndBackfill(forcedQuorums)).thenApply(_ -> Optional.empty())
+                : gateway.status(other).thenApply(status -> {
+                    shards[0] = Math.max(shards[0], status.shardsKnown());
+                    boolean ended = status.version() != null && status.recordsToBackfill() == null;
+                    return ended ? Optional.of(other + 1) : Optional.empty();
+                }));
     }
 
     private CompletableFuture<Boolean> remember(List<Parcel.OfUse> uses) {

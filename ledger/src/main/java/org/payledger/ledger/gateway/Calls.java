@@ -309,6 +309,7 @@ final class Calls {
         if (reply instanceof Reply.Doubting) {
             throw Unavailable.whileMending(shard);
         }
+        if (reply instanceof Reply.Backfilling) throw Unavailable.whileBackfilling();
         if (!(reply instanceof Reply.Moved moved)) return completedFuture(reply);
         if (hops == MAX_HOPS) throw new Unavailable("the slot is moving between shards", false);
         return pause(hops).thenCompose(_ -> follow(moved.shard(), call, hops + 1));

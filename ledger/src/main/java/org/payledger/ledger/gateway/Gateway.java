@@ -2,7 +2,6 @@ package org.payledger.ledger.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +52,6 @@ public final class Gateway {
     final Notices notices;
 
     private final IntSupplier switchedOn;
-    private final BitSet atVersion5 = new BitSet();
     private final Ids ids;
     private final LostIds lostIds;
     private final BalanceReads reads;
@@ -80,7 +78,7 @@ public final class Gateway {
         reads = new BalanceReads(port, calls, spans);
         Invitations invitations = new Invitations(calls, rules.idleMicros());
         errands = new Errands(calls, spans, invitations);
-        lostIds = new LostIds(calls, rules, switchedOn);
+        lostIds = new LostIds(calls, rules);
         notices = new Notices(calls, errands, lostIds, ids);
         keyed = new KeyedRequests(calls, errands, invitations, lostIds, notices);
         snapshots = new Snapshots(calls, spans);
@@ -112,20 +110,6 @@ public final class Gateway {
     /** The cluster's version as far as this node has heard. */
     public int clusterVersion() {
         return switchedOn.getAsInt();
-    }
-
-    /** Whether {@link #hasReachedVersion5} has said so. */
-    public boolean isKnownAtVersion5(int shard) {
-        return atVersion5.get(shard);
-    }
-
-    /** A shard's leader may hear of a new cluster version later than this node, and logs by the old rules until then. */
-    public CompletableFuture<Boolean> hasReachedVersion5(int shard) {
-        if (clusterVersion() < VERSION_5) return completedFuture(false);
-        return hasShard(shard).thenCompose(exists -> exists ? status(shard).thenApply(status -> {
-            if (status.version() != null) atVersion5.set(shard);
-            return status.version() != null;
-        }) : completedFuture(true));
     }
 
     public int shards() {
@@ -209,11 +193,9 @@ public final class Gateway {
         return notices.withdraw(kind, subject, detail).thenRun(() -> {});
     }
 
-    /** The same for a notice that was listed since its key had no payment. It does nothing before cluster version 5. */
+    /** The same for a notice that was listed since its key had no payment. */
     public CompletableFuture<Void> withdrawUnmatched(String key, String detail) {
-        return clusterVersion() < VERSION_5
-                ? CompletableFuture.allOf()
-                : notices.withdrawUnmatched(key, detail).thenRun(() -> {});
+        return notices.withdrawUnmatched(key, detail).thenRun(() -> {});
     }
 
     /** An id that was lost in a restore finds the transaction that its key has made since. */
@@ -365,6 +347,10 @@ public final class Gateway {
      * accounts pass over, so move few at a time. After a failure, call it again.
      */
     public CompletableFuture<Pause> moveSlots(int from, int to, int target) {
+        if (clusterVersion() < VERSION_6) {
+            return CompletableFuture.failedFuture(
+                    new Unavailable("no slots move until an operator runs `payledger cluster finalize`", false));
+        }
         return new SlotMover(calls).move(from, to, target);
     }
 }

@@ -326,7 +326,7 @@ final class KeyedRequests {
         }
 
         private List<Aid> withAmendment(Order what, List<Aid> aids) {
-            if (what.subject() == null || !lostIds.areShardsTold() || what.equals(order())) return aids;
+            if (what.subject() == null || what.equals(order())) return aids;
             return Stream.concat(aids.stream(), Stream.of(new Aid.Amended(Fingerprints.of(sha256, encoded)))).toList();
         }
 

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntSupplier;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Refusal;
@@ -22,12 +21,10 @@ final class LostIds {
     private static final Reply DEAD_END = Reply.Refused.of(Refusal.Reason.ID_LOST);
 
     private final Calls calls;
-    private final IntSupplier clusterVersion;
     /** A claim that is further than this from an id's time, either way, may be of another use of the key. */
     private final long longestResendMicros;
 
-    LostIds(Calls calls, LedgerRules rules, IntSupplier clusterVersion) {
-        this.clusterVersion = clusterVersion;
+    LostIds(Calls calls, LedgerRules rules) {
         longestResendMicros = rules.retentionMicros() + rules.windowMicros();
         this.calls = calls;
     }
@@ -69,15 +66,8 @@ final class LostIds {
                 return successor(id, reply)
                         .orElseGet(() -> new TransactionId(shard, TransactionId.UNREACHED_POSITION, id.stamp()));
             }
-            if (areShardsTold())
-                return new TransactionId(shard, TransactionId.UNREACHED_POSITION - 1, id.stamp());
-            throw new Unavailable(Refusal.ID_LOST_ADVICE, false);
+            return new TransactionId(shard, TransactionId.UNREACHED_POSITION - 1, id.stamp());
         });
-    }
-
-    /** Whether a shard can be told that an id is lost for good, or that an order has been amended. */
-    boolean areShardsTold() {
-        return clusterVersion.getAsInt() >= Gateway.VERSION_5;
     }
 
     /** The transaction that an id leads to, or nothing if it never will. It fails while that is yet to be seen. */

@@ -184,6 +184,7 @@ final class Notices {
             case Reply.Contradicted _ -> Delivery.CONTRADICTED;
             case Reply.Kept _ -> Delivery.PARKED;
             case Reply.Absent _ -> Delivery.UNKNOWN_PAYMENT;
+            case Reply.Backfilling _ -> throw Unavailable.whileBackfilling();
             default -> throw KeyedRequests.expiring();
         };
     }

@@ -30,6 +30,11 @@ public final class Unavailable extends CompletionException {
         return new Unavailable("shard " + shard + " is recovering its keys and accounts after a forced quorum", false);
     }
 
+    static Unavailable whileBackfilling() {
+        return new Unavailable("the shards are going through their keys from before the upgrade;"
+                + " until then no slots move, and a notification must name its payment by id", false);
+    }
+
     static Unavailable outdated() {
         return new Unavailable(OUTDATED, false);
     }

@@ -156,6 +156,11 @@ public sealed interface Command {
     @Since(5)
     record StepBackfill(BackfillPlace from, BackfillPlace to) implements Command {}
 
+    /** Says that every shard's backfill has ended, unless this one has been forced since its {@link Reply.Backfilling}. */
+    @Tag(199)
+    @Since(6)
+    record EndBackfill(int forcedQuorums) implements Command {}
+
     @Tag(17)
     record CloseAnomaly(Digest digest, String note) implements Command {}
 

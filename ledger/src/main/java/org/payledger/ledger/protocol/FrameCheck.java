@@ -108,6 +108,7 @@ public final class FrameCheck {
                 require(!remember.uses().isEmpty(), "a list of uses");
                 remember.uses().forEach(FrameCheck::parcel);
             }
+            case Command.EndBackfill end -> require(end.forcedQuorums() >= 0, "a count");
             case Command.StepBackfill step -> require(step.to().position() >= 0, "a position");
             case Command.BeginMove begin -> move(new Move(begin.from(), begin.to(), 0, begin.target(), 0));
             case Command.Pack pack -> {

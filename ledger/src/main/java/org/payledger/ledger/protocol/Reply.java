@@ -227,6 +227,11 @@ public sealed interface Reply {
             implements
                 Reply {}
 
+    /** The shard waits for the end of every shard's backfill. */
+    @Tag(199)
+    @Since(6)
+    record Backfilling(int forcedQuorums) implements Reply {}
+
     @Tag(27)
     record Moving(Move move) implements Reply {}
 

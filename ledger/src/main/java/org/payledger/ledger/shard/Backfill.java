@@ -74,6 +74,11 @@ final class Backfill {
         }
     }
 
+    /** Whether the shard has run before version 5. */
+    boolean hasBegun() {
+        return state != null;
+    }
+
     /** Null unless the walk is under way. */
     @Nullable
     Long recordsLeft() {

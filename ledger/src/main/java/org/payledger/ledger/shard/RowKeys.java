@@ -44,6 +44,7 @@ public final class RowKeys {
     static final byte[] TURN = {'T'};
     static final byte[] PACKED = {'p'};
     static final byte[] BACKFILL = {'B'};
+    static final byte[] BACKFILL_WAIT = {'B', 'w'};
     /** The shard's first time, before which it wrote no row. */
     static final byte[] BORN = {'b'};
     static final byte[] PASSED_CLAIMS = {'P'};

@@ -27,7 +27,6 @@ import org.payledger.ledger.protocol.KeyedCommand;
 import org.payledger.ledger.protocol.Link;
 import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Move;
-import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Referral;
 import org.payledger.ledger.protocol.Reply;
@@ -73,6 +72,7 @@ public final class Shard {
     private final KeyedOrders keyed;
     private final AccountReads accounts;
     private final Backfill backfill;
+    private final BackfillWait backfillWait;
     private final KeyedCommand keyedCommand = new KeyedCommand();
     private final SuccessNotice success = new SuccessNotice();
     private final Replies replies;
@@ -117,6 +117,7 @@ public final class Shard {
         oldParked = new OldParkedFacts(store, header, anomalies);
         KeyUses uses = new KeyUses(store, rules, header);
         backfill = new Backfill(store, header, journal, keys, uses, payments);
+        backfillWait = new BackfillWait(store, header, lost, number >= genesis.shards());
         KeyReuse reuse = new KeyReuse(store, rules, header, leaps, keys, uses);
         early = new EarlyNotices(rules, header, territory, journal, keys, new ParkedNotices(store, header, oldParked),
                 oldParked, payments, anomalies, lost, reuse);
@@ -167,6 +168,7 @@ public final class Shard {
      */
     public void begin(RuleVersion version, long leaderClockMicros, @Nullable Stopwatch stopwatch, int forcedQuorums) {
         backfill.enter(version);
+        backfillWait.enter(version, backfill.hasBegun());
         header.enter(version);
         lost.milestones.beginEntry(leaderClockMicros, stopwatch);
         boolean justForced = forcedQuorums > lost.forcedQuorums();
@@ -308,6 +310,11 @@ public final class Shard {
         return header.follows(agreed) ? header.ruleVersion : agreed;
     }
 
+    /** Whether its last entry had rules by which no request may be answered. The next one ends that. */
+    public boolean isAtUnservedVersion() {
+        return header.clock > 0 && !header.follows(RuleVersion.OLDEST_SERVED);
+    }
+
     public ShardStatus status() {
         return new ShardStatus(header.clock, journal.lastPosition(), header.totals.list(), header.openAnomalies(),
                 header.parkedKeys, territory.shardsKnown(), backfill.recordsLeft(), header.statedVersion());
@@ -374,6 +381,7 @@ public final class Shard {
     }
 
     private Reply apply(Command command) {
+        if (backfillWait.holdsBack(command)) return backfillWait.refusal();
         return switch (command) {
             case Command.ClaimKey _,Command.Execute _ -> apply(KeyedCommand.of(command));
             case Command.Renew renew -> keyed.renew(renew);
@@ -439,6 +447,7 @@ public final class Shard {
             case Command.FlagOverdue flag -> overdue.flag(flag);
             case Command.Remember remember -> moves.remember(remember.uses());
             case Command.StepBackfill step -> backfill.step(step);
+            case Command.EndBackfill end -> backfillWait.end(end);
             case Command.CloseAnomaly(Digest digest, String note) -> anomalies.close(digest, note);
             case Command.SetRegister set -> lost.setRegister(set);
             case Command.Reclaim reclaim -> lost.reclaim(reclaim, moves::reclaim);
@@ -509,7 +518,7 @@ public final class Shard {
             case Query.ParkedNotices parked -> early.read(parked);
             case Query.Referrals _ -> anomalies.referrals();
             case Query.Overdue _ -> overdue.find();
-            case Query.Backfill _ -> backfill.page();
+            case Query.Backfill _ -> backfillWait.after(backfill.page());
             case Query.Claims(Move move, byte[] cursor) -> moves.claims(move, cursor);
             case Query.FormerHomes(Move move, byte[] cursor) -> moves.formerHomes(move, cursor);
             case Query.Packed(Move move, byte[] cursor) -> moves.during(move, () -> moves.packed(move, cursor));

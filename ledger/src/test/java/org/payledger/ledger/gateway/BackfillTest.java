@@ -1,17 +1,19 @@
 package org.payledger.ledger.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
@@ -20,6 +22,7 @@ import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.testkit.KnownIssue;
 
 /** Once it is finalized, a ledger treats what it did before version 5 as that version would have. */
 final class BackfillTest extends LedgerScript {
@@ -42,19 +45,77 @@ final class BackfillTest extends LedgerScript {
     }
 
     @Test
-    @ExpectedToFail(value = "release 0.3.0 kept no trace of an expired key", withExceptions = AssertionError.class)
-    void soIsOneThatExpiredUnderAnOlderRelease() {
+    @KnownIssue(symptom = "a refund under a reused key.* expected: UNKNOWN_PAYMENT but was: APPLIED")
+    void aKeyThatPaidAndExpiredBeforeVersion4IsKnownToHaveBeenUsed() {
         aFirstUseBeforeVersion5IsKnownToo(RuleVersion.V0_3, 100, 0);
     }
 
+    /** The key is shard 1's, and only shard 0 has a trace of its first use. */
+    @ParameterizedTest
+    @EnumSource(names = {"V0_4", "V0_5"})
+    void aNoticeByKeyWaitsForEveryShardsBackfill(RuleVersion last) {
+        open(RuleVersion.V0_4);
+        pay(key);
+        sweepAfter(33 * DAY);
+        enter(last);
+        enter(RuleVersion.LATEST);
+        pay(key);
+        IntStream.range(1, 4).forEach(this::backfill);
+        world.restart(1);
+        assertWaitsForTheBackfill(() -> refund(key));
+        assertWaitsForTheBackfill(() -> world.await(gateway.hasEndedUse(key)));
+        assertThat(balance(shop)).isEqualTo(200);
+
+        finalizeUpgrade();
+        assertIsOnlyListed();
+    }
+
     @Test
-    void soIsOneWhoseClaimMovesBeforeTheWalkHasReadIt() {
+    void aShardThatHasYetToEnterVersion5HasNotEndedItsBackfill() {
+        open(RuleVersion.V0_4);
+        world.follow(RuleVersion.LATEST);
+        IntStream.range(1, 4).forEach(shard -> world.send(shard, new Command.Tick()));
+        IntStream.of(3, 2, 1).forEach(this::backfill);
+        assertWaitsForTheBackfill(() -> refund(key));
+    }
+
+    @Test
+    void noSlotMovesBeforeEveryShardsBackfillHasEnded() {
         open(RuleVersion.V0_3);
         pay(key);
-        world.follow(RuleVersion.LATEST);
-        IntStream.range(0, 4).forEach(shard -> world.send(shard, new Command.Tick()));
-        while (world.await(gateway.status(3)).recordsToBackfill() != null)
-            world.await(new Backfiller(gateway, 3, FailedCharges.UNKNOWN).step());
+        enter(RuleVersion.LATEST);
+        IntStream.range(1, 4).forEach(this::backfill);
+        assertWaitsForTheBackfill(() -> world.await(gateway.moveSlots(SlotMap.SLOTS / 4, SlotMap.SLOTS / 2, 3)));
+
+        finalizeUpgrade();
+        world.await(gateway.moveSlots(SlotMap.SLOTS / 4, SlotMap.SLOTS / 2, 3));
+        sweepAfter(33 * DAY);
+        pay(key);
+        assertIsOnlyListed();
+    }
+
+    @Test
+    void onceTheBackfillHasEndedANoticeByKeyNeedsNoOtherShard() {
+        open(RuleVersion.V0_4);
+        finalizeUpgrade();
+        world.restart(1);
+        world.setReachable(0, false);
+        assertThat(world.await(world.newGateway().notifyByKey(key, REFUND))).isEqualTo(Delivery.PARKED);
+    }
+
+    @Test
+    void aLedgerThatBeganAtVersion5WaitsForNoBackfill() {
+        open(RuleVersion.V0_5);
+        enter(RuleVersion.LATEST);
+        assertThat(refund(key)).isEqualTo(Delivery.PARKED);
+    }
+
+    @Test
+    void aUseIsKnownThoughVersion5MovedItsClaimBeforeTheWalkHadReadIt() {
+        open(RuleVersion.V0_3);
+        pay(key);
+        enter(RuleVersion.V0_5);
+        backfill(3);
         world.await(gateway.moveSlots(SlotMap.SLOTS / 4, SlotMap.SLOTS / 2, 3));
         finalizeUpgrade();
         sweepAfter(33 * DAY);
@@ -63,7 +124,7 @@ final class BackfillTest extends LedgerScript {
     }
 
     @Test
-    void soAreTwoUsesBeforeIt() {
+    void twoUsesBeforeVersion5AreBothKnown() {
         open(RuleVersion.V0_4);
         pay(key);
         sweepAfter(33 * DAY);
@@ -91,8 +152,7 @@ final class BackfillTest extends LedgerScript {
         world.await(Futures.all(keys, each -> gateway.submit(each, payment(ann, shop, 1, 0))));
         world.pass(33 * DAY);
         IntStream.range(0, 4).forEach(shard -> world.send(shard, new Command.Tick()));
-        world.follow(RuleVersion.LATEST);
-        IntStream.range(0, 4).forEach(shard -> world.send(shard, new Command.Tick()));
+        enter(RuleVersion.V0_5);
         assertThat(world.await(gateway.status(0)).recordsToBackfill()).isGreaterThan(5000);
 
         HoldingPort port = new HoldingPort(world.newPort());
@@ -177,6 +237,20 @@ final class BackfillTest extends LedgerScript {
         IntStream.range(0, 4).forEach(shard -> world.send(shard, new Command.Tick()));
     }
 
+    private void enter(RuleVersion version) {
+        world.follow(version);
+        IntStream.range(0, 4).forEach(shard -> world.send(shard, new Command.Tick()));
+    }
+
+    private void backfill(int shard) {
+        for (boolean more = true; more;)
+            more = world.await(new Backfiller(gateway, shard, FailedCharges.UNKNOWN).step());
+    }
+
+    private static void assertWaitsForTheBackfill(ThrowingCallable request) {
+        assertThatThrownBy(request).isInstanceOf(Unavailable.class).hasMessageContaining("from before the upgrade");
+    }
+
     private void finalizeUpgrade() {
         world.follow(RuleVersion.LATEST);
         sweepAfter(0);
@@ -194,7 +268,7 @@ final class BackfillTest extends LedgerScript {
     }
 
     private void assertIsOnlyListed() {
-        assertThat(refund(key)).isEqualTo(Delivery.UNKNOWN_PAYMENT);
+        assertThat(refund(key)).as("a refund under a reused key").isEqualTo(Delivery.UNKNOWN_PAYMENT);
         assertThat(balance(shop)).isEqualTo(200);
         assertThat(openAnomalies()).containsExactly(Anomaly.Kind.UNMATCHED);
     }

@@ -19,7 +19,6 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.Header;
-import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.simulation.World;
 
 /** A key lasts 32 days of its shard's running, also once it has moved. Shards 0 and 1 give all their slots to shard 2. */
@@ -28,7 +27,6 @@ final class MovedKeysTest {
     private static final int HALF = SlotMap.SLOTS / 2;
 
     private final World world = new World(1, LedgerRules.defaults(1), 2, 2);
-    private int version = Gateway.VERSION_5;
 
     /** After 30 days of running, the stop has put the key beyond what the other source still knows. */
     @ParameterizedTest
@@ -44,21 +42,7 @@ final class MovedKeysTest {
     }
 
     @Test
-    @ExpectedToFail(value = "under those rules a shard takes no gap from after its first time", withExceptions = AssertionError.class)
-    void alsoAStopDuringAGrowthAtVersion4() {
-        stayAtVersion4();
-        alsoAStopThatComesAfterItsClaimWasCopied(true);
-    }
-
-    @Test
-    void stopsDoNotAddUpAtVersion4() {
-        stayAtVersion4();
-        assertStopsDoNotAddUp();
-    }
-
-    @Test
-    void aShardThatIsDownHoldsUpNoOthersMoveAtVersion4() {
-        stayAtVersion4();
+    void aShardThatIsDownHoldsUpNoOthersMove() {
         String key = paidOn(0);
         world.setReachable(1, false);
         move(0);
@@ -86,7 +70,7 @@ final class MovedKeysTest {
     private void moveWithAStop(long micros, boolean whileItsSlotIsPaused) {
         var port = new HoldingPort(world.newPort());
         var held = port.hold(1, Command.Pack.class::isInstance);
-        var moved = mover(port).moveSlots(HALF, SlotMap.SLOTS, 2);
+        var moved = new Gateway(port, LedgerRules.defaults(1), world::map).moveSlots(HALF, SlotMap.SLOTS, 2);
         Runnable release = world.await(held);
         if (whileItsSlotIsPaused) {
             var moving = (Reply.Moving) world.send(1, new Command.BeginMove(HALF, SlotMap.SLOTS, 2));
@@ -224,17 +208,8 @@ final class MovedKeysTest {
         return world.await(world.newGateway().submit(key, topUp)).replayed();
     }
 
-    private void stayAtVersion4() {
-        world.follow(RuleVersion.V0_4);
-        version = RuleVersion.V0_4.number();
-    }
-
-    private Gateway mover(ShardPort port) {
-        return new Gateway(port, LedgerRules.defaults(1), world::map, () -> version);
-    }
-
     private void move(int source) {
-        world.await(mover(world.newPort()).moveSlots(source * HALF, (source + 1) * HALF, 2));
+        world.await(world.newGateway().moveSlots(source * HALF, (source + 1) * HALF, 2));
         world.adoptMove(source * HALF, (source + 1) * HALF, 2);
     }
 

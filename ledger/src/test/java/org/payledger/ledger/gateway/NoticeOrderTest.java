@@ -70,13 +70,6 @@ final class NoticeOrderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the fix is a rule of version 5", withExceptions = AssertionError.class)
-    void aRefundThatFailedWithItsChargeStaysFailedAtVersion4() {
-        assertThat(after(RuleVersion.V0_4, "ask amount=300; unrefund charge=c amount=300; " + REVIVING).balance("shop"))
-                .isEqualTo(1000);
-    }
-
-    @Test
     @ExpectedToFail(value = "its notice is just like the request's own", withExceptions = AssertionError.class)
     void aSeparateRefundIsNotTakenForARequestThatWaitsForItsNotice() {
         assertThat(after(RuleVersion.LATEST, "ask amount=300; refund id=separate amount=300").balance("shop"))
@@ -105,14 +98,6 @@ final class NoticeOrderTest {
         Story.play(ledger, payment, "refund id=second amount=400");
         assertThat(ledger.refund(payment, "a", 400)).isInstanceOf(Outcome.Applied.class);
         assertThat(ledger.balance("shop")).isEqualTo(200);
-    }
-
-    /** A node of release 0.4.0 passes the request on, where a later one holds it back. */
-    @Test
-    @ExpectedToFail(value = "the shard's refusal is a rule of version 5", withExceptions = AssertionError.class)
-    void norCanItAtVersion4() {
-        assertThat(after(RuleVersion.V0_4, "ask amount=400; refund amount=400; ask id=x amount=400").balance("shop"))
-                .isEqualTo(600);
     }
 
     /** In the one other order, the notice has stood in already, and the request with its id is refused. */

@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Anomaly;
@@ -16,6 +17,8 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.Stopwatch;
@@ -43,6 +46,7 @@ final class OneShard implements ShardPort {
     private final Deque<Runnable> tasks = new ArrayDeque<>();
     private long clock = 1_800_000_000_000_000L;
     private int keys;
+    private boolean upgraded;
     private long journalWork;
 
     OneShard() {
@@ -132,9 +136,19 @@ final class OneShard implements ShardPort {
     private byte[] commit(byte[] frame) {
         clock += 10;
         shard.begin(version, clock, new Stopwatch(1, clock), 0);
+        if (version == RuleVersion.LATEST && !upgraded) skipTheWaitForBackfills();
         byte[] replies = shard.apply(frame, true);
         shard.end();
         return replies;
+    }
+
+    /** {@link BackfillTest} has that wait's tests. */
+    private void skipTheWaitForBackfills() {
+        upgraded = true;
+        Encoder end = new Encoder(32);
+        Frames.start(end);
+        Frames.COMMANDS.write(end, new Command.EndBackfill(0));
+        shard.apply(Frames.finish(end, 0), false);
     }
 
     private final class WeighedStore implements Store {

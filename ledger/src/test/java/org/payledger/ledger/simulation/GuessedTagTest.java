@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
@@ -172,6 +171,7 @@ final class GuessedTagTest extends ForcedLedger {
         world.await(gateway.createAccount(new AccountDefinition(cy, AccountKind.CUSTOMER, USD, FUNDS, 0)));
         TransactionId made = applied(taggedWith(cy), ofCy);
         world.follow(RuleVersion.LATEST);
+        world.endBackfills();
         move(SlotMap.slotOf(cy), THIRD);
         move(SlotMap.slotOf(cy), LOSER);
         return made;

@@ -118,26 +118,6 @@ final class RestoreTest {
     }
 
     @Test
-    void aLostIdThatCarriesNoKeyRecordsNothingAtVersion4() {
-        world.follow(RuleVersion.V0_3);
-        TransactionId payment = send(PAYMENT);
-        TransactionId hold = send(hold());
-        TransactionId transfer = send(new Order.Transfer("ann", "shop", 7, USD, NONE));
-        restore();
-        world.follow(RuleVersion.V0_4);
-        gateway = new Gateway(world.newPort(), world.rules, world::map, RuleVersion.V0_4::number);
-
-        for (Order order : List.of(new Order.Refund(payment, "", 30, NONE), new Order.Capture(hold, 40, 4, NONE),
-                new Order.Release(hold), new Order.Reversal(transfer, NONE))) {
-            String key = order.getClass().getSimpleName();
-            assertThatThrownBy(() -> world.await(gateway.submit(key, order))).isInstanceOf(Unavailable.class)
-                    .hasMessageContaining("new id");
-            assertThat(world.await(gateway.findByKey(key))).isEmpty();
-        }
-        assertThat(world.await(gateway.notify(payment, FAILED))).isEqualTo(Delivery.UNKNOWN_PAYMENT);
-    }
-
-    @Test
     void eachNoticeForAPaymentThatIsNowRefusedIsListedUnderItsOwnId() {
         List<TransactionId> lost = List.of(send(PAYMENT), send(PAYMENT), send(PAYMENT));
         restore();
@@ -267,6 +247,7 @@ final class RestoreTest {
     }
 
     private void grow() {
+        world.endBackfills();
         world.await(gateway.moveSlots(0, SlotMap.SLOTS, 3));
         world.adoptMove(0, SlotMap.SLOTS, 3);
         gateway = world.newGateway();

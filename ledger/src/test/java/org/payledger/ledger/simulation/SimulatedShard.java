@@ -15,7 +15,6 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.FrameCheck;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Tail;
-import org.payledger.ledger.shard.HeldBack;
 import org.payledger.ledger.shard.LostClaims;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
@@ -78,12 +77,7 @@ final class SimulatedShard {
             return;
         }
         FrameCheck.commands(frame);
-        if (HeldBack.applies(version, shard, forcedQuorums)) {
-            HeldBack held = new HeldBack(frame);
-            receiveUnchecked(held.rest(), replies -> reply.accept(held.answer(replies)));
-        } else {
-            receiveUnchecked(frame, reply);
-        }
+        receiveUnchecked(frame, reply);
     }
 
     /** Also takes the commands that only an earlier release would send. */

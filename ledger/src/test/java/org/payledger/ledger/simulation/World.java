@@ -17,6 +17,7 @@ import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.gateway.ShardPort;
 import org.payledger.ledger.gateway.ShardPort.Access;
 import org.payledger.ledger.gateway.TailCheck;
@@ -195,6 +196,15 @@ public final class World {
     /** From now on, every shard writes its entries as the release with these rules did. */
     public void follow(RuleVersion version) {
         shards.forEach(shard -> shard.version = version);
+    }
+
+    /** Runs the janitors, so that shards which have come from earlier rules take notices by key and move slots. */
+    public void endBackfills() {
+        for (int round = 0; round < 3; round++) {
+            for (int shard = 0; shard < map.shards(); shard++)
+                new Janitor(newGateway(), shard).run();
+            pass(100_000);
+        }
     }
 
     public SlotMap map() {

@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.Order;
@@ -31,11 +30,11 @@ final class ForeignIds {
      *
      * @param spelt the text before its percent escapes were decoded
      */
-    static List<Order> formsOf(Order order, String text, String spelt, int clusterVersion) {
+    static List<Order> formsOf(Order order, String text, String spelt) {
         boolean foreign = Objects.requireNonNull(order.subject()).position() == TransactionId.UNREACHED_POSITION;
         if (!foreign && text.equals(spelt)) return List.of(order);
         Order earlier = foreign ? order.about(byHashCode(text)) : order;
-        return Stream.of(clusterVersion < Gateway.VERSION_5 ? earlier : order, order, earlier,
+        return Stream.of(order, earlier,
                 order.about(byHashCode(spelt))).distinct().toList();
     }
 

@@ -107,8 +107,7 @@ final class WriteRoutes {
             submit(gateway, key, order, attempt);
             return;
         }
-        List<Order> forms = ForeignIds.formsOf(order, kind.subjectOf(body, id), kind.subjectOf(body, spelt),
-                gateway.clusterVersion());
+        List<Order> forms = ForeignIds.formsOf(order, kind.subjectOf(body, id), kind.subjectOf(body, spelt));
         if (kind.isEcho()) {
             answers.startEcho(item, () -> submitAny(gateway, key, forms, attempt));
         } else {
@@ -147,12 +146,11 @@ final class WriteRoutes {
     }
 
     private static void submit(Gateway gateway, IdempotencyKey key, Order order, Submitter attempt) {
-        if (key.objection() == null && !Precedents.areNeeded(order) && !StandIns.mayConcern(gateway, order)) {
+        if (key.objection() == null && !Precedents.areNeeded(order)) {
             gateway.submit(key.text(), order, attempt);
             return;
         }
         key.ifUsable(gateway, () -> Precedents.check(gateway, key.text(), order))
-                .thenCompose(_ -> StandIns.check(gateway, key.text(), order))
                 .thenRun(() -> gateway.submit(key.text(), order, attempt)).exceptionally(failure -> {
                     attempt.failed(failure);
                     return null;

@@ -1,7 +1,5 @@
 package org.payledger.server.host;
 
-import java.util.function.UnaryOperator;
-
 /** Whoever waits for the answer to a frame. Exactly one method is called, on any thread, and it must not block. */
 public interface Caller {
     /** Why a frame has no reply. */
@@ -15,20 +13,4 @@ public interface Caller {
     void reply(byte[] frame);
 
     void refuse(Refusal why);
-
-    /** A caller that changes the reply on its way to this one. */
-    default Caller through(UnaryOperator<byte[]> change) {
-        Caller target = this;
-        return new Caller() {
-            @Override
-            public void reply(byte[] frame) {
-                target.reply(change.apply(frame));
-            }
-
-            @Override
-            public void refuse(Refusal why) {
-                target.refuse(why);
-            }
-        };
-    }
 }

@@ -24,7 +24,6 @@ import org.payledger.ledger.gateway.ShardPort.Access;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.protocol.FrameCheck;
 import org.payledger.ledger.protocol.Frames;
-import org.payledger.ledger.shard.HeldBack;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.store.StoreReader;
@@ -153,11 +152,7 @@ public final class ShardHost {
         else if (access == Access.READ) read(open.shard(), frame, caller);
         else if (!mayBeLogged(frame, open.shard())) caller.refuse(Refusal.OVERLOADED);
         else if (access == Access.START && isCongested(open)) caller.refuse(Refusal.OVERLOADED);
-        else if (HeldBack.applies(rulesFor(open.shard()), open.shard(), replica.status().forcedQuorums())) {
-            var held = new HeldBack(frame.calls());
-            // Without an id, since its calls have other numbers than in a delivery of the whole frame.
-            write(access, new Frame(0, held.rest()), caller.through(held::answer));
-        } else
+        else
             write(access, frame, caller);
     }
 
@@ -283,11 +278,11 @@ public final class ShardHost {
     }
 
     /**
-     * A shard learns of a forced quorum, and of the time, from its next entry. Until then it would answer as if it had
+     * A shard learns of a forced quorum, of an upgrade and of the time from its next entry. Until then it would answer as if it had
      * lost nothing, or as if no hold had expired during an outage.
      */
     private void read(Shard shard, Frame frame, Caller caller) {
-        if (shard.forcedQuorums() < replica.status().forcedQuorums())
+        if (shard.forcedQuorums() < replica.status().forcedQuorums() || shard.isAtUnservedVersion())
             afterAnEntry(caller, () -> submit(Access.READ, frame, caller));
         else if (shard.mayHaveOpenHolds() && !timekeeper.isStateRecent(loop.nanoTime() / 1000)
                 && !Frames.isTimeless(frame.calls()))

@@ -2,7 +2,9 @@ package org.payledger.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.EventLoop;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -10,7 +12,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.net.NettyLoops;
 import org.payledger.server.http.Wire.Answer;
+import org.payledger.server.routing.BackgroundGateway;
 import tools.jackson.databind.JsonNode;
 
 /** What a key is bound to when its request names an id that does not parse, or spells one with escapes. */
@@ -33,6 +39,14 @@ class ForeignIdsTest {
         return node.keyed("/v1/holds/" + id + "/void", key, "{}");
     }
 
+    private void voidAsVersion4Did(String key, String id) {
+        var order = new Order.Release(new TransactionId(0, TransactionId.UNREACHED_POSITION, id.hashCode()));
+        try (var loops = new NettyLoops(1, Duration.ZERO)) {
+            EventLoop loop = loops.forCallers().next();
+            new BackgroundGateway(ledger.gateway(loop), loop).call(gateway -> gateway.submit(key, order)).join();
+        }
+    }
+
     private JsonNode voidInABatch(String key, String id) {
         return node
                 .post("/v1/batch", "{'requests':[{'path':'/v1/holds/" + id + "/void','key':'" + key + "','body':{}}]}")
@@ -52,22 +66,10 @@ class ForeignIdsTest {
     }
 
     @Test
-    void anIdThatWasNeverIssuedIsNotTakenForALostOneAtVersion4() {
-        ledger.announce(4);
-        assertThat(voidAlone("k", "a%2520b").status()).isEqualTo(404);
-        assertThat(voidInABatch("k", "a%20b").path("status").asInt()).isEqualTo(404);
+    void aKeyThatVersion4BoundToAHashCodeReplays() {
+        voidAsVersion4Did("k", "Aa");
+        assertThat(voidAlone("k", "Aa").headers()).containsKey("Idempotent-Replayed");
         assertThat(voidAlone("k", "other").text("code")).isEqualTo("idempotency_key_reused");
-    }
-
-    @Test
-    void aKeyReplaysWhicheverVersionItsNodeHadHeardOf() {
-        ledger.announce(4);
-        voidAlone("old", "Aa");
-        ledger.announce(5);
-        voidAlone("new", "Aa");
-        assertThat(voidAlone("old", "Aa").headers()).containsKey("Idempotent-Replayed");
-        ledger.announce(4);
-        assertThat(voidAlone("new", "Aa").headers()).containsKey("Idempotent-Replayed");
     }
 
     @Test
@@ -83,16 +85,13 @@ class ForeignIdsTest {
 
     @Test
     void aKeyThatABatchOnceBoundToAnUndecodedPathReplays() {
-        ledger.announce(4);
-        assertThat(voidAlone("k", "a%2520b").status()).isEqualTo(404);
-        ledger.announce(5);
+        voidAsVersion4Did("k", "a%20b");
         assertThat(voidInABatch("k", "a%20b").path("replayed").asBoolean()).isTrue();
     }
 
     @Test
     void aKeyThatABatchOnceBoundToAMalformedEscapeReplays() {
-        ledger.announce(4);
-        voidAlone("k", "%25zz");
+        voidAsVersion4Did("k", "%zz");
         assertThat(voidInABatch("k", "%zz").path("status").asInt()).isEqualTo(404);
     }
 }

@@ -20,6 +20,7 @@ import org.payledger.ledger.gateway.ShardPort.Access;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
@@ -216,12 +217,22 @@ public class MemoryLedger {
         handle(shard, Access.FINISH, Frames.finish(empty, 0));
     }
 
+    /** No janitor runs here that would end it. */
+    private static void skipTheWaitForBackfills(Shard replica) {
+        Encoder end = new Encoder(32);
+        Frames.start(end);
+        Frames.COMMANDS.write(end, new Command.EndBackfill(0));
+        replica.apply(Frames.finish(end, 0), false);
+    }
+
     synchronized byte[] handle(int number, ShardPort.Access access, byte[] frame) {
         if (access == ShardPort.Access.READ) return shards.get(number).getFirst().read(frame);
         long now = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) + aheadMicros;
         byte[] reply = {};
         for (Shard replica : shards.get(number).reversed()) {
+            boolean upgrades = version == RuleVersion.LATEST && replica.isAtUnservedVersion();
             replica.begin(version, now, new Stopwatch(run, now), forcedQuorums.getOrDefault(number, 0));
+            if (upgrades) skipTheWaitForBackfills(replica);
             reply = replica.apply(frame, true);
             replica.end();
         }

@@ -1,0 +1,63 @@
+package org.payledger.ledger.shard;
+
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/**
+ * Any shard's {@link Backfill} may still bring this one an earlier use of a key. So from cluster version 6, it takes no notice
+ * by key and gives away no slot until its janitor has seen them all end. That is logged after every use that they brought, so a
+ * forced quorum that loses one also brings the wait back.
+ */
+final class BackfillWait {
+    private final Rows<Rows.Present> rows;
+    private final Header header;
+    private final LostClaims lost;
+    private final boolean added;
+    private boolean waiting;
+
+    /** @param added whether the shard is younger than its ledger, and so cannot tell at which version that began */
+    BackfillWait(Store store, Header header, LostClaims lost, boolean added) {
+        this.added = added;
+        rows = new Rows<>(store, Table.REGISTERS, Rows.Present.class);
+        this.header = header;
+        this.lost = lost;
+        waiting = rows.get(RowKeys.BACKFILL_WAIT) != null;
+    }
+
+    /** Call it before the header takes up a log entry's rules. */
+    void enter(RuleVersion version, boolean hasBackfill) {
+        if (!header.follows(RuleVersion.V0_6) && version.atLeast(RuleVersion.V0_6) && header.clock > 0
+                && (hasBackfill || added)) {
+            waiting = true;
+            rows.putEncoded(RowKeys.BACKFILL_WAIT);
+        }
+    }
+
+    boolean holdsBack(Command command) {
+        return waiting && (command instanceof Command.DeliverByKey || command instanceof Command.CheckKey
+                || command instanceof Command.BeginMove);
+    }
+
+    Reply refusal() {
+        return new Reply.Backfilling(lost.forcedQuorums());
+    }
+
+    /** Once the shard's own pages have run out, tells its janitor to ask the others. */
+    Reply after(Reply page) {
+        return page instanceof Reply.Absent && mayEnd() ? refusal() : page;
+    }
+
+    /** A mending may first have to start the other shards' walks again. */
+    private boolean mayEnd() {
+        return waiting && lost.isSound();
+    }
+
+    Reply end(Command.EndBackfill command) {
+        if (!mayEnd() || command.forcedQuorums() != lost.forcedQuorums()) return Reply.ABSENT;
+        waiting = false;
+        rows.delete(RowKeys.BACKFILL_WAIT);
+        return Reply.OK;
+    }
+}
