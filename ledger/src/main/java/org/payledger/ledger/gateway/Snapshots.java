@@ -91,7 +91,7 @@ final class Snapshots {
         if (cursor == null) {
             return (asOf == null ? now() : past(asOf)).thenCompose(time -> traces.ofLedger(time)
                     .thenCompose(trace -> fill(new Cursor(time, bound(partition, partitions), "",
-                            bound(partition + 1, partitions), trace.orElse(null)), limit, List.of(), 0)));
+                            bound(partition + 1, partitions), trace), limit, List.of(), 0)));
         }
         Cursor from = Cursors.parse(Cursor.class, cursor);
         Cursors.check(from.asOf > 0 && from.slot >= 0 && from.slot < from.endSlot && from.endSlot <= SlotMap.SLOTS

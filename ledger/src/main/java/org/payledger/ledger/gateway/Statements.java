@@ -103,24 +103,21 @@ final class Statements {
         return snapshots.past(asOf).thenCompose(_ -> trace(id, after, asOf))
                 .thenCompose(trace -> balance(id, after).thenCombine(balance(id, asOf),
                         (opening, closing) -> new Cursor(id, asOf, opening, closing, after, Integer.MAX_VALUE, 0,
-                                trace.map(hash -> new Traced(after, hash)).orElse(null), asked)));
+                                new Traced(after, trace), asked)));
     }
 
-    /** Where release 0.4.0 has had a part, there are no traces to compare, but only the closing balances. */
-    private CompletableFuture<Boolean> checkNothingIsLost(Cursor cursor) {
+    /** A cursor from before version 5 may have no trace, and then only its closing balance can be compared. */
+    private CompletableFuture<Void> checkNothingIsLost(Cursor cursor) {
         Traced first = cursor.traced;
-        CompletableFuture<Boolean> compared = first == null
-                ? completedFuture(false)
-                : trace(cursor.account, first.after, cursor.asOf).thenApply(now -> Traces.compare(first.trace, now));
-        return compared.thenCompose(same -> same
-                ? completedFuture(true)
-                : balance(cursor.account, cursor.asOf).thenApply(closing -> {
-                    if (!closing.equals(cursor.closing)) throw Traces.lost();
-                    return true;
-                }));
+        return (first == null
+                ? balance(cursor.account, cursor.asOf).thenApply(cursor.closing::equals)
+                : trace(cursor.account, first.after, cursor.asOf).thenApply(now -> now == first.trace))
+                .thenAccept(same -> {
+                    if (!same) throw Traces.lost();
+                });
     }
 
-    private CompletableFuture<Optional<Long>> trace(String id, long after, long asOf) {
+    private CompletableFuture<Long> trace(String id, long after, long asOf) {
         return shards(id, after, asOf).thenCompose(shards -> traces.ofAccount(id, shards, after, asOf));
     }
 

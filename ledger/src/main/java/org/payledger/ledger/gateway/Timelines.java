@@ -41,15 +41,11 @@ final class Timelines {
     private CompletableFuture<Optional<Page<Recorded>>> read(Cursor from, int limit) {
         Query query = new Query.Timeline(from.first, new Query.Timeline.Rest(from.position, from.time, limit));
         return calls.read(from.first.shard(), query).thenApply(reply -> {
-            if (!(reply instanceof Reply.Transactions(List<Recorded> given, boolean full))) throw lost();
-            // A leader of release 0.4.0 gives the whole timeline.
-            List<Recorded> rest = given.stream().filter(row -> row.position() > from.position).toList();
-            if (rest.isEmpty() && from.position > 0) throw lost();
-            if (rest.isEmpty()) return Optional.empty();
-            List<Recorded> rows = rest.subList(0, Math.min(limit, rest.size()));
+            if (!(reply instanceof Reply.Transactions(List<Recorded> rows, boolean full))) throw lost();
+            if (rows.isEmpty() && from.position > 0) throw lost();
+            if (rows.isEmpty()) return Optional.empty();
             Cursor next = new Cursor(from.first, rows.getLast().position(), rows.getLast().time());
-            return Optional
-                    .of(new Page<>(rows, full || rest.size() > limit ? Cursors.format(Cursor.class, next) : null));
+            return Optional.of(new Page<>(rows, full ? Cursors.format(Cursor.class, next) : null));
         });
     }
 

@@ -3,6 +3,7 @@ package org.payledger.ledger.shard;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
@@ -33,9 +34,6 @@ final class Journal {
     private static final long SEAL_INTERVAL_MICROS = 1_000_000;
     /** Records are hashed this many bytes at a time, since each call to the digest has a cost of its own. */
     private static final int HASHED_BYTES = 4096;
-    /** The most of a timeline for a gateway that takes whatever it gets for the whole. */
-    private static final int WHOLE_TIMELINE_RECORDS = 50_000;
-    private static final int WHOLE_TIMELINE_BYTES = 8 << 20;
     private static final int PAYMENT = Codec.tagOf(Cause.Payment.class);
     private static final Codec<Cause> CAUSES = Codec.of(Cause.class);
     private static final Codec<Cause.Earlier> EARLIER = Codec.of(Cause.Earlier.class);
@@ -288,19 +286,12 @@ final class Journal {
     /** Replies with no transactions if the first is not here, and that the place is absent if it has been lost. */
     Reply timeline(Query.Timeline query) {
         Recorded first = find(query.id());
-        Query.Timeline.Rest rest = query.rest();
+        Query.Timeline.Rest rest = Objects.requireNonNull(query.rest());
         if (first == null) return new Reply.Transactions(List.of(), false);
-        if (rest != null && isLost(rest.afterPosition(), rest.afterTime())) return Reply.ABSENT;
-        int limit = rest == null ? WHOLE_TIMELINE_RECORDS : rest.limit();
-        TransactionPage page = rest == null
-                ? new TransactionPage(limit, WHOLE_TIMELINE_BYTES, Effort.forFrame(store))
-                : new TransactionPage(limit, Frames.FULL_PAGE_BYTES, effort());
-        for (long position : positionsAbout(first, rest == null ? 0 : rest.afterPosition(), limit + 1)) {
-            if (page.full()) {
-                return rest != null
-                        ? page.reply()
-                        : new Reply.Failed("this timeline is too long for a node of release 0.4.0");
-            }
+        if (isLost(rest.afterPosition(), rest.afterTime())) return Reply.ABSENT;
+        TransactionPage page = new TransactionPage(rest.limit(), Frames.FULL_PAGE_BYTES, effort());
+        for (long position : positionsAbout(first, rest.afterPosition(), rest.limit() + 1)) {
+            if (page.full()) return page.reply();
             page.add(read(position));
         }
         return page.lastReply();

@@ -52,7 +52,8 @@ final class ShortFormsTest {
         pay(1, 0);
         TransactionId id = pay(2, 30);
         apply(success(id));
-        List<Recorded> timeline = ((Reply.Transactions) read(new Query.Timeline(id, null))).transactions();
+        List<Recorded> timeline = ((Reply.Transactions) read(
+                new Query.Timeline(id, new Query.Timeline.Rest(0, 0, 100)))).transactions();
         Recorded payment = timeline.getFirst();
         assertThat(payment.id()).isEqualTo(id);
         assertThat(payment.cause()).isEqualTo(new Cause.Payment(LABELS, null));
