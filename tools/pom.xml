@@ -102,4 +102,63 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- For GeneratedClientsTest: the generator, and what its Java client needs. The launcher's build fetches none of it. -->
+    <profile>
+      <id>generated-clients</id>
+      <activation><property><name>!skipTests</name></property></activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>generator</id>
+                <phase>generate-test-resources</phase>
+                <goals><goal>copy</goal></goals>
+                <configuration>
+                  <stripVersion>true</stripVersion>
+                  <outputDirectory>${project.build.directory}/generator/lib</outputDirectory>
+                  <artifactItems>
+                    <artifactItem>
+                      <groupId>org.openapitools</groupId><artifactId>openapi-generator-cli</artifactId><version>7.27.0</version>
+                      <outputDirectory>${project.build.directory}/generator</outputDirectory>
+                    </artifactItem>
+                    <artifactItem>
+                      <groupId>org.openapitools</groupId><artifactId>jackson-databind-nullable</artifactId><version>0.2.13</version>
+                    </artifactItem>
+                    <artifactItem>
+                      <groupId>com.squareup.okhttp3</groupId><artifactId>okhttp</artifactId><version>4.12.0</version>
+                    </artifactItem>
+                    <artifactItem>
+                      <groupId>com.squareup.okhttp3</groupId><artifactId>logging-interceptor</artifactId><version>4.12.0</version>
+                    </artifactItem>
+                    <artifactItem>
+                      <groupId>com.squareup.okio</groupId><artifactId>okio-jvm</artifactId><version>3.6.0</version>
+                    </artifactItem>
+                    <artifactItem>
+                      <groupId>org.jetbrains.kotlin</groupId><artifactId>kotlin-stdlib</artifactId><version>1.9.10</version>
+                    </artifactItem>
+                    <artifactItem>
+                      <groupId>com.google.code.gson</groupId><artifactId>gson</artifactId><version>2.10.1</version>
+                    </artifactItem>
+                    <artifactItem>
+                      <groupId>io.gsonfire</groupId><artifactId>gson-fire</artifactId><version>1.9.0</version>
+                    </artifactItem>
+                    <artifactItem>
+                      <groupId>com.google.code.findbugs</groupId><artifactId>jsr305</artifactId><version>3.0.2</version>
+                    </artifactItem>
+                    <artifactItem>
+                      <groupId>jakarta.annotation</groupId><artifactId>jakarta.annotation-api</artifactId><version>1.3.5</version>
+                    </artifactItem>
+                  </artifactItems>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

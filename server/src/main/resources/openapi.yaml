@@ -10,6 +10,9 @@ info:
     repeated field or query parameter. Balances are exact integers of any size. Credits are positive.
 
     After a 429, a 503 or no answer, the outcome is unknown: send the same request with the same key.
+
+    Any write that a batch can hold also takes the header `Prefer: return=minimal` by itself, and then answers with only its
+    `id`. Those operations do not list the header, since a generated client would pay and then reject that answer.
 servers:
   - url: http://127.0.0.1:7400
 security:
@@ -21,11 +24,9 @@ paths:
       operationId: createAccount
       summary: Create an account
       description: Idempotent by id. The same body replays; another is 422 `account_exists`.
-      parameters:
-        - $ref: '#/components/parameters/Prefer'
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/NewAccount'}}}
+        content: {application/json: {schema: {$ref: '#/components/schemas/AccountRequest'}}}
       responses:
         '201': {$ref: '#/components/responses/Account'}
         default: {$ref: '#/components/responses/Problem'}
@@ -59,12 +60,13 @@ paths:
                     type: array
                     items:
                       type: object
+                      title: SubAccount
                       required: [shard, balance, rights]
                       properties:
                         shard: {type: integer}
-                        balance: {type: integer}
+                        balance: {$ref: '#/components/schemas/Sum'}
                         balance_text: {$ref: '#/components/schemas/IntegerText'}
-                        rights: {type: integer, description: What this shard may debit without asking another.}
+                        rights: {$ref: '#/components/schemas/Sum', description: What this shard may debit without asking another.}
                         rights_text: {$ref: '#/components/schemas/IntegerText'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/accounts/{id}/entries:
@@ -85,23 +87,25 @@ paths:
             application/json:
               schema:
                 type: object
+                title: StatementPage
                 required: [data, next_cursor, opening_balance, closing_balance, as_of]
                 properties:
                   data:
                     type: array
                     items:
                       type: object
+                      title: StatementLine
                       required: [transaction, type, amount, time]
                       properties:
                         transaction: {type: string}
                         type: {$ref: '#/components/schemas/TransactionType'}
-                        amount: {type: integer}
+                        amount: {type: integer, format: int64}
                         time: {$ref: '#/components/schemas/Time'}
                         payment: {type: string}
                   next_cursor: {$ref: '#/components/schemas/NextCursor'}
-                  opening_balance: {type: integer}
+                  opening_balance: {$ref: '#/components/schemas/Sum'}
                   opening_balance_text: {$ref: '#/components/schemas/IntegerText'}
-                  closing_balance: {type: integer}
+                  closing_balance: {$ref: '#/components/schemas/Sum'}
                   closing_balance_text: {$ref: '#/components/schemas/IntegerText'}
                   as_of: {$ref: '#/components/schemas/Time'}
         default: {$ref: '#/components/responses/Problem'}
@@ -112,10 +116,9 @@ paths:
       summary: Move money from a customer to a merchant and the fee account
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
-        - $ref: '#/components/parameters/Prefer'
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/NewPayment'}}}
+        content: {application/json: {schema: {$ref: '#/components/schemas/PaymentRequest'}}}
       responses:
         '201': {$ref: '#/components/responses/Payment'}
         default: {$ref: '#/components/responses/Problem'}
@@ -140,6 +143,7 @@ paths:
                 oneOf:
                   - $ref: '#/components/schemas/Payment'
                   - type: object
+                    title: PaymentPage
                     required: [data, next_cursor, as_of]
                     properties:
                       data: {type: array, items: {$ref: '#/components/schemas/Payment'}}
@@ -190,7 +194,6 @@ paths:
         of its amount has been reported that no request has. A payment for which 1,000 were already asked is `too_many_refunds`.
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
-        - $ref: '#/components/parameters/Prefer'
       requestBody:
         required: true
         content:
@@ -198,6 +201,7 @@ paths:
             schema:
               type: object
               additionalProperties: false
+              title: RefundRequest
               required: [payment, amount]
               properties:
                 payment: {type: string}
@@ -211,11 +215,12 @@ paths:
             application/json:
               schema:
                 type: object
+                title: Refund
                 required: [id, payment, amount, transaction, created]
                 properties:
                   id: {type: string}
                   payment: {type: string}
-                  amount: {type: integer}
+                  amount: {type: integer, format: int64}
                   metadata: {$ref: '#/components/schemas/Metadata'}
                   transaction: {type: string}
                   created: {$ref: '#/components/schemas/Time'}
@@ -228,7 +233,6 @@ paths:
       description: A top-up is from `funding:USD`, and a payout is to it. `disputes:` and `owed:` take no transfers.
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
-        - $ref: '#/components/parameters/Prefer'
       requestBody:
         required: true
         content:
@@ -236,6 +240,7 @@ paths:
             schema:
               type: object
               additionalProperties: false
+              title: TransferRequest
               required: [from, to, amount, currency]
               properties:
                 from: {type: string}
@@ -262,7 +267,6 @@ paths:
       description: The legs must sum to zero in each currency.
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
-        - $ref: '#/components/parameters/Prefer'
       requestBody:
         required: true
         content:
@@ -270,6 +274,7 @@ paths:
             schema:
               type: object
               additionalProperties: false
+              title: TransactionRequest
               required: [legs]
               properties:
                 legs: {type: array, minItems: 2, maxItems: 64, items: {$ref: '#/components/schemas/Leg'}}
@@ -292,7 +297,6 @@ paths:
       summary: Undo a transfer or a multi-leg transaction, once, with opposite entries
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
-        - $ref: '#/components/parameters/Prefer'
       requestBody:
         required: true
         content:
@@ -300,6 +304,7 @@ paths:
             schema:
               type: object
               additionalProperties: false
+              title: ReversalRequest
               required: [transaction]
               properties:
                 transaction: {type: string}
@@ -314,7 +319,6 @@ paths:
       summary: Reserve a customer's funds for a merchant
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
-        - $ref: '#/components/parameters/Prefer'
       requestBody:
         required: true
         content:
@@ -322,6 +326,7 @@ paths:
             schema:
               type: object
               additionalProperties: false
+              title: HoldRequest
               required: [customer, merchant, amount, currency]
               properties:
                 customer: {$ref: '#/components/schemas/AccountId'}
@@ -349,7 +354,6 @@ paths:
       parameters:
         - $ref: '#/components/parameters/id'
         - $ref: '#/components/parameters/Idempotency-Key'
-        - $ref: '#/components/parameters/Prefer'
       requestBody:
         required: true
         content:
@@ -357,6 +361,7 @@ paths:
             schema:
               type: object
               additionalProperties: false
+              title: Capture
               required: [amount, fee]
               properties:
                 amount: {$ref: '#/components/schemas/Amount'}
@@ -372,7 +377,6 @@ paths:
       parameters:
         - $ref: '#/components/parameters/id'
         - $ref: '#/components/parameters/Idempotency-Key'
-        - $ref: '#/components/parameters/Prefer'
       requestBody:
         content: {application/json: {schema: {type: object, additionalProperties: false}}}
       responses:
@@ -393,6 +397,7 @@ paths:
             schema:
               type: object
               additionalProperties: false
+              title: Batch
               required: [requests]
               properties:
                 requests:
@@ -401,11 +406,12 @@ paths:
                   items:
                     type: object
                     additionalProperties: false
+                    title: BatchItem
                     required: [path, body]
                     properties:
                       path: {type: string, examples: [/v1/payments]}
                       key: {$ref: '#/components/schemas/Key'}
-                      body: {type: object}
+                      body: {type: object, additionalProperties: true}
       responses:
         '200': {$ref: '#/components/responses/Results'}
         default: {$ref: '#/components/responses/Problem'}
@@ -423,11 +429,11 @@ paths:
         - $ref: '#/components/parameters/Prefer'
       requestBody:
         required: true
-        content: {application/x-ndjson: {schema: {$ref: '#/components/schemas/Call'}}}
+        content: {application/x-ndjson: {schema: {$ref: '#/components/schemas/StreamCall'}}}
       responses:
         '200':
           description: One line for each call, as soon as it is answered.
-          content: {application/x-ndjson: {schema: {$ref: '#/components/schemas/CallAnswer'}}}
+          content: {application/x-ndjson: {schema: {$ref: '#/components/schemas/StreamAnswer'}}}
         default: {$ref: '#/components/responses/Problem'}
 
   /v1/notifications:
@@ -446,7 +452,7 @@ paths:
         - $ref: '#/components/parameters/webhook-timestamp'
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/Notification'}}}
+        content: {application/json: {schema: {$ref: '#/components/schemas/ProcessorNotification'}}}
       responses:
         '200': {$ref: '#/components/responses/Receipt'}
         '202': {$ref: '#/components/responses/Receipt'}
@@ -469,7 +475,7 @@ paths:
               additionalProperties: false
               required: [notifications]
               properties:
-                notifications: {type: array, maxItems: 1000, items: {$ref: '#/components/schemas/Notification'}}
+                notifications: {type: array, maxItems: 1000, items: {$ref: '#/components/schemas/ProcessorNotification'}}
       responses:
         '200': {$ref: '#/components/responses/Results'}
         default: {$ref: '#/components/responses/Problem'}
@@ -482,7 +488,7 @@ paths:
         - stripeSignature: []
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, required: [type]}}}
+        content: {application/json: {schema: {type: object, additionalProperties: true}}}
       responses:
         '200':
           description: The event was applied, was listed as an exception, or moved no payment's money.
@@ -492,7 +498,7 @@ paths:
                 type: object
                 required: [status]
                 properties:
-                  status: {enum: [applied, exception, ignored]}
+                  status: {type: string, enum: [applied, exception, ignored]}
         '202': {$ref: '#/components/responses/Receipt'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/exceptions:
@@ -500,7 +506,7 @@ paths:
       operationId: listExceptions
       summary: List the matters that need an operator, oldest first
       parameters:
-        - {name: status, in: query, schema: {enum: [open, closed], default: open}}
+        - {name: status, in: query, schema: {type: string, enum: [open, closed], default: open}}
         - name: partial
           in: query
           description: Leave out the shards that do not answer, in place of answering 503.
@@ -516,7 +522,7 @@ paths:
                 type: object
                 required: [data, next_cursor]
                 properties:
-                  data: {type: array, items: {$ref: '#/components/schemas/Exception'}}
+                  data: {type: array, items: {$ref: '#/components/schemas/ExceptionCase'}}
                   next_cursor: {$ref: '#/components/schemas/NextCursor'}
                   missing_shards:
                     description: With `partial`, the shards whose exceptions this page may lack. Later pages do not go back for them.
@@ -542,7 +548,7 @@ paths:
       responses:
         '200':
           description: The exception.
-          content: {application/json: {schema: {$ref: '#/components/schemas/Exception'}}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/ExceptionCase'}}}
         default: {$ref: '#/components/responses/Problem'}
 
   /v1/snapshots:
@@ -557,10 +563,11 @@ paths:
             application/json:
               schema:
                 type: object
+                title: Snapshot
                 required: [as_of, totals, partitions]
                 properties:
                   as_of: {$ref: '#/components/schemas/Time'}
-                  totals: {type: object, additionalProperties: {type: integer}}
+                  totals: {type: object, additionalProperties: {$ref: '#/components/schemas/Sum'}}
                   counted_at:
                     $ref: '#/components/schemas/Time'
                     description: >-
@@ -595,11 +602,12 @@ paths:
                     type: array
                     items:
                       type: object
+                      title: Balance
                       required: [id, currency, balance]
                       properties:
                         id: {type: string}
                         currency: {$ref: '#/components/schemas/Currency'}
-                        balance: {type: integer}
+                        balance: {$ref: '#/components/schemas/Sum'}
                         balance_text: {$ref: '#/components/schemas/IntegerText'}
                   next_cursor: {$ref: '#/components/schemas/NextCursor'}
         default: {$ref: '#/components/responses/Problem'}
@@ -926,7 +934,7 @@ paths:
       responses:
         '200':
           description: It can.
-          content: {application/json: {schema: {type: object, required: [status], properties: {status: {const: ready}}}}}
+          content: {application/json: {schema: {type: object, required: [status], properties: {status: {type: string, enum: [ready]}}}}}
         default: {$ref: '#/components/responses/Problem'}
   /metrics:
     get:
@@ -972,18 +980,18 @@ components:
       name: Prefer
       in: header
       description: >-
-        With `return=minimal`, each document of something made (status 201) has only its `id`, whatever its schema here
-        requires. The response then has `Preference-Applied`. Refusals stay whole.
+        With `return=minimal`, each document of something made (status 201) has only its `id`.
+        The response then has `Preference-Applied`. Refusals stay whole.
       schema: {type: string, examples: [return=minimal]}
     webhook-id: {name: webhook-id, in: header, required: true, schema: {type: string}}
-    webhook-timestamp: {name: webhook-timestamp, in: header, required: true, schema: {type: integer}}
+    webhook-timestamp: {name: webhook-timestamp, in: header, required: true, schema: {type: integer, format: int64}}
 
   headers:
     Idempotent-Replayed:
       description: >-
         Present when the key's result was already recorded. The status and body are those of every other answer, byte for
         byte. During a fault, the only answer that you get may have it.
-      schema: {const: 'true'}
+      schema: {type: string, enum: ['true']}
 
   responses:
     ClusterMap:
@@ -992,6 +1000,7 @@ components:
         application/json:
           schema:
             type: object
+            title: ClusterMap
             required: [version, members, placements]
             additionalProperties: true
             properties:
@@ -1007,7 +1016,7 @@ components:
                     url: {type: string}
                     peer: {type: string}
                     zone: {type: string}
-                    state: {enum: [JOINING, ACTIVE, DEAD, DRAINING, REMOVED]}
+                    state: {type: string, enum: [JOINING, ACTIVE, DEAD, DRAINING, REMOVED]}
               placements:
                 type: array
                 description: By shard.
@@ -1044,47 +1053,51 @@ components:
         application/json:
           schema:
             type: object
+            title: Receipt
             required: [status]
             properties:
-              status: {enum: [applied, parked]}
+              status: {type: string, enum: [applied, parked]}
     Results:
       description: Each item's own answer, in order.
       content:
         application/json:
           schema:
             type: object
+            title: BatchResults
             required: [results]
             properties:
               results:
                 type: array
                 items:
                   type: object
+                  title: BatchResult
                   required: [status, replayed, body]
                   properties:
                     status: {type: integer}
                     replayed: {type: boolean}
-                    body: {type: object}
+                    body: {type: object, additionalProperties: true}
     Verification:
       description: The ledger is correct if the stage is `done` and both lists are empty.
       content:
         application/json:
           schema:
             type: object
+            title: Verification
             required: [id, stage, replicas, records, sub_accounts, keys, findings, unchecked]
             properties:
               id: {type: string}
-              stage: {enum: [replicas, keys, done]}
+              stage: {type: string, enum: [replicas, keys, done]}
               replicas: {type: integer}
-              records: {type: integer}
-              sub_accounts: {type: integer}
-              keys: {type: integer}
+              records: {type: integer, format: int64}
+              sub_accounts: {type: integer, format: int64}
+              keys: {type: integer, format: int64}
               findings:
                 type: array
                 items:
                   type: object
                   required: [kind, node, shard, subject, detail]
                   properties:
-                    kind: {enum: [unbalanced, balance, chain, disagreement, rights, key, unreadable, divergence, state]}
+                    kind: {type: string, enum: [unbalanced, balance, chain, disagreement, rights, key, unreadable, divergence, state]}
                     node: {type: integer}
                     shard: {type: integer}
                     subject: {type: string}
@@ -1095,6 +1108,7 @@ components:
       headers: {Idempotent-Replayed: {$ref: '#/components/headers/Idempotent-Replayed'}}
       content: {application/problem+json: {schema: {$ref: '#/components/schemas/Problem'}}}
 
+  # Generators make types of these names. So none is a name from a standard library, or begins with `New` as constructors do in Go.
   schemas:
     SlotRange:
       type: object
@@ -1103,14 +1117,14 @@ components:
         from: {type: integer}
         to: {type: integer}
         shard: {type: integer}
-    Call:
+    StreamCall:
       type: object
       description: One line of at most 128 KiB.
       additionalProperties: false
       required: [id, path]
       properties:
-        id: {type: integer, minimum: 0, maximum: 9007199254740991, description: Yours to choose. The answer repeats it.}
-        method: {enum: [GET, POST, DELETE], default: POST}
+        id: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991, description: Yours to choose. The answer repeats it.}
+        method: {type: string, enum: [GET, POST, DELETE], default: POST}
         path: {type: string, description: With any query., examples: [/v1/payments]}
         key: {$ref: '#/components/schemas/Key'}
         headers:
@@ -1122,15 +1136,15 @@ components:
             webhook-timestamp: {type: string}
             webhook-signature: {type: string}
             stripe-signature: {type: string}
-        body: {type: [object, string], description: A string holds the exact text of a body. A signed one must be sent so.}
-    CallAnswer:
+        body: {description: 'An object, or a string with its exact text. A signed body must be a string.'}
+    StreamAnswer:
       type: object
       required: [id, status, replayed, body]
       properties:
-        id: {type: [integer, 'null'], description: Null if the line was too broken or too long to read it.}
+        id: {type: [integer, 'null'], format: int64, description: Null if the line was too broken or too long to read it.}
         status: {type: integer}
         replayed: {type: boolean}
-        body: {type: object}
+        body: {type: object, additionalProperties: true}
     NodeIds: {type: array, items: {type: integer}}
     Status:
       type: object
@@ -1150,8 +1164,8 @@ components:
               id: {type: integer}
               url: {type: string}
               zone: {type: string}
-              state: {enum: [up, catching_up, down]}
-              membership: {enum: [joining, active, dead, draining]}
+              state: {type: string, enum: [up, catching_up, down]}
+              membership: {type: string, enum: [joining, active, dead, draining]}
               version: {type: [string, 'null']}
               supports:
                 type: [object, 'null']
@@ -1160,7 +1174,7 @@ components:
                   oldest: {type: integer}
                   newest: {type: integer}
               payments_per_second: {type: integer}
-              disk_bytes: {type: integer}
+              disk_bytes: {type: integer, format: int64}
         shards:
           type: array
           items:
@@ -1191,27 +1205,31 @@ components:
         problems: {type: array, items: {type: string}, description: Sentences for an operator. Empty if all is well.}
         to_do: {type: array, items: {type: string}, description: 'Steps that an operator has yet to take, such as finalizing an upgrade. They are no problems.'}
     AccountId: {type: string, pattern: '^[A-Za-z0-9_.-]{1,128}$', description: A new account's id may not be `.` or `..`.}
-    Amount: {type: integer, minimum: 1, maximum: 9007199254740991}
-    AmountOrZero: {type: integer, minimum: 0, maximum: 9007199254740991}
+    Amount: {type: integer, format: int64, minimum: 1, maximum: 9007199254740991}
+    AmountOrZero: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991}
+    # Generators give an `integer` 32 or 64 bits, and some a `number` fewer. Said this way, it is left to the JSON parser.
+    Sum:
+      description: An integer of any size. Unless your parser keeps those exact, read the `_text` field beside it.
+      not: {not: {type: integer}}
     IntegerText: {type: string, pattern: '^-?[0-9]+$', description: 'The field without `_text`, for parsers that round large numbers.'}
     Currency: {type: string, pattern: '^[A-Z]{3}$', description: An ISO 4217 code.}
     Key: {type: string, pattern: '^[ -~]{1,255}$'}
     Time: {type: string, format: date-time, examples: ['2027-01-05T14:30:00.000000Z']}
     NextCursor: {type: [string, 'null'], description: Null on the last page.}
-    Role: {enum: [read-only, read-write, admin]}
+    Role: {type: string, enum: [read-only, read-write, admin]}
     Metadata:
       type: object
       description: Part of the body that a key is bound to.
       maxProperties: 20
       propertyNames: {minLength: 1, maxLength: 64}
       additionalProperties: {type: string, maxLength: 500}
-    NewAccount:
+    AccountRequest:
       type: object
       additionalProperties: false
       required: [id, kind, currency]
       properties:
         id: {$ref: '#/components/schemas/AccountId'}
-        kind: {enum: [customer, merchant]}
+        kind: {type: string, enum: [customer, merchant]}
         currency: {$ref: '#/components/schemas/Currency'}
         opening_balance: {$ref: '#/components/schemas/AmountOrZero', description: 'Comes from `funding:`.'}
         credit_limit: {$ref: '#/components/schemas/AmountOrZero'}
@@ -1221,20 +1239,20 @@ components:
       required: [id, kind, currency, balance, credit_limit, sub_accounts]
       properties:
         id: {type: string}
-        kind: {enum: [customer, merchant, fees, funding, disputes, owed]}
+        kind: {type: string, enum: [customer, merchant, fees, funding, disputes, owed]}
         currency: {$ref: '#/components/schemas/Currency'}
-        balance: {type: integer}
+        balance: {$ref: '#/components/schemas/Sum'}
         balance_text: {$ref: '#/components/schemas/IntegerText'}
-        held: {type: integer, description: Reserved by open holds.}
+        held: {$ref: '#/components/schemas/Sum', description: Reserved by open holds.}
         held_text: {$ref: '#/components/schemas/IntegerText'}
-        owed: {type: integer, description: Debt that later funds repay first.}
+        owed: {$ref: '#/components/schemas/Sum', description: Debt that later funds repay first.}
         owed_text: {$ref: '#/components/schemas/IntegerText'}
-        available: {type: integer, description: balance + credit_limit - held - owed}
+        available: {$ref: '#/components/schemas/Sum', description: balance + credit_limit - held - owed}
         available_text: {$ref: '#/components/schemas/IntegerText'}
-        credit_limit: {type: integer}
+        credit_limit: {type: integer, format: int64}
         sub_accounts: {type: integer, description: How many shards hold a part of it now.}
         as_of: {$ref: '#/components/schemas/Time'}
-    NewPayment:
+    PaymentRequest:
       type: object
       additionalProperties: false
       required: [customer, merchant, amount, fee, currency]
@@ -1251,19 +1269,19 @@ components:
                  amount_disputed, refunds, disputes, entries]
       properties:
         id: {type: string}
-        status: {enum: [pending, failed, succeeded]}
+        status: {type: string, enum: [pending, failed, succeeded]}
         customer: {type: string}
         merchant: {type: string}
-        amount: {type: integer}
-        fee: {type: integer}
+        amount: {type: integer, format: int64}
+        fee: {type: integer, format: int64}
         currency: {$ref: '#/components/schemas/Currency'}
         metadata: {$ref: '#/components/schemas/Metadata'}
         created: {$ref: '#/components/schemas/Time'}
-        amount_refunded: {type: integer, description: 'Succeeded refunds, capped at the amount.'}
-        amount_disputed: {type: integer, description: 'Open and lost disputes, less what was reinstated, capped at the amount.'}
+        amount_refunded: {type: integer, format: int64, description: 'Succeeded refunds, capped at the amount.'}
+        amount_disputed: {type: integer, format: int64, description: 'Open and lost disputes, less what was reinstated, capped at the amount.'}
         charge: {type: string, description: "The processor's charge that the payment is bound to, if it is."}
         processor_account: {type: string, description: The connected account that made that charge.}
-        amount_captured: {type: integer, description: What that charge has collected. The rest has gone back.}
+        amount_captured: {type: integer, format: int64, description: What that charge has collected. The rest has gone back.}
         refunds:
           type: array
           items:
@@ -1271,10 +1289,10 @@ components:
             required: [id, amount, status]
             properties:
               id: {type: string}
-              amount: {type: integer}
-              status: {enum: [succeeded, failed]}
+              amount: {type: integer, format: int64}
+              status: {type: string, enum: [succeeded, failed]}
               processor_id: {type: string, description: "The processor's id, if the refund is listed under another."}
-              reported: {const: false, description: 'Present until the processor reports a refund that you started, and for one of a charge that has failed.'}
+              reported: {type: boolean, description: 'False or absent. It is present until the processor reports a refund that you started, and for one of a charge that has failed.'}
         disputes:
           type: array
           items:
@@ -1282,24 +1300,24 @@ components:
             required: [id, amount, status]
             properties:
               id: {type: string}
-              amount: {type: integer}
-              status: {enum: [open, lost, won]}
-              amount_reinstated: {type: integer, description: 'What the processor has given back, if anything.'}
+              amount: {type: integer, format: int64}
+              status: {type: string, enum: [open, lost, won]}
+              amount_reinstated: {type: integer, format: int64, description: 'What the processor has given back, if anything.'}
         entries:
           type: array
           description: The payment's current net for each account.
-          items: {$ref: '#/components/schemas/Entry'}
-    Entry:
+          items: {$ref: '#/components/schemas/NetAmount'}
+    NetAmount:
       type: object
       required: [account, amount]
-      properties: {account: {type: string}, amount: {type: integer}}
+      properties: {account: {type: string}, amount: {type: integer, format: int64}}
     Leg:
       type: object
       additionalProperties: false
       required: [account, amount, currency]
       properties:
         account: {type: string}
-        amount: {type: integer, description: Negative for a debit.}
+        amount: {type: integer, format: int64, description: Negative for a debit.}
         currency: {$ref: '#/components/schemas/Currency'}
     Transfer:
       type: object
@@ -1308,12 +1326,13 @@ components:
         id: {type: string}
         from: {type: string}
         to: {type: string}
-        amount: {type: integer}
+        amount: {type: integer, format: int64}
         currency: {$ref: '#/components/schemas/Currency'}
         metadata: {$ref: '#/components/schemas/Metadata'}
         created: {$ref: '#/components/schemas/Time'}
-        entries: {type: array, items: {$ref: '#/components/schemas/Entry'}}
+        entries: {type: array, items: {$ref: '#/components/schemas/NetAmount'}}
     TransactionType:
+      type: string
       enum: [opening, payment, transfer, transaction, notification, refund, hold, hold_end, reversal, shortfall, repayment]
     Transaction:
       type: object
@@ -1329,18 +1348,19 @@ components:
           type: object
           required: [type]
           properties:
-            type: {anyOf: [{$ref: '#/components/schemas/FactType'}, {const: payment.processing}]}
+            type: {type: string, enum: [payment.processing, payment.succeeded, payment.failed, refund.succeeded, refund.failed,
+                                        dispute.opened, dispute.lost, dispute.won]}
             refund: {type: string}
             dispute: {type: string}
-            amount: {type: integer}
+            amount: {type: integer, format: int64}
             charge: {type: string, description: Only the facts of the charge that the payment is bound to count.}
             processor_account: {type: string}
-            amount_captured: {type: integer, description: "The charge's running total."}
-            amount_reinstated: {type: integer, description: "The dispute's running total."}
+            amount_captured: {type: integer, format: int64, description: "The charge's running total."}
+            amount_reinstated: {type: integer, format: int64, description: "The dispute's running total."}
             refund_request: {type: string, description: The ledger's id of the refund that this one carries out.}
-            charge_amount: {type: integer, description: What the charge was made for.}
+            charge_amount: {type: integer, format: int64, description: What the charge was made for.}
             charge_created: {type: string, format: date-time, description: When the processor made the charge.}
-            trusted: {const: false, description: "Present if the account was not known to speak for the payment. Its facts then count only if another of them lacks this."}
+            trusted: {type: boolean, description: "False or absent. It is present if the account was not known to speak for the payment. Its facts then count only if another of them lacks this."}
         hold: {type: string}
         reverses: {type: string}
     Hold:
@@ -1348,23 +1368,26 @@ components:
       required: [id, status, customer, merchant, amount, currency, metadata, expires, created]
       properties:
         id: {type: string}
-        status: {enum: [open, captured, voided, expired]}
+        status: {type: string, enum: [open, captured, voided, expired]}
         customer: {type: string}
         merchant: {type: string}
-        amount: {type: integer}
+        amount: {type: integer, format: int64}
         currency: {$ref: '#/components/schemas/Currency'}
         metadata: {$ref: '#/components/schemas/Metadata'}
         expires: {$ref: '#/components/schemas/Time'}
         created: {$ref: '#/components/schemas/Time'}
         payment: {type: string}
     FactType:
+      type: string
       enum: [payment.succeeded, payment.failed, refund.succeeded, refund.failed, dispute.opened, dispute.lost, dispute.won]
-    Notification:
+    ProcessorNotification:
       type: object
-      description: Refund and dispute types carry that refund's or dispute's id and amount.
+      description: It has either `payment` or `payment_key`. Refund and dispute types carry that refund's or dispute's id and amount.
       additionalProperties: false
       required: [id, type]
-      oneOf: [{required: [payment]}, {required: [payment_key]}]
+      if: {required: [payment]}
+      then: {not: {required: [payment_key]}}
+      else: {required: [payment_key]}
       properties:
         id: {$ref: '#/components/schemas/Key'}
         type: {$ref: '#/components/schemas/FactType'}
@@ -1377,17 +1400,17 @@ components:
           type: string
           format: date-time
           description: When it happened at the processor. It tells a late win from a contradiction, and a fact that names a key from one for an earlier use of that key, which moves nothing.
-    Exception:
+    ExceptionCase:
       type: object
       required: [id, kind, subject, detail, created, status]
       properties:
         id: {type: string}
-        kind: {enum: [contradiction, excess, unmatched, unknown_payment, pending_too_long, second_charge, unfollowed,
+        kind: {type: string, enum: [contradiction, excess, unmatched, unknown_payment, pending_too_long, second_charge, unfollowed,
                       healing_gap, stranded_slots]}
         subject: {type: string}
         detail: {type: string}
         created: {$ref: '#/components/schemas/Time'}
-        status: {enum: [open, closed]}
+        status: {type: string, enum: [open, closed]}
         note: {type: string, description: The first note that it was closed with.}
         already_closed:
           type: boolean
@@ -1412,6 +1435,7 @@ components:
         detail: {type: string}
         retryable: {type: boolean}
         code:
+          type: string
           enum: [invalid_request, unauthorized, forbidden, not_found, method_not_allowed, too_large, insufficient_funds,
                  account_not_found, payment_not_found, transaction_not_found, hold_not_found, exception_not_found,
                  api_key_not_found, verification_not_found,

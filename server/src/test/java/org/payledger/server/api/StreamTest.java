@@ -64,7 +64,7 @@ class StreamTest {
 
     private static JsonNode call(Wire wire, String line) throws IOException {
         JsonNode answer = Json.mapper().readTree(write(wire, json(line) + "\n").readChunk());
-        Contract.validate("/components/schemas/CallAnswer", answer);
+        Contract.validate("/components/schemas/StreamAnswer", answer);
         return answer;
     }
 

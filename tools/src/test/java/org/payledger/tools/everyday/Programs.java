@@ -9,11 +9,11 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Finds the optional programs that tests drive. */
-final class Programs {
+public final class Programs {
     private Programs() {}
 
     /** The first of these on the PATH. With none, the test is skipped, or fails under payledger.requirePrograms. */
-    static Path find(String... names) {
+    public static Path find(String... names) {
         Optional<Path> found = Stream.of(names)
                 .flatMap(name -> Stream.of(System.getenv("PATH").split(File.pathSeparator))
                         .map(directory -> Path.of(directory, name)))
