@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Coders {
     private static final Map<Class<?>, Coder> SCALARS = Map.of(
             Long.class, new OfScalar<>(Long.class, Encoder::writeLong, Decoder::readLong),
+            Boolean.class, new OfScalar<>(Boolean.class, Encoder::writeBoolean, Decoder::readBoolean),
             Integer.class, new OfScalar<>(Integer.class, Encoder::writeInt, Decoder::readInt),
             String.class, new OfScalar<>(String.class, Encoder::writeString, Decoder::readString),
             byte[].class, new OfScalar<>(byte[].class, Encoder::writeBytes, Decoder::readBytes),

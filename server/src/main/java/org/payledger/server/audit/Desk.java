@@ -60,7 +60,9 @@ final class Desk implements AutoCloseable {
         views = new HeldViews(site);
         peers.network().serve(Service.AUDIT, (_, request, responder) -> {
             Question question = Peers.QUESTIONS.decode(request);
-            ExecutorService threads = question instanceof Question.Claims ? matches : answers;
+            ExecutorService threads = question instanceof Question.Claims || question instanceof Question.Results
+                    ? matches
+                    : answers;
             if (threads.isShutdown()) {
                 responder.refuse("the node is stopping");
                 return;
@@ -104,7 +106,7 @@ final class Desk implements AutoCloseable {
     }
 
     void dropAbandoned() {
-        inspections.values().removeIf(Inspection::abandoned);
+        inspections.values().removeIf(Inspection::closeIfAbandoned);
     }
 
     @Override
@@ -137,6 +139,22 @@ final class Desk implements AutoCloseable {
             }
             case Question.Claims(long job, int shard, byte[] resultKeys) -> {
                 inspection(job, shard).match(resultKeys);
+                yield progress(shard, inspection(job, shard));
+            }
+            case Question.SendResults(long job, int shard, List<Integer> checkers) -> {
+                inspection(job, shard).sendResults(checkers, steps);
+                yield progress(shard, inspection(job, shard));
+            }
+            case Question.Results(long job, int shard, byte[] parcels) -> {
+                inspection(job, shard).takeResults(parcels);
+                yield progress(shard, inspection(job, shard));
+            }
+            case Question.CompareResults(long job, int shard, long keyHorizon, List<Integer> checkers) -> {
+                inspection(job, shard).compareResults(keyHorizon, checkers, steps);
+                yield progress(shard, inspection(job, shard));
+            }
+            case Question.Repeated(long job, int shard, long position) -> {
+                inspection(job, shard).takeBack(position);
                 yield progress(shard, inspection(job, shard));
             }
             case Question.Conclude(long job, int shard, long keyHorizon) -> {

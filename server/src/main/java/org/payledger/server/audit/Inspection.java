@@ -4,19 +4,22 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.MalformedException;
+import org.payledger.ledger.codec.Since;
 import org.payledger.ledger.shard.Header;
+import org.payledger.ledger.shard.LostClaims;
+import org.payledger.ledger.store.Table;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.StoreView;
 import org.payledger.storage.ViewTakenBack;
@@ -28,6 +31,7 @@ final class Inspection {
     private static final Duration COMPARISON_STEP = Duration.ofSeconds(2);
     private static final Duration CATCH_UP_LIMIT = Duration.ofSeconds(20);
     private static final Duration ELECTION = Duration.ofSeconds(1);
+    private static final int MOST_REPEATS = 1000;
     private static final int MOST_VIEWS = 100;
     private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
     /** Work stops when nobody has asked after it for this long. */
@@ -39,9 +43,11 @@ final class Inspection {
      * @param keyHorizon the time before which its claims may have gone, as of its latest view
      * @param uncompared the nodes whose replicas did not answer this one
      * @param failure why the check could not be completed
+     * @param mended true if a mending may have rebuilt claims of its results, and otherwise absent
      */
     record Progress(boolean busy, long records, long accounts, long keys, long keyHorizon, List<Finding> findings,
-            List<Integer> uncompared, @Nullable String failure) {}
+            List<Integer> uncompared, @Nullable String failure,
+            @Since(value = 6, ignorable = true) @Nullable Boolean mended) {}
 
     private final Site site;
     private final Peers peers;
@@ -51,6 +57,8 @@ final class Inspection {
     private final long mark;
     private final Set<Integer> uncompared = new ConcurrentSkipListSet<>();
     private volatile KeyCheck keys = new KeyCheck(Long.MAX_VALUE);
+    private final RepeatedKeys repeats;
+    private volatile boolean mended;
     private volatile long keyHorizon;
     private volatile boolean busy;
     private volatile long records;
@@ -68,6 +76,8 @@ final class Inspection {
         findings = known.fresh();
         shard = known.shard();
         mark = known.mark();
+        repeats = new RepeatedKeys(
+                site.findingsFile(shard).resolveSibling("results-" + peers.self() + "-" + shard + "-" + job));
     }
 
     /** Where the replica's own findings stood when this began. */
@@ -79,7 +89,7 @@ final class Inspection {
         askedNanos = System.nanoTime();
         boolean running = busy;
         return new Progress(running, records, accounts, running ? 0 : keys.keyed(), keyHorizon, findings.all(),
-                List.copyOf(uncompared), failure);
+                List.copyOf(uncompared), failure, mended ? true : null);
     }
 
     /** What it has found that a mending could explain, and that so does not stand until the verification has ended. */
@@ -87,7 +97,13 @@ final class Inspection {
         return findings.all().stream().filter(Finding::mayAwaitMending).toList();
     }
 
-    boolean abandoned() {
+    boolean closeIfAbandoned() {
+        boolean abandoned = abandoned();
+        if (abandoned) repeats.close();
+        return abandoned;
+    }
+
+    private boolean abandoned() {
         return System.nanoTime() - askedNanos > PATIENCE.toNanos();
     }
 
@@ -130,22 +146,58 @@ final class Inspection {
     void sendClaims(Question.SendClaims order, Executor workers) {
         start(workers, () -> {
             catchUp();
-            for (byte[] cursor = {}; cursor != null;) {
-                Courtesy step = new Courtesy();
-                List<CompletableFuture<Progress>> deliveries = new ArrayList<>();
-                byte[] from = cursor;
-                cursor = fromView(view -> Optional
-                        .ofNullable(KeyCheck.readClaims(view, shard, order.slots(), from, (executor, claims) -> {
-                            if (executor >= order.checkers().size()) return;
-                            deliveries.add(peers.ask(order.checkers().get(executor),
-                                    new Question.Claims(job, executor, claims),
-                                    Progress.class));
-                        }))).orElse(null);
-                double contention = step.contention();
-                deliveries.forEach(CompletableFuture::join);
-                if (cursor != null) step.rest(contention);
-            }
+            mended = fromView(LostClaims::wereSearchedFor);
+            send(Table.CLAIMS, KeyCheck.packer(shard, order.slots()), order.checkers(),
+                    (to, claims) -> new Question.Claims(job, to, claims));
         });
+    }
+
+    void sendResults(List<Integer> checkers, Executor workers) {
+        start(workers,
+                () -> RepeatedKeys.TABLES
+                        .forEach(table -> send(table, RepeatedKeys.packer(table, shard, checkers.size()), checkers,
+                                (to, parcels) -> new Question.Results(job, to, parcels))));
+    }
+
+    private void send(Table table, RowParcels.Packer packer, List<Integer> checkers,
+            BiFunction<Integer, byte[], Question> delivery) {
+        for (byte[] cursor = {}; cursor != null;) {
+            Courtesy step = new Courtesy();
+            byte[] from = cursor;
+            RowParcels page = fromView(view -> RowParcels.read(view, table, from, packer));
+            List<CompletableFuture<Progress>> deliveries = new ArrayList<>();
+            page.byShard().forEach((to, parcels) -> {
+                if (to < checkers.size())
+                    deliveries.add(
+                            peers.ask(checkers.get(to), delivery.apply(to, parcels.toByteArray()), Progress.class));
+            });
+            double contention = step.contention();
+            deliveries.forEach(CompletableFuture::join);
+            cursor = page.next();
+            if (cursor != null) step.rest(contention);
+        }
+    }
+
+    void takeResults(byte[] parcels) {
+        repeats.add(parcels);
+    }
+
+    void compareResults(long latestHorizon, List<Integer> checkers, Executor workers) {
+        start(workers, () -> {
+            List<RepeatedKeys.Use> found = new ArrayList<>();
+            try (repeats) {
+                repeats.find(latestHorizon, use -> {
+                    if (found.size() < MOST_REPEATS) found.add(use);
+                });
+            }
+            for (RepeatedKeys.Use use : found)
+                peers.ask(checkers.get(use.shard()), new Question.Repeated(job, use.shard(), use.position()),
+                        Progress.class).join();
+        });
+    }
+
+    void takeBack(long position) {
+        keys.takeBack(position);
     }
 
     void match(byte[] resultKeys) {
@@ -153,10 +205,8 @@ final class Inspection {
     }
 
     void conclude(long latestHorizon, Executor workers) {
-        start(workers, () -> {
-            keys.findRepeats(new RepeatedKeys(step -> inView(step::accept)));
-            inView(view -> keys.conclude(view, surelyRetainedAfter(Math.max(keyHorizon, latestHorizon)), findings));
-        });
+        start(workers, () -> inView(
+                view -> keys.conclude(view, surelyRetainedAfter(Math.max(keyHorizon, latestHorizon)), findings)));
     }
 
     /**

@@ -1,17 +1,11 @@
 package org.payledger.server.audit;
 
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.KeyHash;
@@ -19,7 +13,6 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.shard.ClaimRow;
 import org.payledger.ledger.shard.KeyResult;
-import org.payledger.ledger.shard.LostClaims;
 import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -35,18 +28,10 @@ final class KeyCheck {
     /** A claim is sent as the key of its result, and then its slot. */
     private static final int RESULT_KEY_BYTES = 24;
     private static final int SENT_BYTES = RESULT_KEY_BYTES + Character.BYTES;
-    private static final int CLAIMS_PER_STEP = 100_000;
     private static final int PAGE_BITS = 20;
     private static final int MAX_NAMED = 100;
 
-    /**
-     * @param position of the transaction that a claim led to on its executing shard, or 0
-     * @param isUnconfirmed whether the claim is in the slot of a tag that the result does not tell
-     */
-    private record Match(long position, boolean isUnconfirmed) {}
-
     private final long retainedAfter;
-    private final Map<Long, BitSet> suspects = new HashMap<>();
     private final TreeMap<Long, BitSet> unclaimed = new TreeMap<>();
     private long keyed;
 
@@ -55,31 +40,15 @@ final class KeyCheck {
         this.retainedAfter = retainedAfter;
     }
 
-    /**
-     * Reads some of the claims that a shard owns, from a cursor on, and hands each executing shard the keys of the
-     * results that they allow. Returns the next cursor, or null at the end.
-     */
-    static byte @Nullable [] readClaims(StoreReader view, int shard, SlotMap slots, byte[] cursor,
-            BiConsumer<Integer, byte[]> deliver) {
-        Map<Integer, ByteArrayOutputStream> byShard = new HashMap<>();
-        byte[][] next = {null};
-        int[] read = {0};
-        view.scan(Table.CLAIMS, cursor, (key, value) -> {
-            if (read[0]++ == CLAIMS_PER_STEP) {
-                next[0] = key;
-                return false;
-            }
-            if (RowKeys.slotOf(key) == KeyHash.UNKNOWN_SLOT || slots.shardOf(RowKeys.slotOf(key)) == shard) {
-                Claim claim = ClaimRow.CODEC.decode(value).claim();
-                byShard.computeIfAbsent(claim.shard(), _ -> new ByteArrayOutputStream())
-                        .writeBytes(
-                                ByteBuffer.allocate(SENT_BYTES).put(RowKeys.result(claim.time(), RowKeys.digestOf(key)))
-                                        .putChar((char) RowKeys.slotOf(key)).array());
-            }
-            return true;
-        });
-        byShard.forEach((executor, keys) -> deliver.accept(executor, keys.toByteArray()));
-        return next[0];
+    /** Makes a parcel of each claim that a shard owns: the key of the result that it allows, for the executing shard. */
+    static RowParcels.Packer packer(int shard, SlotMap slots) {
+        return (key, value) -> {
+            int slot = RowKeys.slotOf(key);
+            if (slot != KeyHash.UNKNOWN_SLOT && slots.shardOf(slot) != shard) return null;
+            Claim claim = ClaimRow.CODEC.decode(value).claim();
+            return new RowParcels.Parcel(claim.shard(), ByteBuffer.allocate(SENT_BYTES)
+                    .put(RowKeys.result(claim.time(), RowKeys.digestOf(key))).putChar((char) slot).array());
+        };
     }
 
     /** Shown each of the shard's records, before any claim arrives. */
@@ -91,7 +60,7 @@ final class KeyCheck {
                 false;
         };
         if (!needsKey || time <= retainedAfter) return;
-        set(unclaimed, position);
+        set(position);
         keyed++;
     }
 
@@ -101,27 +70,20 @@ final class KeyCheck {
 
     /** Strikes off the transactions that these claims led to. Several threads may call it. */
     void match(StoreReader view, byte[] resultKeys) {
-        boolean mayBeRebuilt = LostClaims.wereSearchedFor(view);
-        List<Match> matches = IntStream.range(0, resultKeys.length / SENT_BYTES)
+        long[] positions = IntStream.range(0, resultKeys.length / SENT_BYTES)
                 .mapToObj(i -> Arrays.copyOfRange(resultKeys, i * SENT_BYTES, (i + 1) * SENT_BYTES))
-                .sorted(Arrays::compareUnsigned).map(claim -> matchOf(view, claim)).toList();
+                .sorted(Arrays::compareUnsigned).mapToLong(claim -> positionOf(view, claim)).toArray();
         synchronized (this) {
-            for (Match match : matches) {
-                BitSet page = unclaimed.get(match.position >> PAGE_BITS);
-                if (page == null) continue;
-                page.clear(bit(match.position));
-                if (mayBeRebuilt && match.isUnconfirmed) set(suspects, match.position);
+            for (long position : positions) {
+                BitSet page = unclaimed.get(position >> PAGE_BITS);
+                if (page != null) page.clear(bit(position));
             }
         }
     }
 
-    /** Takes back the older of any two transactions that had the same key. It follows the last {@link #match}. */
-    synchronized void findRepeats(RepeatedKeys repeats) {
-        if (suspects.isEmpty()) return;
-        repeats.find(position -> {
-            BitSet page = suspects.get(position >> PAGE_BITS);
-            return page != null && page.get(bit(position));
-        }, (suspect, other) -> set(unclaimed, Math.min(suspect, other)));
+    /** Takes back a transaction whose key has made a later one. It follows the last {@link #match}. */
+    synchronized void takeBack(long position) {
+        set(position);
     }
 
     /** Leaves out what is no later than a time, since those keys may have expired while the check ran. */
@@ -134,22 +96,19 @@ final class KeyCheck {
                         "is not the result of any key, so it may be a key's second payment"));
     }
 
-    private static Match matchOf(StoreReader view, byte[] claim) {
+    /** That of the transaction that a claim led to on this shard, or 0. */
+    private static long positionOf(StoreReader view, byte[] claim) {
         byte[] key = Arrays.copyOf(claim, RESULT_KEY_BYTES);
         ByteBuffer sent = ByteBuffer.wrap(claim);
         KeyHash hash = new KeyHash(sent.getChar(RESULT_KEY_BYTES), RowKeys.digestOf(key));
         byte[] stored = view.get(Table.RESULTS, key);
-        if (stored != null) {
-            KeyResult result = RESULT.decode(stored);
-            return new Match(result.position(),
-                    result instanceof KeyResult.Posted && hash.slot() != KeyHash.untaggedSlot(hash.digest()));
-        }
+        if (stored != null) return RESULT.decode(stored).position();
         byte[] row = view.get(Table.CLAIMS, RowKeys.key(hash));
-        return new Match(row == null ? 0 : ClaimRow.CODEC.decode(row).positionFor(sent.getLong()), false);
+        return row == null ? 0 : ClaimRow.CODEC.decode(row).positionFor(sent.getLong());
     }
 
-    private static void set(Map<Long, BitSet> pages, long position) {
-        pages.computeIfAbsent(position >> PAGE_BITS, _ -> new BitSet()).set(bit(position));
+    private void set(long position) {
+        unclaimed.computeIfAbsent(position >> PAGE_BITS, _ -> new BitSet()).set(bit(position));
     }
 
     private static int bit(long position) {

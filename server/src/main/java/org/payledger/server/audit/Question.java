@@ -86,6 +86,26 @@ sealed interface Question {
     @Tag(16)
     record Matched(int shard, Origin copy) implements Question {}
 
+    /** Has a replica begin to send its results to the checkers that their keys pick, and asks for its progress. */
+    @Tag(17)
+    @Since(6)
+    record SendResults(long job, int shard, List<Integer> checkers) implements Question {}
+
+    /** Delivers parcels of {@link RepeatedKeys}. Progress answers it. */
+    @Tag(18)
+    @Since(6)
+    record Results(long job, int shard, byte[] parcels) implements Question {}
+
+    /** Says that every result has been delivered, so that a replica begins to compare its share. Progress answers it. */
+    @Tag(19)
+    @Since(6)
+    record CompareResults(long job, int shard, long keyHorizon, List<Integer> checkers) implements Question {}
+
+    /** Tells a shard of a transaction whose key has made a later one. Progress answers it. */
+    @Tag(20)
+    @Since(6)
+    record Repeated(long job, int shard, long position) implements Question {}
+
     record Done(boolean agreed) {}
 
     /** @param inTime false if the replica had already passed the time */

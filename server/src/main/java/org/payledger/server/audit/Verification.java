@@ -27,7 +27,8 @@ final class Verification {
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
     private static final int MENDING_WAITS = 5;
     private static final int MAX_REPORTED = 1000;
-    private static final Progress NOT_BEGUN = new Progress(false, 0, 0, 0, Long.MIN_VALUE, List.of(), List.of(), null);
+    private static final Progress NOT_BEGUN = new Progress(false, 0, 0, 0, Long.MIN_VALUE, List.of(), List.of(), null,
+            null);
 
     enum Stage {
         REPLICAS, KEYS, DONE
@@ -171,12 +172,26 @@ final class Verification {
         }
         if (!areInPlace(owners, shards)) throw moving;
         List<Integer> nodes = checkers.stream().map(Replica::node).toList();
-        complete(checkers, replica -> new Question.SendClaims(job, replica.shard(), owners, nodes));
-        if (!checkers.stream().allMatch(this::wasRead))
-            throw new Unchecked("a replica failed while sending its claims");
+        completeAll(checkers, replica -> new Question.SendClaims(job, replica.shard(), owners, nodes));
         if (!site.settledSlots().equals(slots)) throw moving;
-        long horizon = progress.values().stream().mapToLong(Progress::keyHorizon).max().orElseThrow();
+        if (progress.values().stream().anyMatch(state -> state.mended() != null)) {
+            completeAll(checkers, replica -> new Question.SendResults(job, replica.shard(), nodes));
+            long expiredUpTo = latestHorizon();
+            completeAll(checkers, replica -> new Question.CompareResults(job, replica.shard(), expiredUpTo, nodes));
+        }
+        long horizon = latestHorizon();
         complete(checkers, replica -> new Question.Conclude(job, replica.shard(), horizon));
+    }
+
+    /** Like {@link #complete}, for a step whose every part the next one needs. */
+    private void completeAll(List<Replica> checkers, Function<Replica, Question> step) throws InterruptedException {
+        complete(checkers, step);
+        if (!checkers.stream().allMatch(this::wasRead))
+            throw new Unchecked("a replica failed while they were compared");
+    }
+
+    private long latestHorizon() {
+        return progress.values().stream().mapToLong(Progress::keyHorizon).max().orElseThrow();
     }
 
     /** After a forced quorum or a restore, slots may still be on their way to where a settled map has them. */
@@ -219,7 +234,7 @@ final class Verification {
     private Progress failed(Replica replica, Throwable failure) {
         Progress last = progress.get(replica);
         return new Progress(false, 0, 0, 0, Long.MIN_VALUE, last == null ? List.of() : last.findings(), List.of(),
-                Unchecked.reason(failure));
+                Unchecked.reason(failure), null);
     }
 
     private long total(ToLongFunction<Progress> count) {

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -12,7 +14,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
@@ -23,6 +25,7 @@ import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.shard.KeyResult;
 import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.store.Store;
@@ -33,7 +36,7 @@ import org.payledger.ledger.store.Table;
 final class RepeatedKeysTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void suchAClaimHidesNoSecondRefund(boolean isOfUnknownSlot, @TempDir Path directory) {
+    void aMisplacedClaimHidesNoSecondRefund(boolean isOfUnknownSlot, @TempDir Path directory) {
         try (Rig rig = new Rig(directory, 1)) {
             rig.call(gateway -> gateway.createAccount(new AccountDefinition("c", AccountKind.CUSTOMER, "USD", 100, 0)));
             rig.call(gateway -> gateway.createAccount(new AccountDefinition("m", AccountKind.MERCHANT, "USD", 0, 0)));
@@ -56,20 +59,40 @@ final class RepeatedKeysTest {
     }
 
     @Test
-    @ExpectedToFail(value = "repeats are looked for on one shard", withExceptions = AssertionError.class)
-    void alsoIfTheFirstDoesNotTellItsTag(@TempDir Path directory) {
+    void aSecondPaymentOnAnotherShardIsFoundThoughTheFirstDoesNotTellItsTag(@TempDir Path directory) {
         payAgainOnAnotherShard(directory, RuleVersion.V0_3);
     }
 
     @Test
-    void soIsThatOfATaggedKeyWhoseSlotHasMoved(@TempDir Path directory) {
+    void aSecondPaymentOfATaggedKeyWhoseSlotHasMovedIsFound(@TempDir Path directory) {
         payAgainAfterTheTagLeft(directory, false);
     }
 
     @Test
-    @ExpectedToFail(value = "a claim in the plain slot is never suspected", withExceptions = AssertionError.class)
-    void alsoIfAMendingTookItForAPlainKey(@TempDir Path directory) {
+    void aSecondPaymentIsFoundThoughAMendingTookItsTaggedKeyForAPlainOne(@TempDir Path directory) {
         payAgainAfterTheTagLeft(directory, true);
+    }
+
+    @Test
+    void amongResultsThatFillTheScratchFileOnlyTheOlderUseOfARetainedKeyIsNamed(@TempDir Path directory) {
+        List<RepeatedKeys.Use> found = new ArrayList<>();
+        try (var repeats = new RepeatedKeys(directory.resolve("scratch"))) {
+            for (int i = 1; i <= 400_000; i++)
+                repeats.add(result("key-" + i, i, 0, i));
+            repeats.add(result("key-10", 500_000, 1, 1));
+            repeats.add(result("key-11", 500_000, 1, 2));
+            repeats.add(result("key-12", 12, 0, 12));
+            repeats.find(10, found::add);
+        }
+        assertThat(found).containsExactly(new RepeatedKeys.Use(hash("key-11").digest(), 11, 0, 11));
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    private static byte[] result(String key, long claimTime, int shard, long position) {
+        return Objects.requireNonNull(
+                RepeatedKeys.packer(Table.RESULTS, shard, 1).pack(RowKeys.result(claimTime, hash(key).digest()),
+                        Codec.of(KeyResult.class).encode(new KeyResult.Posted(position))))
+                .bytes();
     }
 
     /** The mending of the payee's home does the guessing. */
