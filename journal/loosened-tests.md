@@ -89,3 +89,8 @@ Another reviewer that wrote none of them, a model, read each change to an existi
 | `AdminKeyAfterLossTest`: three cases that expected 200 for `root` or 401 for the rescue key | They expect 401 for `root`, and the rescue key works at once | The same. Fewer old keys work than before |
 | Three cases in which the other shards keep the keys on | They hand over a rescue, as every order since 0.5.0 does | Without one, the keys now go off |
 | `KeysAfterLossTest`: two cases of a lost or late review, and the one in which the operator shows the revoked key; `ForcedMapTest.theKeysAreMarkedForReviewBeforeShardZeroHasASecondCopy` | Deleted | The review no longer reads that register, the number of copies or the operator's key, so each had become the same as a case that stays |
+
+## 0.6.0: a copy confirms nothing
+
+`DivergenceTest.aCopyAndItsSourceServeWhileTheThirdIsAway` is reversed, as `aCopyAndItsSourceWaitForTheThirdAndSaySo`, since a sound copy and a wrong one look alike. Its two checks of money now follow the third's return,
+and are also made with the third away in two new cases: after the copy has been compared, and when the third was a copy too.

@@ -23,7 +23,7 @@ and stopped a shard whose only running follower [cannot apply entries](read-of-r
 **Cost.** Each entry and each frame of reads waits for one more round trip and for a follower's work, and each read is made twice. A follower that is replaying holds answers up if the third replica is down. No stored format changed, and
 0.4.0 passes over the new fields, so the fix needs no `finalize`.
 
-**Still open.** If the only other replica that runs is [a copy of the wrong one](copy-outvotes-sound-replica.md), or cannot read, no right row is left to compare with. Refusing then was built, in one line of `Poll`. It hid the wrong row, but a sound copy
+**Open in 0.5.0.** If the only other replica that runs is [a copy of the wrong one](copy-outvotes-sound-replica.md), or cannot read, no right row is left to compare with. Refusing then was built, in one line of `Poll`. It hid the wrong row, but a sound copy
 and its source look the same, so `aCopyAndItsSourceServeWhileTheThirdIsAway` failed, and 3 of 60 seeds that have no wrong row waited for ever, two of them after a forced quorum. That trades a fault of memory for an outage after two ordinary faults, so it was dropped.
 What was kept needs evidence: once the third has contradicted the two, the copy no longer stands in for it (`theyShowNoneOnceTheThirdHasHadAnotherAnswer`). The shard then refuses requests while the third is away. Only that leader
 remembers it, until it restarts or all rows have been found alike. A third that comes back so late that it copies a checkpoint too has lost its right row.
@@ -31,4 +31,11 @@ remembers it, until it restarts or all rows have been found alike. A third that 
 Followers also do not confirm what the janitor or a mending reads. Some of that depends on what a replica has in memory, or on which expired rows its store still has. The janitor only turns it into commands, which are confirmed.
 
 **Tests.** `DivergenceTest.aLeaderThatDiffersAcknowledgesNothingThatTheMajorityRefuses`, `aLeaderShowsNoRowThatTheMajorityLacks`, `aLeaderListsNoBalanceThatTheMajorityLacks` and `aLeaderReplaysNoResultThatTheMajorityLacks`, `aMoveOfSlotsTakesAlongTheClaimsThatOnlyItsLeaderLacks`, `LiveClaimsTest` and `ReplyHashTest`.
-`aCopyAndItsSourceShowNoWrongRowWhileTheThirdIsAway` is expected to fail. `twoThatDifferAnswerNothingUntilTheThirdIsBack` used to wait for the wrong leader's answer, and now requires that there is none.
+`aCopyAndItsSourceShowNoWrongRowWhileTheThirdIsAway` was expected to fail. `twoThatDifferAnswerNothingUntilTheThirdIsBack` used to wait for the wrong leader's answer, and now requires that there is none.
+
+**In 0.6.0** copies alone never stand in for a replica of another origin, so that test passes. A shard may have no other origin at all, as after a forced quorum. The leader now remembers which
+followers have said that they are its copies, and goes on if all are. It forgets that when another origin gives an opinion, since a copy may have been compared meanwhile. A stored mark that the source was forced
+would outlast a change of leader, but needs a new format, and would not cover two disks that were replaced in turn.
+
+The cost is an outage after two ordinary faults, if the second comes before the comparison has ended. That took hours at 2% of a core. A copy's comparison now runs for 2 s in every 7, starts again as soon as
+a missing replica is back, and is a problem in `status` meanwhile. A follower that cannot read, or that runs another release, still counts as running: refusing there would stop a shard in every rolling upgrade.

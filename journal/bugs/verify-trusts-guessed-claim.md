@@ -13,7 +13,7 @@ A refund, void or reversal is always made on the shard of what it names.
 
 **Cost.** A ledger that was never forced pays nothing. Any other reads a shard's keys again for each 200,000 such transactions.
 
-**What stays.** A guessed claim still hides a second payment in two cases, which are open. In their tests a real mending makes the guess, and the test deletes the true claim. Without the guess, `verify` finds each.
+**What stayed in 0.5.0.** A guessed claim still hides a second payment in two cases. In their tests a real mending makes the guess, and the test deletes the true claim. Without the guess, `verify` finds each.
 
 - A key from before 0.4.0 pays again on another shard (`RepeatedKeysTest.alsoIfTheFirstDoesNotTellItsTag`). A fix needs the shards to exchange their suspects.
 - A tagged key's slot has moved, and a mending has given the key a claim in the plain slot, which is never suspected (`alsoIfAMendingTookItForAPlainKey`). This hides a second payment on the same shard too. Suspecting every
@@ -21,3 +21,6 @@ A refund, void or reversal is always made on the shard of what it names.
 
 **What was tried.** For the first case, each shard had every other searched for its suspects. That was not working when time ran out, and is not in the code. For the second, the plan was
 to look in the plain slot for each tagged claim, and to suspect a key whose two claims differ. That was not written.
+
+**Fixed in 0.6.0** by suspecting nothing. If any shard has been mended, every shard sends each of its results to the shard that the key's digest picks, which compares them with no regard to claims. Holding a share in memory
+would take gigabytes at the brief's size, and comparing in rounds would read the keys once for each round. So a share goes to a scratch file in 1,024 buckets, at 34 bytes a key, and the keys are read once more in all.

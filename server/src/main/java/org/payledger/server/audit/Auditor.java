@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.payledger.consensus.Origin;
 import org.payledger.ledger.model.Ids;
 import org.payledger.net.Network;
 import org.payledger.runtime.LowPriority;
@@ -71,6 +72,19 @@ public final class Auditor implements AutoCloseable {
         long lagNanos = watches.values().stream().mapToLong(Watch::lagNanos).max().orElse(0);
         return new AuditStatus(TimeUnit.NANOSECONDS.toMillis(lagNanos),
                 watches.values().stream().flatMap(watch -> watch.allFindings().stream()).toList());
+    }
+
+    /** Sentences for an operator, who must not stop another node of these shards yet. */
+    public List<String> problems() {
+        List<Integer> copies = site.localShards().stream()
+                .filter(shard -> site.origin(shard) instanceof Origin origin && origin.isCopy()
+                        && site.holders(shard).size() > 1 && site.holders(shard).contains(peers.self()))
+                .toList();
+        return copies.isEmpty()
+                ? List.of()
+                : List.of("Its new copies of the shards " + copies
+                        + " have yet to be compared with all the other replicas."
+                        + " Until then, those shards may not outlast the loss of another node.");
     }
 
     /** Returns at once. Views that are still open keep their files until their readers stop. */

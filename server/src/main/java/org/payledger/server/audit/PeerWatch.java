@@ -14,7 +14,7 @@ final class PeerWatch {
     private static final Duration PERIOD = Duration.ofHours(1);
     /** After a comparison that some replica missed. */
     private static final Duration RETRY = Duration.ofMinutes(1);
-    /** A replica that differs goes on serving until the comparison ends, so the rest of it is hurried. */
+    /** Until the comparison ends, a replica that differs goes on serving, and a copy confirms nothing. So those are hurried. */
     private static final Duration HURRIED_STEP = Duration.ofSeconds(2);
 
     private final Site site;
@@ -45,7 +45,16 @@ final class PeerWatch {
             mark = findings.mark();
             repeating = findings.hasHad(Finding.Kind.DIVERGENCE);
         }
-        if (!comparison.advance(!repeating && comparison.hasOutvoted() ? HURRIED_STEP : budget)) return;
+        boolean freesCopy = !repeating && tried != null && tried.isCopy();
+        boolean ended = comparison
+                .advance(freesCopy || (!repeating && comparison.hasOutvoted()) ? HURRIED_STEP : budget);
+        if (freesCopy && !comparison.uncompared().isEmpty()) {
+            // Only a comparison of all the replicas frees it, so the next begins at once.
+            dueNanos = System.nanoTime();
+            comparison = null;
+            return;
+        }
+        if (!ended) return;
         comparison.rebuildOutvoted(false);
         boolean whole = comparison.uncompared().isEmpty();
         if (whole) findings.clearUnconfirmed(mark, Set.of(Finding.Kind.DIVERGENCE));

@@ -17,6 +17,8 @@ final class Poll {
         CONTRADICTED,
         /** A follower had applied later entries, and has another answer. Asking again may settle it. */
         OVERTAKEN,
+        /** Only copies of the leader's own state agree, and a replica that could show it wrong is away. */
+        ONLY_COPIES,
         /** Too few followers have said anything. */
         UNHEARD
     }
@@ -44,20 +46,24 @@ final class Poll {
     /**
      * An answer needs a majority of distinct origins. Where none can be had, it is enough that a majority runs, and that
      * no replica which can be heard says otherwise. The shard then has one source of truth, as if it had one replica.
+     * But copies alone never stand in for a replica of another origin.
      *
+     * @param isCopy whether a follower that gives no opinion is known to be of the leader's origin
      * @param awaited whether a follower that has not been heard may well be soon
      * @return null while it is open
      */
     @Nullable
-    Verdict judge(Vote own, IntPredicate awaited) {
+    Verdict judge(Vote own, IntPredicate isCopy, IntPredicate awaited) {
         Majority with = new Majority(voters);
         if (with.add(own.origin)) return Verdict.CONFIRMED;
         List<Vote> against = new ArrayList<>();
         int running = 1;
         boolean overtaken = false;
+        boolean onlyCopies = true;
         for (Vote vote : votes.values()) {
             if (vote.opinion.kind() == Opinion.Kind.NONE) continue;
             running++;
+            onlyCopies &= vote.origin == own.origin;
             if (vote.opinion.kind() == Opinion.Kind.ABSTAINS) continue;
             if (vote.opinion.isLike(own.opinion)) with.add(vote.origin);
             else if (vote.opinion.time() == own.opinion.time()) against.add(vote);
@@ -69,8 +75,10 @@ final class Poll {
         if (followers.stream().anyMatch(follower -> !hasHeard(follower) && awaited.test(follower))) return null;
         if (overtaken) return Verdict.OVERTAKEN;
         if (!against.isEmpty()) return Verdict.CONTRADICTED;
-        if (2 * running > voters) return Verdict.CONFIRMED;
-        return votes.size() == followers.size() ? Verdict.UNHEARD : null;
+        boolean mostRun = 2 * running > voters;
+        if (mostRun && (!onlyCopies || followers.stream().allMatch(isCopy::test))) return Verdict.CONFIRMED;
+        if (votes.size() < followers.size()) return null;
+        return mostRun ? Verdict.ONLY_COPIES : Verdict.UNHEARD;
     }
 
     private boolean hasMajority(Vote one, List<Vote> all) {

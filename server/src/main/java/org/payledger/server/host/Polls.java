@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
+import org.payledger.consensus.ReplicaStatus;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.Poll.Verdict;
 import org.slf4j.Logger;
@@ -58,6 +60,9 @@ final class Polls {
     private volatile @Nullable Disagreement disagreement;
     /** Followers of the leader's origin, since another replica has had another answer. They no longer stand in for that one. */
     private final Set<Integer> discredited = ConcurrentHashMap.newKeySet();
+    /** Those that have said that they are of the leader's origin, since one of another last gave an opinion. */
+    private final Set<Integer> copies = new HashSet<>();
+    private volatile boolean lacksSecondSource;
     /** How long a follower has lately taken over the leader. */
     private long usualNanos;
     private boolean watching;
@@ -92,7 +97,11 @@ final class Polls {
     @Nullable
     String problem() {
         Disagreement last = recentDisagreement();
-        return last == null ? null : describe(last.outvoted) + ". Run payledger verify";
+        if (last != null) return describe(last.outvoted) + ". Run payledger verify";
+        return lacksSecondSource && replica.status().phase() == ReplicaStatus.Phase.LEADING
+                ? "it refuses requests, because the replicas that run are copies of one another and were never compared with one"
+                        + " that is away. Start that one, on an empty disk if need be, or stop the other copies and force a quorum"
+                : null;
     }
 
     /** Forgets the state that the replica has left, and gives none of its answers. */
@@ -100,6 +109,8 @@ final class Polls {
         List.copyOf(open).forEach(asking -> asking.end(Verdict.UNHEARD));
         disagreement = null;
         discredited.clear();
+        copies.clear();
+        lacksSecondSource = false;
     }
 
     private static String describe(boolean outvoted) {
@@ -127,6 +138,14 @@ final class Polls {
 
     private boolean isTwin(int node) {
         return follower(node).origin == replica.origin().node();
+    }
+
+    /** A copy is seldom asked while another origin answers, and may be compared meanwhile. So what it said before is forgotten. */
+    private void noteOrigin(int node, Poll.Vote vote) {
+        if (vote.origin() == replica.origin().node()) copies.add(node);
+        else if (vote.opinion().kind() == Opinion.Kind.GIVEN) copies.clear();
+        else
+            copies.remove(node);
     }
 
     /** The other voters, with those first that will probably settle a poll soonest. */
@@ -188,8 +207,10 @@ final class Polls {
             while (asked < Math.min(count, order.size())) {
                 askedAt[asked] = loop.nanoTime();
                 int node = order.get(asked++);
-                crossCheck.consult(node, question).whenComplete((vote, _) -> hear(node,
-                        vote != null ? vote : new Poll.Vote(follower(node).origin, Opinion.NONE)));
+                crossCheck.consult(node, question).whenComplete((vote, _) -> {
+                    if (vote != null) noteOrigin(node, vote);
+                    hear(node, vote != null ? vote : new Poll.Vote(follower(node).origin, Opinion.NONE));
+                });
                 replica.hasten(node);
             }
         }
@@ -230,7 +251,7 @@ final class Polls {
 
         private void decide() {
             if (!open.contains(this)) return;
-            Verdict verdict = poll.judge(Objects.requireNonNull(own),
+            Verdict verdict = poll.judge(Objects.requireNonNull(own), copies::contains,
                     node -> order.indexOf(node) >= asked || !follower(node).slow);
             if (verdict != null) end(verdict);
             else if (heard == asked && asked < order.size()) {
@@ -245,6 +266,8 @@ final class Polls {
             // Only the first followers' times count, or the wait for one that is silent would feed itself.
             if (verdict == Verdict.CONFIRMED && poll.hasHeard(order.isEmpty() ? self : order.getFirst()))
                 usualNanos += (Math.min(loop.nanoTime() - answeredAt, PATIENCE_NANOS) - usualNanos) / 16;
+            if (verdict == Verdict.CONFIRMED || verdict == Verdict.ONLY_COPIES)
+                lacksSecondSource = verdict == Verdict.ONLY_COPIES;
             // A dispute over digests has its own remedy.
             if ((verdict == Verdict.OUTVOTED || verdict == Verdict.CONTRADICTED) && !crossCheck.inDispute())
                 disagree(verdict == Verdict.OUTVOTED);

@@ -203,7 +203,7 @@ final class Reads {
             switch (verdict) {
                 case CONFIRMED -> reply(read, replies);
                 case OVERTAKEN -> proposals.atALull(() -> retry(read));
-                case OUTVOTED, CONTRADICTED, UNHEARD -> refuse(read, Refusal.NOT_LEADER);
+                case OUTVOTED, CONTRADICTED, ONLY_COPIES, UNHEARD -> refuse(read, Refusal.NOT_LEADER);
             }
         });
     }

@@ -13,7 +13,6 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.gateway.Balance;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.AccountDefinition;
@@ -151,15 +150,36 @@ final class DivergenceTest {
     }
 
     @Test
-    void aCopyAndItsSourceServeWhileTheThirdIsAway() {
+    void aCopyAndItsSourceWaitForTheThirdAndSaySo() {
+        int third = (leader + 2) % 3;
         copyFromTheLeader((leader + 1) % 3);
-        cluster.machine((leader + 2) % 3).kill();
+        cluster.machine(third).kill();
+        assertUnanswered(reversal("second"));
+        assertThat(host(leader).problem()).contains("copies of one another");
+        cluster.start(third);
+        cluster.demand("a cluster that is well", cluster::isWell);
         assertThat(reverse("second")).isNotInstanceOf(Outcome.Applied.class);
         assertThat(balanceOfBob()).isEqualTo(500);
+        assertThat(host(leader).problem()).isNull();
+    }
+
+    /** So it is after a forced quorum. */
+    @Test
+    void aCopyAndItsSourceServeIfTheThirdWasACopyToo() {
+        copyFromTheLeader((leader + 1) % 3);
+        copyFromTheLeader((leader + 2) % 3);
+        balanceOfBob();
+        assertServesWithout((leader + 2) % 3);
     }
 
     @Test
-    @ExpectedToFail(value = "No replica that runs has the right row", withExceptions = AssertionError.class)
+    void aCopyThatHasBeenComparedAndItsSourceServeWhileTheThirdIsAway() {
+        copyFromTheLeader((leader + 1) % 3);
+        compare((leader + 1) % 3);
+        assertServesWithout((leader + 2) % 3);
+    }
+
+    @Test
     void aCopyAndItsSourceShowNoWrongRowWhileTheThirdIsAway() {
         forget(leader);
         copyFromTheLeader((leader + 1) % 3);
@@ -168,7 +188,7 @@ final class DivergenceTest {
     }
 
     @Test
-    void theyShowNoneOnceTheThirdHasHadAnotherAnswer() {
+    void aCopyAndItsSourceShowNoWrongRowOnceTheThirdHasHadAnotherAnswer() {
         forget(leader);
         copyFromTheLeader((leader + 1) % 3);
         assertUnanswered(gateway -> gateway.find(transfer.id()));
@@ -186,8 +206,7 @@ final class DivergenceTest {
     void aCopyThatHasMatchedTheOthersCountsInItsOwnRight() {
         int copy = (leader + 1) % 3;
         copyFromTheLeader(copy);
-        host(copy).replica().compared(host(copy).replica().origin());
-        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        compare(copy);
         cluster.machine(copy).kill();
         cluster.start(copy);
         cluster.demand("a cluster that is well", cluster::isWell);
@@ -228,6 +247,18 @@ final class DivergenceTest {
         cluster.ids().forEach(id -> host(id).suspect(true));
         cluster.scheduler.runFor(Duration.ofSeconds(5));
         assertThat(balanceOfBob()).isEqualTo(500);
+    }
+
+    private void assertServesWithout(int node) {
+        cluster.machine(node).kill();
+        assertThat(reverse("second")).isNotInstanceOf(Outcome.Applied.class);
+        assertThat(balanceOfBob()).isEqualTo(500);
+    }
+
+    /** Does what the audit would. */
+    private void compare(int copy) {
+        host(copy).replica().compared(host(copy).replica().origin());
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
     }
 
     private void forget(int node) {
