@@ -17,11 +17,16 @@ public final class Machine {
     private static final long START_MICROS = ChronoUnit.MICROS.between(Instant.EPOCH, START);
     private static final long STUMBLE_NANOS = Duration.ofMillis(4).toNanos();
 
+    /** A step of its date. */
+    public record Shift(long atNanos, Duration by) {}
+
     private final int number;
     private final Scheduler scheduler;
     private final SimulatedNetwork network;
     private final SimulatedDisk disk;
     private final List<Runnable> awaitingDisk = new ArrayList<>();
+    private final List<Shift> shifts = new ArrayList<>();
+    private final List<Long> starts = new ArrayList<>();
     private SimulatedDisk memory;
     private @Nullable SimulatedProcess process;
     private long bootId;
@@ -74,6 +79,7 @@ public final class Machine {
     /** Starts a process that says it is some node, as a copy of that node's directory would. */
     public SimulatedProcess startAs(int node, int loops) {
         if (process != null) throw new IllegalStateException("machine " + number + " has a process already");
+        starts.add(scheduler.nowNanos());
         disk.remount();
         process = new SimulatedProcess(this, scheduler, network, node, loops);
         return process;
@@ -99,6 +105,16 @@ public final class Machine {
     /** Moves the date, but not the monotonic clock. */
     public void shiftClock(Duration by) {
         clockErrorMicros += by.dividedBy(ChronoUnit.MICROS.getDuration());
+        shifts.add(new Shift(scheduler.nowNanos(), by));
+    }
+
+    public List<Shift> shifts() {
+        return List.copyOf(shifts);
+    }
+
+    /** When each of its processes started, by the scheduler's clock. */
+    public List<Long> starts() {
+        return List.copyOf(starts);
     }
 
     /** Sets how long after its first task a turn typically begins. */

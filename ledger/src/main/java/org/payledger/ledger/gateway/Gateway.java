@@ -256,14 +256,6 @@ public final class Gateway {
         return snapshots.tick(shard).thenApply(reply -> ((Reply.Status) reply).status().clock());
     }
 
-    /** Tells a shard how much time has really passed. It needs cluster version 5. */
-    public CompletableFuture<?> witness(int shard, Command.Witness word) {
-        return Futures.attempt(() -> {
-            requireSwitchedOn(Command.class, word);
-            return calls.write(shard, word);
-        });
-    }
-
     /** Every account's balance. Without a time, the first page takes the present one and the cursor keeps it. */
     public CompletableFuture<Page<Balance>> balances(@Nullable Long asOf, @Nullable String cursor, int limit) {
         return balances(asOf, 0, 1, cursor, limit);

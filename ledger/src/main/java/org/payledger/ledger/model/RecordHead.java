@@ -7,17 +7,20 @@ import org.payledger.ledger.codec.Decoder;
 public final class RecordHead {
     private static final int PAYMENT = Codec.tagOf(Cause.Payment.class);
     private static final int REPORTED = Codec.tagOf(Cause.Reported.class);
+    private static final int HOLD = Codec.tagOf(Cause.Hold.class);
     private static final int SEAL = Codec.tagOf(Cause.Seal.class);
 
     public long time;
     public long keyPrefix;
     public boolean isPayment;
     public boolean isReported;
+    public boolean isHold;
     private boolean isSeal;
 
     public RecordHead read(Decoder in) {
         isPayment = in.skipIf(ShortRecords.PAYMENT);
         isReported = false;
+        isHold = false;
         isSeal = false;
         if (isPayment || in.skipIf(ShortRecords.SUCCESS)) {
             time = in.readFixed();
@@ -30,6 +33,7 @@ public final class RecordHead {
         int cause = in.readByte();
         isPayment = cause == PAYMENT;
         isReported = cause == REPORTED;
+        isHold = cause == HOLD;
         isSeal = cause == SEAL;
         return this;
     }

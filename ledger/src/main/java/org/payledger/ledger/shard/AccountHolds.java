@@ -1,6 +1,7 @@
 package org.payledger.ledger.shard;
 
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.store.Store;
@@ -24,13 +25,18 @@ final class AccountHolds<V> {
         rows.put(key(hold, time), value);
     }
 
+    @Nullable
+    V get(Recorded hold, long time) {
+        return rows.get(key(hold, time));
+    }
+
     void delete(Recorded hold, long time) {
         rows.delete(key(hold, time));
     }
 
     /** The first of an account's rows whose time is not later than this one. */
     Rows.Page<V> upTo(String account, long time, int limit) {
-        byte[] prefix = prefix(account);
+        byte[] prefix = prefix(kind, account);
         return rows.page(prefix, key -> RowKeys.startsWith(key, prefix) && timeOf(key) <= time, limit);
     }
 
@@ -38,11 +44,15 @@ final class AccountHolds<V> {
         return ByteBuffer.wrap(key).getLong(key.length - RowKeys.POSITION_BYTES - Long.BYTES);
     }
 
-    private byte[] key(Recorded hold, long time) {
-        return RowKeys.timed(prefix(((Cause.Hold) hold.cause()).customer()), time, hold.position());
+    static byte[] key(byte[] kind, String account, long time, long position) {
+        return RowKeys.timed(prefix(kind, account), time, position);
     }
 
-    private byte[] prefix(String account) {
+    private byte[] key(Recorded hold, long time) {
+        return key(kind, ((Cause.Hold) hold.cause()).customer(), time, hold.position());
+    }
+
+    private static byte[] prefix(byte[] kind, String account) {
         return RowKeys.concat(kind, RowKeys.marks(account));
     }
 }

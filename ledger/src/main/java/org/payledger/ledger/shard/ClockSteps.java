@@ -7,6 +7,7 @@ import org.payledger.ledger.store.Store;
 /**
  * The steps of the clocks that no replica saw pass. Clocks that are behind ledger time cannot be compared with a hold's
  * expiry time, and a stop then makes no leap. But they still run, so the stop is a step ahead.
+ * It is frozen with {@link OldLeaps}.
  */
 final class ClockSteps {
     /** Clocks that have come so many times nearer to where they once were have been put right, and so tell of no stop. */

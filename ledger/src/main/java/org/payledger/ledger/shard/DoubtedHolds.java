@@ -8,6 +8,7 @@ import org.payledger.ledger.store.Store;
 /**
  * Finds the holds that are still open although the clocks are past their expiry times. If the clocks are right, their funds
  * are free, so no debit that those would pay may be refused for good. It lists each account's holds by those times.
+ * It is frozen with {@link OldAges}.
  */
 final class DoubtedHolds {
     private record Listed(long amount, long placedAt) {}
@@ -17,9 +18,9 @@ final class DoubtedHolds {
 
     private final AccountHolds<Listed> rows;
     private final Header header;
-    private final Leaps leaps;
+    private final OldLeaps leaps;
 
-    DoubtedHolds(Store store, Header header, Leaps leaps) {
+    DoubtedHolds(Store store, Header header, OldLeaps leaps) {
         rows = new AccountHolds<>(store, RowKeys.HOLDS_BY_DATE, Listed.class);
         this.header = header;
         this.leaps = leaps;

@@ -10,16 +10,16 @@ import org.payledger.ledger.store.Store;
 /**
  * Each account's open holds in the order in which they expire, so that a debit or a read need not wait for the sweep of
  * all holds. The times in its keys leave out {@link Leaps}, and so never change. Holds that releases before 0.4.0 placed
- * are added a page at a time, the soonest to expire first.
+ * are added a page at a time, the soonest to expire first. It is frozen with {@link OldAges}.
  */
 final class HoldIndex {
     final HoldWalk walk;
 
     private final AccountHolds<Long> amounts;
     private final Header header;
-    private final Leaps leaps;
+    private final OldLeaps leaps;
 
-    HoldIndex(Store store, Header header, Leaps leaps) {
+    HoldIndex(Store store, Header header, OldLeaps leaps) {
         amounts = new AccountHolds<>(store, RowKeys.HOLDS_BY_ACCOUNT, Long.class);
         this.header = header;
         this.leaps = leaps;

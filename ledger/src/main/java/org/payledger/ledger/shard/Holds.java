@@ -11,26 +11,25 @@ import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
 /**
- * Holds: rights set aside on one part of an account until exactly one of capture, release and expiry. If a leap takes
- * ledger time past a hold's expiry, either the date or the stopwatch is wrong. Neither an expiry nor a capture could be
- * undone, so both wait until the hold has had its time or the date has come back.
+ * Holds: rights set aside on one part of an account until exactly one of capture, release and expiry. While it
+ * is in doubt whether a hold has had its time, neither an expiry nor a capture could be undone, so both wait.
  */
 final class Holds {
     private static final int EXPIRIES_PER_ENTRY = 5000;
-
-    final DoubtedHolds doubted;
 
     private final Rows<Rows.Present> deadlines;
     private final Header header;
     private final AccountBook book;
     private final Journal journal;
     private final Leaps leaps;
-    private final HoldIndex index;
+    private final OldAges oldAges;
+    private final TwoAges twoAges;
     /** How many more holds this log entry may expire. */
     private int allowance;
     /** False only if no hold is open. No entry's outcome depends on it. */
@@ -43,8 +42,8 @@ final class Holds {
         this.book = book;
         this.journal = journal;
         this.leaps = leaps;
-        index = new HoldIndex(store, header, leaps);
-        doubted = new DoubtedHolds(store, header, leaps);
+        oldAges = new OldAges(store, header);
+        twoAges = new TwoAges(store, header, oldAges);
     }
 
     void recall() {
@@ -57,11 +56,31 @@ final class Holds {
 
     /** Whether a tick would expire or index nothing. */
     boolean isIdle() {
-        return index.walk.isComplete() && !mayBeOpen;
+        return ages().expiryWalk().isComplete() && !mayBeOpen;
     }
 
-    void beginEntry() {
+    /** Starts a log entry, which is about to take the shard's clock to a time. */
+    void enter(@Nullable Stopwatch stopwatch, long time) {
         allowance = EXPIRIES_PER_ENTRY;
+        if (twoAges.hasBegun()) {
+            twoAges.enter(stopwatch, leaps.dates());
+            return;
+        }
+        oldAges.leaps.enter(stopwatch, time, leaps.dates());
+        if (!header.follows(RuleVersion.V0_6)) return;
+        oldAges.leaps.endAt(time);
+        twoAges.begin(time, leaps.dates());
+        // With no open hold, this already ends the walk.
+        twoAges.expiryWalk().advance(deadlines, journal, 0);
+    }
+
+    /** Called before another shard's time carries the clock forward. */
+    void follow(long time) {
+        if (!twoAges.hasBegun()) oldAges.leaps.follow(time);
+    }
+
+    Reply witness(Command.Witness word) {
+        return twoAges.hasBegun() ? Reply.OK : oldAges.leaps.witness(word);
     }
 
     /** The caller has checked the accounts and the funds. */
@@ -74,28 +93,30 @@ final class Holds {
                 order.currency(), header.clock + order.expiresInSeconds() * 1_000_000, order.metadata()));
         Recorded hold = journal.last();
         deadlines.put(deadline(hold), new Rows.Present());
-        if (header.follows(RuleVersion.V0_4)) index.add(hold);
-        doubted.watch(hold);
-        leaps.slowing.placed(hold);
+        ages().placed(hold);
         return hold;
     }
 
     Reply whileOpen(TransactionId id, Function<Recorded, Reply> action) {
         Recorded hold = journal.find(id);
-        if (hold == null || !(hold.cause() instanceof Cause.Hold terms)) {
+        if (hold == null || !(hold.cause() instanceof Cause.Hold)) {
             return Reply.Refused.of(Refusal.Reason.HOLD_NOT_FOUND);
         }
         if (journal.track(hold).sequel() == null) {
-            if (terms.expires() > header.clock || dueAt(hold) > header.clock) return action.apply(hold);
+            if (!ages().hasExpired(hold)) return action.apply(hold);
             release(hold, true);
         }
         return Reply.Refused.of(Refusal.Reason.HOLD_ENDED);
     }
 
-    /** Whether an open hold may be past its expiry time, by the clocks or by the time that has really passed. */
+    /** Whether an open hold may be past its time. */
     boolean isInDoubt(Recorded hold) {
-        return leaps.dateHasReached(((Cause.Hold) hold.cause()).expires(), hold.time())
-                || dueAt(hold) - leaps.unseenSince(hold.time()) - leaps.slowing.microsSince(hold) <= header.clock;
+        return ages().isInDoubt(hold);
+    }
+
+    /** What such holds have set aside. Those funds may be free, so no debit that they would pay is refused for good. */
+    Exact doubted(Account account) {
+        return account.sums().held().signum() == 0 ? Exact.ZERO : ages().doubtedAmount(account);
     }
 
     Recorded release(Recorded hold, boolean expired) {
@@ -110,23 +131,19 @@ final class Holds {
         customer.release(terms.amount());
         journal.setSequel(hold, how);
         deadlines.delete(deadline(hold));
-        if (header.follows(RuleVersion.V0_4)) index.remove(hold);
-        doubted.forget(hold);
-        leaps.slowing.ended(hold);
+        ages().ended(hold);
     }
 
     /** Releases an account's expired holds. Returns false if this log entry may not do all of that. */
     boolean releaseExpired(Account account) {
         if (account.sums().held().signum() == 0 || !header.follows(RuleVersion.V0_4)) return true;
-        if (!index.isCurrent()) catchUpIndex();
-        // The index knows nothing of what may have made up for a leap.
-        boolean madeUp = leaps.slowing.hasBegun() || !leaps.witnessed.isEmpty();
-        boolean swept = !madeUp || leaps.microsSince(0) == 0 || sweep();
-        Rows.Page<Long> expired = index.expired(account.id(), allowance);
-        allowance -= expired.rows().size();
-        expired.rows().forEach(row -> release(journal.read(RowKeys.positionOf(row.key())), true));
+        if (!isIndexCurrent()) catchUpIndex();
+        boolean swept = !ages().needsSweep() || sweep();
+        HoldAges.Expired expired = ages().expired(account.id(), allowance);
+        allowance -= expired.positions().size();
+        expired.positions().forEach(position -> release(journal.read(position), true));
         catchUpDoubted();
-        return swept && expired.next().length == 0 && index.isCurrent();
+        return swept && expired.all() && isIndexCurrent();
     }
 
     Reply expire(String id) {
@@ -134,7 +151,7 @@ final class Holds {
         if (account == null) return Reply.OK;
         boolean done = releaseExpired(account);
         // This is rehearsed in place of a debit that lacks funds, so it reads what that would.
-        doubted.amount(account);
+        doubted(account);
         return done ? Reply.OK : Reply.LATER;
     }
 
@@ -143,14 +160,14 @@ final class Holds {
     Exact held(Account account) {
         Exact held = account.sums().held();
         if (held.signum() == 0) return held;
-        Exact expired = index.expiredAmount(account.id());
+        Exact expired = ages().expiredAmount(account.id());
         return expired == null ? null : held.subtract(expired);
     }
 
     /** Shows a hold as expired even if nothing has released it yet. */
     Tracked asOfNow(Tracked tracked) {
         Recorded recorded = tracked.recorded();
-        return recorded.cause() instanceof Cause.Hold && tracked.sequel() == null && dueAt(recorded) <= header.clock
+        return recorded.cause() instanceof Cause.Hold && tracked.sequel() == null && ages().hasExpired(recorded)
                 ? new Tracked(recorded, new Sequel.Released(true))
                 : tracked;
     }
@@ -162,7 +179,7 @@ final class Holds {
             // Earlier releases allowed this many for each tick.
             allowance = EXPIRIES_PER_ENTRY;
         }
-        if (sweep()) leaps.forgetSome();
+        if (sweep() && !twoAges.hasBegun()) oldAges.leaps.forgetSome();
         catchUpDoubted();
         if (mayBeOpen && !placedSinceTick) recall();
         placedSinceTick = false;
@@ -178,13 +195,11 @@ final class Holds {
             Recorded hold = journal.read(RowKeys.positionOf(due.key()));
             // A deadline that was put off outlives its hold.
             if (journal.track(hold).sequel() != null) continue;
-            long left = dueAt(hold) - leaps.witnessed.microsSince(hold.time())
-                    - Math.max(0, leaps.slowing.microsSince(hold)) - header.clock;
+            long left = ages().microsLeft(hold);
             if (left > 0) {
                 long at = header.clock + (header.follows(RuleVersion.V0_5) ? Ageing.slowed(left) : left);
                 deadlines.put(RowKeys.timed(RowKeys.FIRST, at, hold.position()), new Rows.Present());
-                // It may have moved behind the walk.
-                doubted.watch(hold);
+                ages().putOff(hold);
             } else {
                 release(hold, true);
             }
@@ -193,16 +208,20 @@ final class Holds {
     }
 
     private void catchUpIndex() {
-        allowance -= index.walk.advance(deadlines, journal, allowance);
+        allowance -= ages().expiryWalk().advance(deadlines, journal, allowance);
     }
 
     private void catchUpDoubted() {
-        if (header.follows(RuleVersion.V0_5)) allowance -= doubted.walk.advance(deadlines, journal, allowance);
+        if (header.follows(RuleVersion.V0_5)) allowance -= ages().doubtWalk().advance(deadlines, journal, allowance);
     }
 
-    /** The latest time at which a hold ends. The sweep ends it sooner by as much as ledger time has run slow, or a leap was {@link Witnessed}. */
-    private long dueAt(Recorded hold) {
-        return ((Cause.Hold) hold.cause()).expires() + leaps.microsSince(hold.time());
+    /** Whether every hold that has expired is in the index. */
+    private boolean isIndexCurrent() {
+        return ages().expiryWalk().isPast(header.clock);
+    }
+
+    private HoldAges ages() {
+        return twoAges.hasBegun() ? twoAges : oldAges;
     }
 
     private static byte[] deadline(Recorded hold) {

@@ -9,7 +9,7 @@ import org.payledger.ledger.protocol.Gap;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
-/** From each of some times on, how far ledger time was behind clocks that it did not follow. */
+/** From each of some times on, how far ledger time was behind clocks that it did not follow. It is frozen with {@link OldLeaps}. */
 final class Lags {
     private final Rows<Gap> rows;
     private final byte[] prefix;

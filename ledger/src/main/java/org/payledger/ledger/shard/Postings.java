@@ -119,7 +119,7 @@ final class Postings {
             boolean certain = isShort(aids, account.id(), debit, isForced)
                     || (account.isHome() && account.atHome().activeLinks() == 0
                             && (isForced
-                                    || holds.doubted.amount(account).compareTo(account.missing(debit, repays)) < 0));
+                                    || holds.doubted(account).compareTo(account.missing(debit, repays)) < 0));
             if (certain && !isForced) return Reply.Refused.of(Refusal.Reason.INSUFFICIENT_FUNDS, account.id());
             if (certain && account.isHome()) {
                 indebting = with(indebting, leg);
@@ -189,7 +189,7 @@ final class Postings {
     /** See {@link Reply.Part#doubted}. */
     @Nullable
     Exact doubted(Account part) {
-        Exact amount = holds.doubted.amount(part);
+        Exact amount = holds.doubted(part);
         return amount.signum() == 0 ? null : amount;
     }
 

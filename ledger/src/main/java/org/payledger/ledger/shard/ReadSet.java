@@ -298,7 +298,7 @@ final class ReadSet {
         }
         if (earlier.cause() instanceof Cause.Hold hold) {
             List.of(hold.customer(), hold.merchant(), Accounts.fees(hold.currency())).forEach(this::addAccount);
-            rows.add(Table.REGISTERS, Slowing.key(position));
+            rows.add(Table.DEADLINES, TwoAges.rowOf(hold, position));
         } else if (earlier.cause() instanceof Cause.Payment) {
             String disputes = Accounts.disputes(earlier.entries().getFirst().currency());
             addAccount(disputes);
@@ -309,9 +309,12 @@ final class ReadSet {
                 && (!(earlier.cause() instanceof Cause.Payment) || areMattersResident());
     }
 
-    /** For a look-up of a transaction. */
+    /** For a look-up of a transaction. An open hold's age takes further rows. */
     private boolean foreseeState(long position) {
-        return rows.record(position) == null || !hasParts(sequel(position));
+        byte[] record = rows.record(position);
+        if (record == null) return true;
+        Sequel sequel = sequel(position);
+        return sequel == null ? !head.read(new Decoder(record)).isHold : !hasParts(sequel);
     }
 
     private @Nullable Sequel sequel(long position) {

@@ -28,9 +28,15 @@ public final class RowKeys {
     static final byte[] SLOWING = {'w'};
     static final byte[] LAST_SLOWED = {'v'};
     static final byte[] HOLDS_INDEXED = {'H'};
+    static final byte[] HOLDS_AGED = {'H', 'a'};
+    static final byte[] HOLD_CLOCK = {'H', 'c'};
+    static final byte[] END_OF_LEAPS = {'H', 'e'};
     /** Among the deadlines, this sorts after every time. */
     static final byte[] HOLDS_BY_ACCOUNT = {'h'};
     static final byte[] HOLDS_BY_DATE = {'i'};
+    static final byte[] HOLDS_BY_EXPIRY = {'j'};
+    static final byte[] HOLDS_BY_LEAST_AGE = {'k'};
+    static final byte[] HOLDS_BY_GREATEST_AGE = {'l'};
     static final byte[] FENCES = {'F'};
     static final byte[] ARRIVED = {'a'};
     static final byte[] MOVES = {'M'};

@@ -100,7 +100,7 @@ public final class Shard {
         journal = new Journal(number, store, header);
         recount = new Recount(rows, header);
         book = new AccountBook(store, header, territory);
-        leaps = new Leaps(store, header, number < genesis.shards());
+        leaps = new Leaps(header, number < genesis.shards());
         holds = new Holds(store, header, book, journal, leaps);
         History history = new History(store, journal);
         postings = new Postings(store, header, territory, book, journal, history, holds);
@@ -175,9 +175,8 @@ public final class Shard {
         if (header.follows(RuleVersion.V0_3)) lost.noteForcedQuorums(forcedQuorums, leaderClockMicros);
         fences.beginEntry();
         long time = leaps.timeOfEntry(leaderClockMicros, stopwatch);
-        holds.beginEntry();
         leaveFor(time);
-        leaps.enter(stopwatch, time);
+        holds.enter(stopwatch, time);
         header.ageing.enter(stopwatch, header.clock, time);
         arriveAt(time);
         if (justForced) fences.fenceEveryClaim();
@@ -200,7 +199,7 @@ public final class Shard {
         long stamp = Frames.open(in);
         if (stamp >= header.clock) {
             leaveFor(stamp + 1);
-            leaps.follow(stamp + 1);
+            holds.follow(stamp + 1);
             header.ageing.follow(header.clock, stamp + 1);
             arriveAt(stamp + 1);
         }
@@ -241,10 +240,6 @@ public final class Shard {
 
     public long clock() {
         return header.clock;
-    }
-
-    public Moment moment() {
-        return leaps.moment();
     }
 
     /**
@@ -436,7 +431,7 @@ public final class Shard {
             case Command.Unopen unopen -> territory.asHome(unopen.account(), () -> mending.unopen(unopen));
             case Command.Rejoin(String id, Reply.Standing part) -> mending.asHome(id, () -> mending.rejoin(id, part));
             case Command.Expire(String account) -> holds.expire(account);
-            case Command.Witness word -> leaps.witness(word);
+            case Command.Witness word -> holds.witness(word);
             case Command.Tick _ -> {
                 holds.expireDue();
                 early.tick();

@@ -8,7 +8,7 @@ import org.payledger.ledger.store.Table;
 
 /**
  * The real time that ledger time has left out. Once the clocks have gone back, it runs slow until they have caught up,
- * so a hold has had its time before ledger time reaches its expiry.
+ * so a hold has had its time before ledger time reaches its expiry. It is frozen with {@link OldLeaps}.
  */
 final class Slowing {
     /** The total now, and as it was when each open hold was placed. */
@@ -61,7 +61,7 @@ final class Slowing {
         return totalMicros == null ? 0 : totalMicros - Objects.requireNonNullElse(totals.get(key(hold.position())), 0L);
     }
 
-    static byte[] key(long holdPosition) {
+    private static byte[] key(long holdPosition) {
         return RowKeys.concat(RowKeys.SLOWING, RowKeys.position(holdPosition));
     }
 }

@@ -8,7 +8,7 @@ import org.payledger.ledger.store.Table;
 
 /**
  * The parts of {@link Leaps} and {@link ClockSteps} that a replica did see pass, but could tell of only afterwards. They age
- * holds after all.
+ * holds after all. It is frozen with {@link OldLeaps}.
  */
 final class Witnessed {
     /** So much of the leap or step at {@code end} was seen. Only holds from before {@code holdsBefore} are sure to have lived through it. */

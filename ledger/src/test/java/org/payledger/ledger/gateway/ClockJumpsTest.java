@@ -2,13 +2,13 @@ package org.payledger.ledger.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.payledger.ledger.gateway.HiddenStopsTest.assertWaitsUntilVoided;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
@@ -123,7 +123,7 @@ final class ClockJumpsTest extends LedgerScript {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aHoldOutlivesAJumpAndIsCapturedOnceTheClocksAreBack(boolean restart) {
+    void aHoldThatAJumpHasCarriedPastItsTimeMustBePlacedAgain(boolean restart) {
         Order capture = new Order.Capture(hold(600).id(), 100, 0, Metadata.NONE);
         setDates(YEAR);
         if (restart) IntStream.range(0, 4).forEach(world::restart);
@@ -132,18 +132,20 @@ final class ClockJumpsTest extends LedgerScript {
         assertThatThrownBy(() -> submit(key, capture)).isInstanceOf(Unavailable.class);
         setDates(0);
         sweepAfter(500_000_000);
-        value(submit(key, capture));
+        assertThat(held()).isEqualTo(100);
+        assertWaitsUntilVoided(world, gateway, capture);
+        applied(new Order.Capture(hold(600).id(), 100, 0, Metadata.NONE));
         sweepAfter(200_000_000);
         assertThat(held()).isZero();
         assertThat(balance(shop)).isEqualTo(100);
     }
 
     @Test
-    void anotherShardsJumpDoesNotEvenDelayACapture() {
+    void anotherShardsJumpEndsNoHold() {
         Recorded hold = hold(600);
         world.setDate(3, 6 * DAY);
         sweepAfter(0);
-        applied(new Order.Capture(hold.id(), 100, 0, Metadata.NONE));
+        assertWaitsUntilVoided(world, gateway, new Order.Capture(hold.id(), 100, 0, Metadata.NONE));
     }
 
     /** This is also what a suspended machine sees, whose date is right. */
@@ -168,13 +170,13 @@ final class ClockJumpsTest extends LedgerScript {
     }
 
     @Test
-    void aRestartWithClocksTwoHoursAheadAgesNoHold() {
+    void aRestartWithClocksTwoHoursAheadEndsNoHold() {
         Order capture = new Order.Capture(hold(3600).id(), 100, 0, Metadata.NONE);
         restartWithDates(DAY / 12);
         assertThat(applied(order).time()).isGreaterThan(world.date(0) - 1_000_000);
         assertThat(held()).isEqualTo(100);
         restartWithDates(0);
-        applied(capture);
+        assertWaitsUntilVoided(world, gateway, capture);
     }
 
     @Test
@@ -204,94 +206,67 @@ final class ClockJumpsTest extends LedgerScript {
     }
 
     @Test
-    void aWitnessOfAStopAgesOnlyTheHoldsFromBeforeItAndOnlyOnce() {
+    void aStopPutsOffOnlyTheHoldsFromBeforeItWhateverAnOlderNodeSaysItSaw() {
         long since = hold(600).time();
         stopFor(50_000_000);
         hold(700);
-        for (int witness = 0; witness < 2; witness++)
-            world.await(gateway.witness(0, new Command.Witness(since, 0, world.date(0) - since - 20_000_000)));
+        world.send(0, new Command.Witness(since, 0, world.date(0) - since - 20_000_000));
         world.restart(0);
         world.await(gateway.tick(0));
-        assertHeldAfter(since, new long[][]{{618, 200}, {622, 100}, {755, 100}, {765, 0}});
+        assertHeldAfter(since, new long[][]{{648, 200}, {652, 100}, {755, 100}, {758, 0}});
     }
 
-    /** The witness saw 30 s of two stops of 20 s, so the hold from between them has lived through 10 s at least. */
-    @Test
-    void whatAWitnessSawFillsTheEarlierStopFirst() {
-        long since = hold(600).time();
-        stopFor(20_000_000);
-        hold(700);
-        stopFor(20_000_000);
-        for (int witness = 0; witness < 2; witness++)
-            world.await(gateway.witness(0, new Command.Witness(since, 0, world.date(0) - since - 10_000_000)));
-        assertHeldAfter(since, new long[][]{{608, 200}, {612, 100}, {734, 100}, {738, 0}});
+    @ParameterizedTest
+    @ValueSource(longs = {0, -DAY})
+    void aHoldFromBetweenTwoStopsIsPutOffByTheSecond(long offset) {
+        restartWithDates(offset);
+        long since = world.date(0) - offset;
+        hold(600);
+        world.pass(20_000_000);
+        restartWithDates(offset);
+        long placed = world.date(0) - offset;
+        Order capture = new Order.Capture(hold(700).id(), 100, 0, Metadata.NONE);
+        world.pass(20_000_000);
+        restartWithDates(offset);
+        restartWithDates(0);
+        assertHeldAfter(since, new long[][]{{638, 200}, {642, 100}});
+        assertHeldAfter(placed, new long[][]{{701, 100}});
+        assertThatThrownBy(() -> submit(capture)).isInstanceOf(Unavailable.class);
+        assertHeldAfter(placed, new long[][]{{718, 100}, {722, 0}});
     }
 
     /** The stop shows only when the clocks are put right, and the later hold has not lived through it. */
-    @Test
-    void whatAWitnessSawAgesNoHoldFromAfterTheClocksWereSet() {
+    @ParameterizedTest
+    @ValueSource(longs = {-30_000_000, -10_000_000})
+    void aStopThatTheClocksLeftOutShortensNoLaterHold(long offset) {
         long since = hold(600).time();
         world.pass(20_000_000);
-        restartWithDates(-30_000_000);
-        long placed = world.date(0) + 30_000_000;
+        restartWithDates(offset);
+        long placed = world.date(0) - offset;
         hold(700);
         restartWithDates(0);
-        for (int witness = 0; witness < 2; witness++)
-            world.await(gateway.witness(0, new Command.Witness(since, 0, world.date(0) - since)));
-        restartWithDates(0);
-        assertHeldAfter(since, new long[][]{{598, 200}, {602, 100}});
+        world.send(0, new Command.Witness(since, 0, world.date(0) - since));
+        assertHeldAfter(since, new long[][]{{618, 200}, {622, 100}});
         assertHeldAfter(placed, new long[][]{{698, 100}, {702, 0}});
     }
 
-    @Test
-    @ExpectedToFail(value = "the first stop may have been both, and the second a correction of the clocks", withExceptions = AssertionError.class)
-    void itAgesOneFromBetweenTwoStopsThoughTheClocksAreBehind() {
-        restartWithDates(-DAY);
-        long since = applied(order).time();
-        long start = world.date(0);
-        world.pass(20_000_000);
-        restartWithDates(-DAY);
-        long placed = world.date(0) + DAY;
-        hold(700);
-        world.pass(20_000_000);
-        restartWithDates(-DAY);
-        world.await(gateway.witness(0, new Command.Witness(since, 0, world.date(0) - start)));
-        restartWithDates(0);
-        assertHeldAfter(placed, new long[][]{{698, 100}, {702, 0}});
-    }
-
-    @Test
-    @ExpectedToFail(value = "this looks exactly like two stops with clocks that are right", withExceptions = AssertionError.class)
-    void itAgesNoHoldFromAfterAStopThatTheClocksLeftOut() {
-        long since = applied(order).time();
-        world.pass(20_000_000);
-        restartWithDates(-10_000_000);
-        long placed = world.date(0) + 10_000_000;
-        hold(700);
-        restartWithDates(0);
-        world.await(gateway.witness(0, new Command.Witness(since, 0, world.date(0) - since)));
-        assertHeldAfter(placed, new long[][]{{698, 100}, {702, 0}});
-    }
-
-    /** Ledger time has left out 9 s of what the witness saw, and none of the jump has really passed. */
+    /** Ledger time has left out 9 s of the hold's life, and none of the jump has really passed. */
     @Test
     void whatRanSlowIsNotTakenForPartOfALeap() {
         setDates(-30_000_000);
         sweepAfter(640_000_000);
-        long slowed = world.shard(0).moment().slowedMicros();
-        long since = hold(1000).time();
+        hold(1000);
         long placed = world.date(0) + 30_000_000;
         sweepAfter(600_000_000);
         restartWithDates(20_000_000);
-        long passed = world.date(0) - 20_000_000 - placed;
-        world.await(gateway.witness(0, new Command.Witness(since, slowed, passed)));
         assertHeldAfter(placed + 20_000_000, new long[][]{{998, 100}, {1002, 0}});
     }
 
     @Test
-    void onceTheClocksAreBackAHoldRefusesDebitsAgain() {
+    void onceIgnoredClocksAreBackAHoldRefusesDebitsAgain() {
+        sweepAfter(0);
         hold(600);
-        restartWithDates(DAY);
+        restartWithDates(YEAR);
         Order all = payment(ann, shop, 1000, 0);
         assertThatThrownBy(() -> submit(key, all)).hasMessageContaining("the time is in doubt");
         restartWithDates(0);

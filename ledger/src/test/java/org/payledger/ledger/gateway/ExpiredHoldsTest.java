@@ -36,7 +36,7 @@ final class ExpiredHoldsTest extends LedgerScript {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"V0_3", "V0_4", "V0_5"})
+    @ValueSource(strings = {"V0_3", "V0_4", "V0_5", "V0_6"})
     void anotherCustomersHoldHoldsNothing(RuleVersion placedUnder) {
         world.follow(placedUnder);
         holdAll();
@@ -66,6 +66,7 @@ final class ExpiredHoldsTest extends LedgerScript {
 
     @Test
     void aHoldOnAFormerHomeIsNeitherReadNorUsedToProveARefusal() {
+        world.endBackfills();
         holdAll();
         applied(hold(ann, 100));
         world.await(gateway.moveSlots(0, SlotMap.SLOTS / 4, 1));

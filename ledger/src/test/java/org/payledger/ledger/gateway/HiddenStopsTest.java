@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.LedgerRules;
@@ -17,10 +16,12 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.simulation.World;
 import org.payledger.ledger.store.Table;
+import org.payledger.testkit.KnownIssue;
 
 /** Stops of a hold's shard that ledger time does not show for what they are, since the clocks are wrong or have been. */
 final class HiddenStopsTest extends LedgerScript {
@@ -46,7 +47,7 @@ final class HiddenStopsTest extends LedgerScript {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norAfterAFullStopWhileAllClocksAreBehind(boolean placedMeanwhile) {
+    void clocksThatAreBehindHideNoFullStop(boolean placedMeanwhile) {
         if (placedMeanwhile) setDates(-DAY);
         Holds holds = new Holds();
         setDates(-DAY);
@@ -57,17 +58,19 @@ final class HiddenStopsTest extends LedgerScript {
     /** The clocks are right, and ledger time is still ahead of them. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norAfterAJumpThatHasBeenUndone(boolean placedBefore) {
+    void aJumpThatHasBeenUndoneHidesNoLaterStop(boolean placedBefore) {
         Holds holds = placedBefore ? new Holds() : null;
         stop(0, 2 * HOUR);
         stop(0, 0);
         if (holds == null) holds = new Holds();
         stop(40 * SECOND, 0);
-        holds.assertOnlyTheLongOneIsCaptured();
+        if (placedBefore) holds.assertBothWait();
+        else
+            holds.assertOnlyTheLongOneIsCaptured();
     }
 
     @Test
-    void norAfterAStopThatIsLongerThanTheClocksAreBehind() {
+    void aStopThatIsLongerThanTheClocksAreBehindCountsInFull() {
         setDates(-15 * SECOND);
         Holds holds = new Holds();
         Order lastBeforeTheStop = captureOf(39);
@@ -78,7 +81,7 @@ final class HiddenStopsTest extends LedgerScript {
     }
 
     @Test
-    void norOnceSlowTimeHasCaughtUp() {
+    void aStopStillCountsOnceSlowTimeHasCaughtUp() {
         setDates(-50 * SECOND);
         Order late = captureOf(1030);
         Order timely = captureOf(1050);
@@ -92,8 +95,7 @@ final class HiddenStopsTest extends LedgerScript {
     }
 
     @Test
-    @ExpectedToFail(value = "this looks exactly like a short stop in which the clocks are put right", withExceptions = AssertionError.class)
-    void norAfterOneThatIsJustAsLong() {
+    void aStopThatIsAsLongAsTheClocksAreBehindCountsInFull() {
         setDates(-40 * SECOND);
         Holds holds = new Holds();
         stop(40 * SECOND, -40 * SECOND);
@@ -101,8 +103,7 @@ final class HiddenStopsTest extends LedgerScript {
     }
 
     @Test
-    @ExpectedToFail(value = "this looks exactly like a jump of the other shard's clocks", withExceptions = AssertionError.class)
-    void norIfTheyGoBackByTheLengthOfAStopThatAnotherShardSaw() {
+    void clocksThatGoBackByItsLengthHideNoStopThatAnotherShardSaw() {
         Holds holds = new Holds();
         IntStream.range(0, 4).forEach(shard -> world.setDate(shard, -40 * SECOND));
         passWithoutShard0();
@@ -110,7 +111,7 @@ final class HiddenStopsTest extends LedgerScript {
     }
 
     @Test
-    void norIfTheClocksGoBackAfterTheStop() {
+    void clocksThatGoBackAfterAStopDoNotHideIt() {
         Holds holds = new Holds();
         stop(40 * SECOND, 0);
         setDates(-DAY);
@@ -118,24 +119,33 @@ final class HiddenStopsTest extends LedgerScript {
     }
 
     @Test
-    void norIfTheyGoBackDuringAStopThatAnotherShardSaw() {
+    void holdsWaitIfTheClocksAreEarlierAfterTheirShardsStopThanBefore() {
         Holds holds = new Holds();
         IntStream.range(0, 4).forEach(shard -> world.setDate(shard, -DAY));
         passWithoutShard0();
-        holds.assertOnlyTheLongOneIsCaptured();
+        holds.assertBothWait();
     }
 
     @Test
-    @ExpectedToFail(value = "this looks exactly like a short stop with a smaller step back", withExceptions = AssertionError.class)
-    void norIfTheyGoBackDuringAFullStop() {
+    void holdsWaitIfTheClocksAreEarlierAfterAFullStopThanBefore() {
         Holds holds = new Holds();
         stop(40 * SECOND, -DAY);
-        holds.assertOnlyTheLongOneIsCaptured();
+        holds.assertBothWait();
+    }
+
+    /** The shard logs just what it would if it had restarted at once, with right clocks. */
+    @Test
+    @KnownIssue(symptom = "late captures.*expected: 0L but was: 100L")
+    void clocksThatGoBackByTheLengthOfAFullStopDoNotHideIt() {
+        Order late = captureOf(39);
+        stop(40 * SECOND, -40 * SECOND);
+        world.await(gateway.submit("late", late).exceptionally(_ -> null));
+        assertThat(balance(shop)).as("late captures").isZero();
     }
 
     /** Ledger time had not followed the wrong date, so the stop is no catching up with it. */
     @Test
-    void norIfClocksThatWereAheadArePutRightDuringTheStop() {
+    void ignoredClocksThatArePutRightDuringAStopDoNotHideIt() {
         stop(0, 365 * DAY);
         Holds holds = new Holds();
         stop(40 * SECOND, 0);
@@ -144,7 +154,7 @@ final class HiddenStopsTest extends LedgerScript {
 
     @ParameterizedTest
     @ValueSource(longs = {0, 2 * HOUR})
-    void clocksThatGoBackAndReturnCostAHoldNothing(long earlierJump) {
+    void aHoldWaitsIfTheClocksGoBackAndReturnDuringStops(long earlierJump) {
         stop(0, earlierJump);
         stop(0, 0);
         Order capture = captureOf(20);
@@ -153,21 +163,35 @@ final class HiddenStopsTest extends LedgerScript {
             stop(0, 0);
         }
         world.pass(18 * SECOND);
+        assertWaitsUntilVoided(world, gateway, capture);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 2 * HOUR})
+    void clocksThatGoBackAndReturnWhileTheNodesRunCostAHoldNothing(long earlierJump) {
+        stop(0, earlierJump);
+        stop(0, 0);
+        Order capture = captureOf(20);
+        for (int round = 0; round < 3; round++) {
+            setDates(-DAY);
+            setDates(0);
+        }
+        world.pass(18 * SECOND);
         applied(capture);
     }
 
     @Test
-    void aHoldThatIsPlacedWhileTheClocksAreBehindIsCapturedOnceTheyAreRight() {
+    void aHoldWaitsIfClocksThatWereBehindArePutRightDuringAStop() {
         setDates(-DAY);
         Order capture = captureOf(20);
         stop(0, 0);
-        applied(capture);
+        assertWaitsUntilVoided(world, gateway, capture);
     }
 
     /** Ledger time stays ahead of the right clocks throughout. */
     @ParameterizedTest
     @ValueSource(longs = {-HOUR, HOUR})
-    void soIsOneThatIsPlacedAmidFurtherFaultsAfterAJump(long offset) {
+    void holdsWaitAfterStopsThatSetTheClocksBothWays(long offset) {
         stop(0, 2 * HOUR);
         stop(0, 0);
         stop(0, offset);
@@ -175,12 +199,12 @@ final class HiddenStopsTest extends LedgerScript {
         stop(0, 0);
         stop(0, offset);
         stop(40 * SECOND, 0);
-        holds.assertOnlyTheLongOneIsCaptured();
+        holds.assertBothWait();
     }
 
     @Test
-    void leapsFromBeforeVersion5AreNotTakenForALaterStop() {
-        var old = new SmallLedger(RuleVersion.V0_4);
+    void leapsFromBeforeAnUpgradeAreNotTakenForALaterStop() {
+        var old = new SmallLedger(RuleVersion.V0_5);
         old.stop(DAY, 0);
         Order capture = old.captureOf("hold", 20);
         old.finalizeUpgrade();
@@ -188,25 +212,27 @@ final class HiddenStopsTest extends LedgerScript {
         old.assertApplied(capture);
     }
 
-    /** The shard has no note of where the clocks were before they went back. */
     @ParameterizedTest
     @CsvSource({"0, -86400", "0, 0", "40, -86400", "40, 0"})
-    void clocksThatWereBehindBeforeVersion5CostAHoldOnlyItsStops(long stopSeconds, long offsetSeconds) {
-        var old = new SmallLedger(RuleVersion.V0_4);
+    void clocksThatWereBehindBeforeAnUpgradeHideNoLaterStop(long stopSeconds, long offsetSeconds) {
+        var old = new SmallLedger(RuleVersion.V0_5);
         old.stop(0, -DAY);
         Order brief = old.captureOf("brief", 39);
         Order lasting = old.captureOf("lasting", 43);
         old.finalizeUpgrade();
         old.stop(stopSeconds * SECOND, offsetSeconds * SECOND);
-        if (stopSeconds == 0) old.assertApplied(brief);
+        // Clocks that are put right during a stop make it look a day long.
+        if (stopSeconds == 0 && offsetSeconds != 0) old.assertApplied(brief);
         else
-            assertThatThrownBy(() -> old.assertApplied(brief)).isInstanceOf(Unavailable.class);
-        old.assertApplied(lasting);
+            assertWaitsUntilVoided(old.world, old.caller, brief);
+        if (offsetSeconds != 0) old.assertApplied(lasting);
+        else
+            assertWaitsUntilVoided(old.world, old.caller, lasting);
     }
 
     @Test
-    void soDoThoseThatWereAheadAndComeBackFromBehind() {
-        var old = new SmallLedger(RuleVersion.V0_4);
+    void holdsWaitIfClocksThatWereAheadAtAnUpgradeComeBackFromBehind() {
+        var old = new SmallLedger(RuleVersion.V0_5);
         old.stop(0, 365 * DAY);
         old.finalizeUpgrade();
         Order brief = old.captureOf("brief", 39);
@@ -214,40 +240,38 @@ final class HiddenStopsTest extends LedgerScript {
         old.stop(0, -DAY);
         old.stop(40 * SECOND, 0);
         assertThatThrownBy(() -> old.assertApplied(brief)).isInstanceOf(Unavailable.class);
-        old.assertApplied(lasting);
+        assertWaitsUntilVoided(old.world, old.caller, lasting);
     }
 
     @Test
-    void soDoThoseThatAreBehindWhenAShardIsAdded() {
-        var grown = new SmallLedger(RuleVersion.V0_5);
+    void aHoldOnANewShardWaitsIfItsClocksArePutForwardDuringAStop() {
+        var grown = new SmallLedger(RuleVersion.LATEST);
         grown.stop(0, -DAY);
         grown.moveToTheSecondShard();
         Order capture = grown.captureOf("hold", 20);
         grown.stop(0, 0);
-        grown.assertApplied(capture);
+        assertWaitsUntilVoided(grown.world, grown.caller, capture);
     }
 
     @Test
-    @ExpectedToFail(value = "the shard has never seen the right time", withExceptions = Unavailable.class)
-    void soDoThoseThatAreAheadWhenItIsAddedAndThenJumpFurther() {
-        var grown = new SmallLedger(RuleVersion.V0_5);
+    void aHoldOnANewShardWaitsIfAJumpHasCarriedItPastItsTime() {
+        var grown = new SmallLedger(RuleVersion.LATEST);
         grown.stop(0, 4 * DAY);
         grown.moveToTheSecondShard();
         Order capture = grown.captureOf("hold", 3600);
         grown.stop(0, 6 * DAY);
         grown.stop(0, 0);
-        grown.assertApplied(capture);
+        assertWaitsUntilVoided(grown.world, grown.caller, capture);
     }
 
     @Test
-    @ExpectedToFail(value = "the shard has no note of the right time", withExceptions = Unavailable.class)
-    void orThatAreAheadOnlyAtVersion5sStart() {
-        var old = new SmallLedger(RuleVersion.V0_4);
+    void aHoldWaitsIfTheClocksArePastItsTimeAtAnUpgrade() {
+        var old = new SmallLedger(RuleVersion.V0_5);
         Order capture = old.captureOf("hold", 3600);
         old.stop(0, 2 * DAY);
         old.finalizeUpgrade();
         old.stop(0, 0);
-        old.assertApplied(capture);
+        assertWaitsUntilVoided(old.world, old.caller, capture);
     }
 
     /** Each month has two full stops and a wrong date, and the longest hold lives through all of those of its year. */
@@ -272,6 +296,15 @@ final class HiddenStopsTest extends LedgerScript {
         assertThat(account(ann).held().signum()).isOne();
         world.pass(2 * SECOND);
         applied(payment(ann, shop, 1000, 0));
+    }
+
+    /** The hold is neither captured nor ended, until its caller voids it. */
+    static void assertWaitsUntilVoided(World in, Gateway caller, Order capture) {
+        TransactionId hold = ((Order.Capture) capture).hold();
+        assertThatThrownBy(() -> in.await(caller.submit("wait " + hold, capture))).isInstanceOf(Unavailable.class)
+                .hasMessageContaining("the hold's");
+        value(in.await(caller.submit("void " + hold, new Order.Release(hold))));
+        assertThat(reason(in.await(caller.submit("wait " + hold, capture)))).isEqualTo(Refusal.Reason.HOLD_ENDED);
     }
 
     private void live(int months) {
@@ -307,7 +340,7 @@ final class HiddenStopsTest extends LedgerScript {
         }
 
         void finalizeUpgrade() {
-            world.follow(RuleVersion.V0_5);
+            world.follow(RuleVersion.LATEST);
             world.await(caller.tick(0));
         }
 
@@ -336,6 +369,13 @@ final class HiddenStopsTest extends LedgerScript {
             assertThatThrownBy(() -> submit(keyOn(1), brief)).isInstanceOf(Unavailable.class);
             applied(lasting);
             assertThat(account(ann).held().longValueExact()).isEqualTo(100);
+        }
+
+        void assertBothWait() {
+            assertThatThrownBy(() -> submit(payment(ann, shop, 1000, 0))).hasMessageContaining("the time is in doubt");
+            assertWaitsUntilVoided(world, gateway, brief);
+            assertWaitsUntilVoided(world, gateway, lasting);
+            applied(payment(ann, shop, 1000, 0));
         }
     }
 

@@ -39,6 +39,8 @@ public final class Gossip {
         private volatile long heardNanos = loop.nanoTime();
         private volatile boolean answering;
         private volatile boolean asked;
+        /** Whether the answer that is on its way may be too early. */
+        private volatile boolean askAgain;
         private volatile boolean warm;
         private volatile long slowness = Slowness.UNKNOWN;
         /** The version of the map that the last answered ping named. */
@@ -78,6 +80,7 @@ public final class Gossip {
     /** Has each ping's answer carry what the replicas' stopwatches have seen. */
     public void carry(Sightings ofReplicas) {
         sightings = ofReplicas;
+        ofReplicas.askWith(node -> loop.execute(() -> pingAnew(node)));
     }
 
     /** Starts to ping and to answer. The register is for taking back a node whose addition a forced quorum has lost. */
@@ -228,23 +231,31 @@ public final class Gossip {
         Stream.concat(neighbours.stream(), distant.stream()).forEach(this::ping);
     }
 
+    private void pingAnew(int node) {
+        if (!neighbours.contains(node)) return;
+        contact(node).askAgain = true;
+        ping(node);
+    }
+
     private void ping(int node) {
         Contact contact = contact(node);
         if (contact.asked) return;
         contact.asked = true;
+        contact.askAgain = false;
         long askedNanos = loop.nanoTime();
         long version = maps.current().version();
         new Question.Ping(version).ask(network, node, TIMEOUT_MILLIS, Pong.class).whenComplete((pong, failure) -> {
             if (failure == null) heard(node, contact, version, pong, askedNanos);
             contact.answering = failure == null;
             contact.asked = false;
+            if (contact.askAgain) ping(node);
         });
     }
 
     private void heard(int node, Contact contact, long announced, Pong pong, long askedNanos) {
         maps.heardOf(node, pong.clusterVersion());
         // This comes first, since a new leader writes as soon as it knows a majority's clocks.
-        if (pong.sightings() != null) sightings.heard(node, pong.sightings());
+        if (pong.sightings() != null) sightings.heard(node, pong.sightings(), loop.nanoTime() - askedNanos);
         clock.heard(node, pong.clockMicros(), Objects.requireNonNullElse(pong.jumpMicros(), 0L),
                 loop.nanoTime() - askedNanos);
         contact.fitToLead = pong.fitToLead();

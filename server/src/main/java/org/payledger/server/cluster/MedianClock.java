@@ -91,12 +91,13 @@ public final class MedianClock {
     }
 
     /**
-     * How far the truth may be beyond a date that {@link #microsFor} has just given. Of an even number of known clocks, the
-     * later half may be the right one. The result is negated if it rests on that half alone.
+     * How far the truth may be beyond a date that {@link #microsFor} has just given. While some clocks are unknown, the
+     * later of the known may be the right ones. The result is negated if it rests on those alone.
      */
     public long doubtedMicros(List<Integer> nodes, long dateMicros) {
         long[] times = known(nodes, ownMicros());
-        long tied = times.length > 0 && times.length % 2 == 0 ? times[times.length / 2] - dateMicros : 0;
+        int latest = Math.min(times.length - 1, nodes.size() / 2);
+        long tied = latest > (times.length - 1) / 2 ? times[latest] - dateMicros : 0;
         long jumped = jumpedBeyond(nodes, dateMicros);
         if (tied > Math.max(0, jumped) + LEAST_DOUBTED_MICROS) return -tied;
         return jumped > LEAST_DOUBTED_MICROS ? jumped : 0;

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -40,6 +41,7 @@ public final class Hosts implements Sightings {
     private final MeterRegistry registry;
     private final DigestPeers digests;
     private final Map<Integer, ShardHost> open = new ConcurrentSkipListMap<>();
+    private volatile IntConsumer sightingAsker = _ -> {};
 
     /** Takes over the consensus, and closes it in the end. */
     public Hosts(NodeDirectory directory, Consensus consensus, Storage storage, ShardHost.Clock clock,
@@ -76,11 +78,16 @@ public final class Hosts implements Sightings {
     }
 
     @Override
-    public void heard(int node, List<Sighting> theirs) {
+    public void heard(int node, List<Sighting> theirs, long roundTripNanos) {
         for (Sighting sighting : theirs) {
             ShardHost host = open.get(sighting.shard());
-            if (host != null) host.heard(node, sighting);
+            if (host != null) host.heard(node, sighting, roundTripNanos);
         }
+    }
+
+    @Override
+    public void askWith(IntConsumer asker) {
+        sightingAsker = asker;
     }
 
     /** See {@link Consensus#found(int, List, boolean)}. */
@@ -104,6 +111,7 @@ public final class Hosts implements Sightings {
         gauge(host, "index.bytes", "Memory for the store's filters and indexes", it -> it.usage().indexBytes());
         gauge(host, "resident.bytes", "Memory for the tables that are held whole", it -> it.usage().residentBytes());
         gauge(host, "buffer.bytes", "Memory for the store's recent writes", it -> it.usage().bufferBytes());
+        host.askWith(node -> sightingAsker.accept(node));
         open.put(shard, host);
         shareCaches();
         return host;

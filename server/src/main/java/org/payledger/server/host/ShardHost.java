@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
@@ -58,7 +59,6 @@ public final class ShardHost {
     private final Clock clock;
     private final IntSupplier clusterVersion;
     private final Timekeeper timekeeper;
-    private final Outages outages = new Outages();
     private final ReadAhead readAhead;
     private final Proposals proposals;
     private final List<CompletableFuture<Boolean>> awaitingLeadership = new ArrayList<>();
@@ -72,6 +72,7 @@ public final class ShardHost {
     private final SoundTime soundTime = new SoundTime(() -> replica().status());
     private volatile long cacheBytes = Long.MAX_VALUE;
     private volatile long peerFullUntilNanos;
+    private volatile IntConsumer sightingAsker = _ -> {};
     private volatile long lagMicros;
     private volatile boolean suspect;
 
@@ -200,10 +201,6 @@ public final class ShardHost {
         return Optional.ofNullable(state.ifOpen()).map(open -> open.store().usage()).orElse(new StoreUsage(0, 0, 0, 0));
     }
 
-    public Outages outages() {
-        return outages;
-    }
-
     /** See {@link Shard#lagMicros}. */
     public long lagMicros() {
         return lagMicros;
@@ -215,8 +212,12 @@ public final class ShardHost {
         return own != null && state.isOutOfMemory() ? own.whileOutOfMemory() : own;
     }
 
-    void heard(int node, Sighting theirs) {
-        timekeeper.heard(node, theirs, loop.nanoTime() / 1000);
+    void askWith(IntConsumer asker) {
+        sightingAsker = asker;
+    }
+
+    void heard(int node, Sighting theirs, long roundTripNanos) {
+        timekeeper.heard(theirs, roundTripNanos / 1000, loop.nanoTime() / 1000);
         if (theirs.outOfMemory() && replica.status().members().contains(node))
             peerFullUntilNanos = loop.nanoTime() + PEER_FULL_NANOS;
     }
@@ -416,11 +417,9 @@ public final class ShardHost {
             try {
                 Shard shard = state.get().shard();
                 Batch batch = Batch.decode(entry);
-                if (callers == null && batch.stopwatch() != null) {
-                    timekeeper.follow(batch.stopwatch(), batch.clockMicros(), loop.nanoTime() / 1000,
-                            loop.wallMicros());
-                }
-                timekeeper.applied(batch.stopwatch());
+                if (callers == null && batch.stopwatch() != null)
+                    timekeeper.follow(batch.stopwatch(), batch.clockMicros(), loop.nanoTime() / 1000);
+                if (timekeeper.applied(batch.stopwatch())) replica.status().members().forEach(sightingAsker::accept);
                 crossCheck.compare(batch.digestTime(), batch.digest());
                 shard.limitCache(cacheBytes);
                 batch.beginOn(shard);
@@ -430,9 +429,6 @@ public final class ShardHost {
                 shard.end();
                 crossCheck.add(shard.clock(), shard.digest());
                 soundTime.applied(index, batch, shard);
-                long now = loop.nanoTime() / 1000;
-                if (outages.applied(batch.stopwatch(), shard.moment(), now, timekeeper.ageOfLast(now)))
-                    timekeeper.forgetAge();
                 lagMicros = shard.lagMicros();
                 merges.look(state.get().store(), loop.nanoTime());
                 long replyHash = opinions.applied(shard);

@@ -1,6 +1,7 @@
 package org.payledger.server.host;
 
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /** How neighbours tell each other the time that their replicas have seen pass, for the next leader's stopwatch. */
 public interface Sightings {
@@ -12,10 +13,16 @@ public interface Sightings {
         }
 
         @Override
-        public void heard(int node, List<Sighting> theirs) {}
+        public void heard(int node, List<Sighting> theirs, long roundTripNanos) {}
+
+        @Override
+        public void askWith(IntConsumer asker) {}
     };
 
     List<Sighting> own();
 
-    void heard(int node, List<Sighting> theirs);
+    void heard(int node, List<Sighting> theirs, long roundTripNanos);
+
+    /** Gives the replicas a way to have a node asked at once, from any thread. */
+    void askWith(IntConsumer asker);
 }

@@ -1,47 +1,54 @@
 package org.payledger.server.host;
 
-import java.util.Comparator;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.shard.Stopwatch;
 
 /**
- * Reads the stopwatch for one replica's log entries. A new leader carries on from the last entry, with the most time
- * that any replica saw pass since it was written, so an election counts even if the winner was paused or restarted.
- * Beyond what it saw itself after applying that entry, it counts no more than the date has moved, so a monotonic clock
- * that runs fast gains nothing. It reads no clock itself. Thread-safe.
+ * One replica's copy of its shard's stopwatch. Within a <b>run</b> the stopwatch keeps real time, to within a round trip,
+ * whoever leads. So a replica carries a run on only if it is <b>in step</b>: it has led in that run, or has had a prompt
+ * answer from a replica that is in step. Log entries alone are not enough, since it cannot tell how old they are. Any
+ * other leader starts a new run, and what anyone saw of the old one then counts no more. No date decides anything here.
+ * It reads no clock itself. Thread-safe.
  */
 final class Timekeeper {
     /** A leader writes every second, so a longer step is an outage, or a monotonic clock that has jumped after all. */
     private static final long LONGEST_STEP_MICROS = TimeUnit.MINUTES.toMicros(1);
     private static final long RECENT_MICROS = TimeUnit.SECONDS.toMicros(1);
+    private static final long PROMPT_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
+    /** A follower leaves out this part of what it sees pass, so that a monotonic clock that runs fast gains nothing. */
+    private static final int DRIFT = 1000;
 
-    /** An entry that was already {@code ageMicros} old when this replica's monotonic clock read {@code atMicros}. */
-    private record Noted(Stopwatch reading, long dateMicros, long ageMicros, long atMicros) {
+    /**
+     * The stopwatch had reached {@code micros} when this replica's monotonic clock read {@code atMicros}.
+     *
+     * @param written the latest reading that is known to have been taken for an entry, whose date was {@code dateMicros}
+     * @param own whether this replica took it
+     */
+    private record Step(Stopwatch written, long dateMicros, long micros, long atMicros, boolean own) {
+        long microsAt(long nowMicros) {
+            long passed = nowMicros - atMicros;
+            return micros + (own ? passed : passed - passed / DRIFT);
+        }
+
         long ageAt(long nowMicros) {
-            return ageMicros + nowMicros - atMicros;
+            return microsAt(nowMicros) - written.micros();
         }
 
-        long stopwatchAt(long nowMicros) {
-            return reading.micros() + ageAt(nowMicros);
-        }
-
-        /** How much further the date moved than the stopwatch, up to a later entry. That may have been an outage. */
-        long unseenUntil(Noted later) {
-            long logged = later.reading.micros() - reading.micros();
-            return logged > 0 ? Math.max(0, later.dateMicros - dateMicros - logged) : 0;
+        /** With news of another replica's entry of this run, and the stopwatch as it is known now. */
+        Step with(Stopwatch reading, long itsDateMicros, long known, long nowMicros) {
+            return reading.micros() > written.micros()
+                    ? new Step(reading, itsDateMicros, known, nowMicros, false)
+                    : new Step(written, dateMicros, known, nowMicros, false);
         }
     }
 
     private final int shard;
     private final LongSupplier random;
-    private final Map<Integer, Noted> peers = new TreeMap<>();
-    private @Nullable Noted last;
+    /** Null unless this replica is in step. */
+    private @Nullable Step step;
     private @Nullable Stopwatch applied;
-    private boolean wroteLast;
 
     Timekeeper(int shard, LongSupplier random) {
         this.shard = shard;
@@ -49,68 +56,69 @@ final class Timekeeper {
     }
 
     /** Notes an entry that this replica applies, perhaps long after it was written, and did not propose as the present leader. */
-    synchronized void follow(Stopwatch reading, long writtenDateMicros, long nowMicros, long dateMicros) {
-        long age = last == null || last.reading.run() != reading.run()
-                ? 0
-                : Math.min(last.stopwatchAt(nowMicros) - reading.micros(),
-                        dateMicros - writtenDateMicros);
-        last = new Noted(reading, writtenDateMicros, Math.max(0, age), nowMicros);
-        wroteLast = false;
+    synchronized void follow(Stopwatch reading, long dateMicros, long nowMicros) {
+        Step known = stepAt(nowMicros);
+        if (known == null) return;
+        if (known.written.run() == reading.run())
+            step = known.with(reading, dateMicros, Math.max(reading.micros(), known.microsAt(nowMicros)), nowMicros);
+        else if (known.own) step = null;
     }
 
-    /** Part of the last entry's age may have passed before it was written, and must not age what came since. */
-    synchronized void forgetAge() {
-        if (last != null) last = new Noted(last.reading, last.dateMicros, 0, last.atMicros);
-    }
-
-    /** Notes that an entry has been applied, whoever proposed it. */
-    synchronized void applied(@Nullable Stopwatch reading) {
+    /** Notes that an entry has been applied, whoever proposed it. Returns whether it begins a run that is unknown here. */
+    synchronized boolean applied(@Nullable Stopwatch reading) {
+        boolean isNew = reading != null && !isOfTheLog(reading)
+                && (step == null || step.written.run() != reading.run());
         applied = reading;
+        return isNew;
     }
 
     /** Whether the last entry that was applied is known to have been written within a second. */
     synchronized boolean isStateRecent(long nowMicros) {
-        return wroteLast && last != null && applied != null && applied.run() == last.reading.run()
-                && last.stopwatchAt(nowMicros) - applied.micros() <= RECENT_MICROS;
+        return step != null && step.own && applied != null && isOfTheLog(step.written)
+                && step.microsAt(nowMicros) - applied.micros() <= RECENT_MICROS;
     }
 
-    /** How much time this replica has seen pass since the last entry was written. */
-    synchronized long ageOfLast(long nowMicros) {
-        return last == null ? 0 : last.ageAt(nowMicros);
-    }
-
-    /** What this replica can tell the others. It never passes on what they told it. */
+    /** What this replica can tell the others, if it is in step. */
     synchronized @Nullable Sighting sighting(long nowMicros) {
-        return last == null ? null : new Sighting(shard, last.reading, last.dateMicros, last.ageAt(nowMicros));
+        Step known = stepAt(nowMicros);
+        return known == null
+                ? null
+                : new Sighting(shard, known.written, known.dateMicros, known.ageAt(nowMicros), false,
+                        known.own ? Sighting.Role.WRITER : Sighting.Role.FOLLOWER);
     }
 
-    synchronized void heard(int node, Sighting theirs, long nowMicros) {
-        peers.put(node, new Noted(theirs.reading(), theirs.dateMicros(), theirs.ageMicros(), nowMicros));
+    synchronized void heard(Sighting theirs, long roundTripMicros, long nowMicros) {
+        Step known = stepAt(nowMicros);
+        Stopwatch reading = theirs.reading();
+        long least = reading.micros() + theirs.ageMicros();
+        if (known != null && known.written.run() == reading.run()) {
+            long beyond = reading.micros() - known.written.micros();
+            if (known.own && beyond <= 0) return;
+            // The latest leader's stopwatch is the shard's, so its word also takes back what has run ahead.
+            long most = !theirs.isSecondHand() && beyond >= 0 ? least + roundTripMicros : Long.MAX_VALUE;
+            step = known.with(reading, theirs.dateMicros(), Math.max(least, Math.min(known.microsAt(nowMicros), most)),
+                    nowMicros);
+        } else if (roundTripMicros <= PROMPT_MICROS && (known == null || !(known.own || isOfTheLog(known.written)))) {
+            step = new Step(reading, theirs.dateMicros(), least, nowMicros, false);
+            if (applied != null) follow(applied, theirs.dateMicros(), nowMicros);
+        }
     }
 
     synchronized Stopwatch read(long nowMicros, long dateMicros) {
-        Stopwatch next = carriedOn(nowMicros, dateMicros);
-        if (next == null) next = new Stopwatch(random.getAsLong(), 0);
-        last = new Noted(next, dateMicros, 0, nowMicros);
-        wroteLast = true;
+        Step known = stepAt(nowMicros);
+        Stopwatch next = known == null
+                ? new Stopwatch(random.getAsLong(), 0)
+                : new Stopwatch(known.written.run(), Math.max(known.written.micros(), known.microsAt(nowMicros)));
+        step = new Step(next, dateMicros, next.micros(), nowMicros, true);
         return next;
     }
 
-    private @Nullable Stopwatch carriedOn(long nowMicros, long dateMicros) {
-        // A replica that starts from a checkpoint may have applied no entry.
-        Noted from = last != null
-                ? last
-                : peers.values().stream().max(Comparator.comparingLong(Noted::dateMicros)).orElse(null);
-        if (from == null || nowMicros < from.atMicros) return null;
-        long micros = from.reading.micros() + nowMicros - from.atMicros;
-        if (!wroteLast) {
-            long seen = from.stopwatchAt(nowMicros);
-            for (Noted peer : peers.values()) {
-                if (peer.reading.run() == from.reading.run())
-                    seen = Math.max(seen, peer.stopwatchAt(nowMicros) - peer.unseenUntil(from));
-            }
-            micros = Math.max(micros, Math.min(seen, from.reading.micros() + dateMicros - from.dateMicros));
-        }
-        return micros - from.reading.micros() > LONGEST_STEP_MICROS ? null : new Stopwatch(from.reading.run(), micros);
+    private @Nullable Step stepAt(long nowMicros) {
+        if (step != null && Math.abs(step.ageAt(nowMicros)) > LONGEST_STEP_MICROS) step = null;
+        return step;
+    }
+
+    private boolean isOfTheLog(Stopwatch reading) {
+        return applied != null && applied.run() == reading.run();
     }
 }

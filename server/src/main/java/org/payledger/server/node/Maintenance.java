@@ -13,7 +13,6 @@ import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.MedianClock;
 import org.payledger.server.host.Hosts;
-import org.payledger.server.host.Outages;
 import org.payledger.server.host.ShardHost;
 
 /** The timed work of this node's replicas: the ledger's own on leaders, and checkpoints when the log grows slowly. */
@@ -68,16 +67,8 @@ final class Maintenance implements AutoCloseable {
         }
     }
 
-    /** If that fails, the next sweep tries again. */
-    private void tellOfOutage(ShardHost host) {
-        Outages.Mark mark = host.outages().untold();
-        if (mark == null || !host.replica().status().caughtUp()) return;
-        gateway.witness(host.number(), mark.wordAt(loop.nanoTime() / 1000)).thenRun(() -> host.outages().told(mark));
-    }
-
     private void sweep() {
         followLastingJump();
-        hosts.all().forEach(this::tellOfOutage);
         // A shard that has yet to be given slots has nothing to tend, and no time until another shard's reaches it.
         int inUse = maps.current().slotsAfterMove().shards();
         for (ShardHost host : hosts.all()) {

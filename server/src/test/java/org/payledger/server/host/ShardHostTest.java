@@ -101,10 +101,10 @@ class ShardHostTest {
     @Test
     void newWorkIsRefusedWhileAMemberHasNoMemoryForIt() {
         byte[] tick = frame(Frames.COMMANDS, new Command.Tick());
-        Sighting full = new Sighting(0, new Stopwatch(1, 0), 0, 0).whileOutOfMemory();
-        host.heard(7, full);
+        Sighting full = new Sighting(0, new Stopwatch(1, 0), 0, 0, true, null);
+        host.heard(7, full, 0);
         assertThat(submit(Access.START, tick)).as("node 7 is no member").isInstanceOf(Reply.Status.class);
-        host.heard(0, full);
+        host.heard(0, full, 0);
         assertThat(submit(Access.START, tick)).isEqualTo(Caller.Refusal.OVERLOADED);
         assertThat(submit(Access.FINISH, tick)).isInstanceOf(Reply.Status.class);
         simulation.scheduler().runFor(Duration.ofSeconds(3));

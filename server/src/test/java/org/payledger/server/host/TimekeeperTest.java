@@ -2,65 +2,113 @@ package org.payledger.server.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.shard.Stopwatch;
 
+/** The log's run is 3, and the first that this replica starts is 7. */
 class TimekeeperTest {
+    private static final long SECOND = 1_000_000;
+
+    private final Timekeeper keeper = new Timekeeper(0, new AtomicLong(7)::getAndIncrement);
+
     @Test
-    void vouchesOnlyForShortSteps() {
-        Timekeeper keeper = new Timekeeper(0, new AtomicLong(7)::getAndIncrement);
+    void aLeaderVouchesOnlyForShortSteps() {
         keeper.read(-5, 0);
-        assertThat(keeper.read(2_000_000 - 5, 0)).isEqualTo(new Stopwatch(7, 2_000_000));
+        assertThat(keeper.read(2 * SECOND - 5, 0)).isEqualTo(new Stopwatch(7, 2 * SECOND));
         assertThat(keeper.read(TimeUnit.DAYS.toMicros(365), 0).run()).isNotEqualTo(7);
     }
 
     @Test
     void aNewLeaderCarriesOnFromTheLastEntryThatItApplied() {
-        Timekeeper keeper = new Timekeeper(0, () -> 7);
-        keeper.follow(new Stopwatch(3, 900), 0, 5_000, 0);
-        assertThat(keeper.read(6_000, 0)).isEqualTo(new Stopwatch(3, 1_900));
+        keeper.heard(ofLeader(3, 0), 0, 4_900);
+        apply(3, 900, 5_000);
+        assertThat(keeper.read(5_500, 0)).isEqualTo(new Stopwatch(3, 1_400));
     }
 
     @Test
     void anEntryThatIsAppliedLateLosesNoTime() {
-        Timekeeper keeper = new Timekeeper(0, () -> 7);
-        keeper.follow(new Stopwatch(3, 900), 50_000, 5_000, 50_000);
-        keeper.follow(new Stopwatch(3, 1_000), 50_100, 25_000, 70_000);
-        assertThat(keeper.read(26_000, 71_000)).isEqualTo(new Stopwatch(3, 21_900));
+        keeper.heard(ofLeader(3, 0), 0, 0);
+        apply(3, 100, 20 * SECOND);
+        assertThat(keeper.read(20 * SECOND, 0)).isEqualTo(new Stopwatch(3, 19_980_000));
     }
 
     @Test
     void aReplicaThatHasAppliedNothingCarriesOnFromWhatAnotherSaw() {
-        Timekeeper keeper = new Timekeeper(0, () -> 7);
-        keeper.heard(1, new Sighting(0, new Stopwatch(3, 900), 50_000, 4_000), 100);
-        assertThat(keeper.read(600, 54_500)).isEqualTo(new Stopwatch(3, 5_400));
+        keeper.heard(ofFollower(3, 900, 4_000), 0, 100);
+        assertThat(keeper.read(600, 0)).isEqualTo(new Stopwatch(3, 5_400));
     }
 
     @Test
-    void aPeerCannotAddMoreTimeThanTheDateHasMoved() {
-        Timekeeper keeper = new Timekeeper(0, () -> 7);
-        keeper.heard(1, new Sighting(0, new Stopwatch(3, 0), 0, 900_000), 0);
-        keeper.heard(2, new Sighting(0, new Stopwatch(4, 900_000), 0, 0), 0);
-        keeper.follow(new Stopwatch(3, 900), 50_000, 5_000, 50_000);
-        assertThat(keeper.read(6_000, 52_000)).isEqualTo(new Stopwatch(3, 2_900));
+    void aReplicaThatHasOnlyItsLogStartsANewRun() {
+        apply(3, 900, 0);
+        assertThat(keeper.sighting(0)).isNull();
+        assertThat(keeper.read(500, 0)).isEqualTo(new Stopwatch(7, 0));
     }
 
-    /** The peer saw 4,000 pass before the last entry, which the log took for a leap. */
     @Test
-    void whatAPeerSawBeforeTheLastEntryIsNotAddedAfterIt() {
-        Timekeeper keeper = new Timekeeper(0, () -> 7);
-        keeper.follow(new Stopwatch(3, 900), 54_900, 5_000, 54_900);
-        keeper.heard(1, new Sighting(0, new Stopwatch(3, 0), 50_000, 5_100), 5_000);
-        assertThat(keeper.read(6_000, 9_000_000)).isEqualTo(new Stopwatch(3, 2_100));
+    void anAnswerThatWasHeldUpPutsNoReplicaInStep() {
+        keeper.heard(ofLeader(3, 900), 4 * SECOND, 0);
+        assertThat(keeper.read(0, 0).run()).isEqualTo(7);
+    }
+
+    @Test
+    void anOutageThatTheLogLeftOutIsNotAddedByALaterLeader() {
+        apply(3, 900, 0);
+        keeper.heard(ofFollower(3, 900, 10 * SECOND), 0, 0);
+        apply(4, 0, 100);
+        keeper.heard(ofLeader(4, 200), 0, 200);
+        keeper.heard(ofFollower(3, 900, 10 * SECOND), 0, 300);
+        assertThat(keeper.read(500, 0)).isEqualTo(new Stopwatch(4, 500));
+    }
+
+    @Test
+    void theLeadersWordTakesBackAJumpOfAFollowersMonotonicClock() {
+        keeper.heard(ofLeader(3, 0), 0, 0);
+        keeper.heard(ofLeader(3, 500), 100, 30 * SECOND);
+        assertThat(keeper.read(30 * SECOND, 0)).isEqualTo(new Stopwatch(3, 600));
+    }
+
+    @Test
+    void aFollowersWordTakesBackNothing() {
+        keeper.heard(ofLeader(3, 0), 0, 0);
+        keeper.heard(ofFollower(3, 0, 100), 0, 900);
+        assertThat(keeper.read(900, 0)).isEqualTo(new Stopwatch(3, 900));
+    }
+
+    @Test
+    void aLeadersStopwatchIgnoresItsFollowers() {
+        keeper.read(0, 0);
+        keeper.heard(ofFollower(7, 0, 30 * SECOND), 0, 100);
+        keeper.heard(ofFollower(3, 900, 0), 0, 100);
+        assertThat(keeper.read(500, 0)).isEqualTo(new Stopwatch(7, 500));
+    }
+
+    @Test
+    void aReplicaThatHasHeardNothingForAMinuteIsOutOfStep() {
+        keeper.heard(ofLeader(3, 0), 0, 0);
+        assertThat(Objects.requireNonNull(keeper.sighting(59 * SECOND)).isSecondHand()).isTrue();
+        assertThat(keeper.sighting(61 * SECOND)).isNull();
     }
 
     @Test
     void aDateThatJumpsAddsNoTimeThatNoReplicaSaw() {
-        Timekeeper keeper = new Timekeeper(0, () -> 7);
-        keeper.follow(new Stopwatch(3, 900), 50_000, 5_000, 50_000);
-        keeper.heard(1, new Sighting(0, new Stopwatch(3, 900), 50_000, 200), 5_000);
-        assertThat(keeper.read(6_000, 9_000_000)).isEqualTo(new Stopwatch(3, 2_100));
+        keeper.heard(ofFollower(3, 900, 200), 0, 5_000);
+        assertThat(keeper.read(5_500, 9 * SECOND)).isEqualTo(new Stopwatch(3, 1_600));
+    }
+
+    private void apply(long run, long micros, long nowMicros) {
+        keeper.follow(new Stopwatch(run, micros), 0, nowMicros);
+        keeper.applied(new Stopwatch(run, micros));
+    }
+
+    private static Sighting ofLeader(long run, long micros) {
+        return new Sighting(0, new Stopwatch(run, micros), 0, 0, false, Sighting.Role.WRITER);
+    }
+
+    private static Sighting ofFollower(long run, long micros, long ageMicros) {
+        return new Sighting(0, new Stopwatch(run, micros), 0, ageMicros, false, Sighting.Role.FOLLOWER);
     }
 }

@@ -24,6 +24,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.runtime.Loop;
 import org.payledger.simulator.Scheduler;
+import org.payledger.tools.chaos.history.HiddenStop;
 import org.payledger.tools.chaos.history.Rules;
 import org.payledger.tools.chaos.load.Population;
 
@@ -124,11 +125,11 @@ final class BareShards implements SimulatedLedger {
         }
     }
 
-    static Rules rulesOf(LedgerRules rules, Duration allowance, boolean clocksGoBack) {
+    static Rules rulesOf(LedgerRules rules, Duration allowance, List<HiddenStop> hiddenStops) {
         LongFunction<Duration> time = micros -> Collections
                 .min(List.of(Duration.of(micros, ChronoUnit.MICROS), LONGEST_SETTING));
         return new Rules(time.apply(rules.windowMicros()), time.apply(rules.retentionMicros()),
-                time.apply(rules.pendingMicros()), allowance, clocksGoBack);
+                time.apply(rules.pendingMicros()), allowance, hiddenStops);
     }
 
     Gateway anyGateway() {
@@ -198,7 +199,7 @@ final class BareShards implements SimulatedLedger {
 
     @Override
     public Rules rules() {
-        return rulesOf(plan.rules(), plan.allowance(), false);
+        return rulesOf(plan.rules(), plan.allowance(), List.of());
     }
 
     @Override

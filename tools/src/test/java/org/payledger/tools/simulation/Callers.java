@@ -78,6 +78,7 @@ final class Callers implements Caller {
                 return;
             }
             if (reply.unknown() && !call.single) {
+                voidIfInDoubt(call.operation, reply, call.attempts);
                 long ceilingMillis = Math.min(1000, 20L << Math.min(call.attempts, 10));
                 scheduler.after(Duration.ofMillis(random.nextLong(ceilingMillis)), () -> attempt(List.of(call)));
                 return;

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
@@ -24,11 +23,13 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Tracked;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.Simulation;
 
 /** What outages and wrong clocks do to the time of whole nodes' shards, and so to their holds. */
 final class LedgerTimeTest {
+    private static final String IN_DOUBT = "the clocks have jumped past the hold's expiry time";
     private static final int HOLD_SECONDS = 100;
     /** It outlasts the ten minutes for which nodes doubt a jump. */
     private static final int LONG_HOLD_SECONDS = 700;
@@ -76,26 +77,26 @@ final class LedgerTimeTest {
     }
 
     @Test
-    void soDoesOneThatIsElectedWhileThatReplicaIsCutOff() {
+    void anOutageThatOnlyACutOffReplicaSawMakesAHoldWait() {
         Cluster cluster = started(Plan.calm());
         long expiry = placeHold(cluster);
         restartTwoWhileTheThirdIsCutOff(cluster);
         simulation.network().heal();
-        assertHoldEndsAt(cluster, expiry);
+        assertHoldWaitsFrom(cluster, expiry, 1);
     }
 
     @Test
-    void thatReplicaTellsOfEveryOutageThatItSaw() {
+    void outagesThatOnlyACutOffReplicaSawAddUp() {
         Cluster cluster = started(Plan.calm());
         long expiry = placeHold(cluster);
         for (int round = 0; round < 3; round++)
             restartTwoWhileTheThirdIsCutOff(cluster);
         simulation.network().heal();
-        assertHoldEndsAt(cluster, expiry);
+        assertHoldWaitsFrom(cluster, expiry, 3);
     }
 
     @Test
-    void itIsHeardThoughLedgerTimeOnceRanSlow() {
+    void anUnseenOutageMakesAHoldWaitThoughLedgerTimeOnceRanSlow() {
         Cluster cluster = started(Plan.calm());
         openAccounts(cluster);
         shiftClocksAndWait(cluster, -3);
@@ -103,21 +104,19 @@ final class LedgerTimeTest {
         long expiry = placeHold(cluster);
         restartTwoWhileTheThirdIsCutOff(cluster);
         simulation.network().heal();
-        assertHoldEndsAt(cluster, expiry);
+        assertHoldWaitsFrom(cluster, expiry, 1);
     }
 
     @Test
-    @ExpectedToFail(value = "to the two that run, this is a restart with clocks that are ahead", withExceptions = AssertionError.class)
-    void whileThatReplicaStaysAwayAHoldEndsOnTime() {
+    void anUnseenOutageMakesAHoldWaitWhileTheThirdReplicaStaysAway() {
         Cluster cluster = started(Plan.calm());
         long expiry = placeHold(cluster);
         restartTwoWhileTheThirdIsCutOff(cluster);
-        assertHoldEndsAt(cluster, expiry);
+        assertHoldWaitsFrom(cluster, expiry, 1);
     }
 
-    /** It applies the entries from before the outage only afterwards. */
     @Test
-    void soDoesOneWhoseWitnessWasBehindBeforeTheOutage() {
+    void anUnseenOutageMakesAHoldWaitIfTheThirdReplicaWasBehindBeforeIt() {
         Cluster cluster = started(Plan.calm());
         long expiry = placeHold(cluster);
         cluster.scheduler.runFor(Duration.ofSeconds(2));
@@ -125,12 +124,11 @@ final class LedgerTimeTest {
         cluster.scheduler.runFor(Duration.ofSeconds(3));
         restartTwoWhileTheThirdIsCutOff(cluster);
         simulation.network().heal();
-        assertHoldEndsAt(cluster, expiry);
+        assertHoldWaitsFrom(cluster, expiry, 1);
     }
 
-    /** The third replica saw less pass than the leap, so the hold has all of its time. */
     @Test
-    void thatReplicaVouchesForNoMoreThanItSaw() {
+    void anOutageWithAStepOfTheClocksEndsNoHoldEarly() {
         Cluster cluster = started(Plan.calm());
         long expiry = placeHold(cluster);
         List.of(0, 1).forEach(id -> cluster.machine(id).kill());
@@ -141,11 +139,11 @@ final class LedgerTimeTest {
         cluster.scheduler.runFor(Duration.ofSeconds(10));
         assertThat(cluster.leadersOf(0)).containsAnyOf(0, 1);
         simulation.network().heal();
-        assertHoldEndsAt(cluster, expiry);
+        assertHoldWaitsFrom(cluster, expiry, 1);
     }
 
     @Test
-    void whileThatReplicaStaysAwayNoDebitIsRefusedForAHoldThatMayHaveExpired() {
+    void afterAnUnseenOutageNoDebitIsRefusedForAHoldThatMayHaveExpired() {
         Cluster cluster = started(Plan.calm());
         long expiry = placeHold(cluster);
         restartTwoWhileTheThirdIsCutOff(cluster);
@@ -170,7 +168,7 @@ final class LedgerTimeTest {
         restartTwoWhileTheThirdIsCutOff(cluster);
         cluster.scheduler.runFor(Duration.ofNanos(expiry - cluster.scheduler.nowNanos()).plusMillis(100));
         assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("capture", capture)))
-                .hasMessage("the clocks have jumped past the hold's expiry time");
+                .hasMessage(IN_DOUBT);
     }
 
     @Test
@@ -187,25 +185,25 @@ final class LedgerTimeTest {
         cluster.ids().forEach(cluster::start);
         cluster.demand("a cluster that is well", cluster::isWell);
         assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("late capture", late)))
-                .hasMessage("the clocks have jumped past the hold's expiry time");
+                .hasMessage(IN_DOUBT);
     }
 
     /** The clocks have gone back 2 s, so they reach the hold's expiry time that much later. */
     @Test
-    void andThoughItRanSlowDuringTheOutage() {
+    void clocksThatGoBackAfterAnUnseenOutageDoNotHideIt() {
         Cluster cluster = started(Plan.calm());
         long expiry = placeHold(cluster);
         restartTwoWhileTheThirdIsCutOff(cluster);
         shiftClocks(cluster, Duration.ofSeconds(-2));
         cluster.scheduler.runFor(Duration.ofSeconds(2));
         simulation.network().heal();
-        assertHoldEndsAt(cluster, expiry + Duration.ofSeconds(2).toNanos());
+        assertHoldWaitsFrom(cluster, expiry, 1);
     }
 
     /** The stop makes no leap until the clocks are put right. */
     @ParameterizedTest
     @CsvSource({"20, false", "20, true", "3600, false", "3600, true"})
-    void andThoughClocksThatWereBehindHidTheOutage(int secondsBehind, boolean rightBeforeItsReturn) {
+    void clocksThatAreBehindHideNoOutage(int secondsBehind, boolean rightBeforeItsReturn) {
         Cluster cluster = started(Plan.calm());
         long expiry = placeHold(cluster, LONG_HOLD_SECONDS);
         shiftClocksAndWait(cluster, -secondsBehind);
@@ -214,13 +212,12 @@ final class LedgerTimeTest {
         simulation.network().heal();
         cluster.scheduler.runFor(Duration.ofSeconds(10));
         if (!rightBeforeItsReturn) shiftClocksAndWait(cluster, secondsBehind);
-        assertHoldEndsAt(cluster, expiry);
+        assertHoldWaitsFrom(cluster, expiry, 1);
     }
 
-    /** Its own date then says nothing of how old the entries are that it has missed. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void andThoughTheClocksWentBackWhileItWasBehind(boolean beforeTheOutage) {
+    void clocksThatGoBackWhileAReplicaIsCutOffHideNoOutage(boolean beforeTheOutage) {
         Cluster cluster = started(Plan.calm());
         long expiry = placeHold(cluster, LONG_HOLD_SECONDS);
         List.of(0, 1).forEach(id -> simulation.network().cut(id, 2));
@@ -231,12 +228,12 @@ final class LedgerTimeTest {
         simulation.network().heal();
         cluster.scheduler.runFor(Duration.ofSeconds(10));
         shiftClocksAndWait(cluster, 3600);
-        assertHoldEndsAt(cluster, expiry);
+        assertHoldWaitsFrom(cluster, expiry, 1);
     }
 
     /** The hold lives through the leap that the stop makes in the end, but not through the stop. */
     @Test
-    void itsWordShortensNoHoldFromAfterAHiddenOutage() {
+    void aHiddenOutageShortensNoHoldFromAfterIt() {
         Cluster cluster = started(Plan.calm());
         openAccounts(cluster);
         shiftClocksAndWait(cluster, -20);
@@ -267,7 +264,7 @@ final class LedgerTimeTest {
     }
 
     @Test
-    void norIsAStopTakenForProofOfAClockThatIsAheadByAsMuch() {
+    void aStopIsNotTakenForProofOfAClockThatIsAheadByAsMuch() {
         Cluster cluster = withTwoClocksApartBy(Duration.ofSeconds(5));
         Order late = captureOf(cluster, "late", 20);
         long expiry = cluster.scheduler.nowNanos() + Duration.ofSeconds(20).toNanos();
@@ -279,7 +276,7 @@ final class LedgerTimeTest {
         cluster.start(2);
         cluster.scheduler.runFor(Duration.ofNanos(expiry - cluster.scheduler.nowNanos()).plusMillis(100));
         assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("late capture", late)))
-                .hasMessage("the clocks have jumped past the hold's expiry time");
+                .hasMessage(IN_DOUBT);
     }
 
     @Test
@@ -363,7 +360,7 @@ final class LedgerTimeTest {
         Order capture = captureOf(cluster, "hold", HOLD_SECONDS);
         shiftClocks(cluster, Duration.ofHours(1));
         assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("capture", capture)))
-                .hasMessage("the clocks have jumped past the hold's expiry time");
+                .hasMessage(IN_DOUBT);
 
         shiftClocks(cluster, Duration.ofHours(-1));
         assertApplied(cluster, "capture", capture);
@@ -396,14 +393,14 @@ final class LedgerTimeTest {
         cluster.ids().forEach(cluster::start);
         cluster.demand("a cluster that is well", cluster::isWell);
         assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("capture", capture)))
-                .hasMessage("the clocks have jumped past the hold's expiry time");
+                .hasMessage(IN_DOUBT);
     }
 
     private Cluster started(Plan plan) {
         return started(new Cluster(simulation, plan, diary));
     }
 
-    private static Cluster started(Cluster cluster) {
+    static Cluster started(Cluster cluster) {
         cluster.ids().forEach(cluster::start);
         cluster.demand("a cluster that is well", cluster::isWell);
         return cluster;
@@ -454,18 +451,18 @@ final class LedgerTimeTest {
     }
 
     /** Places a hold, unless the key has already. */
-    private static Order captureOf(Cluster cluster, String key, long seconds) {
+    static Order captureOf(Cluster cluster, String key, long seconds) {
         Recorded hold = assertApplied(cluster, key, new Order.Hold("ann", "shop", 10, "USD", seconds, Metadata.NONE));
         return new Order.Capture(hold.id(), 10, 0, Metadata.NONE);
     }
 
-    private static Recorded assertApplied(Cluster cluster, String key, Order order) {
+    static Recorded assertApplied(Cluster cluster, String key, Order order) {
         Outcome<Recorded> outcome = call(cluster, gateway -> gateway.submit(key, order));
         assertThat(outcome).isInstanceOf(Outcome.Applied.class);
         return ((Outcome.Applied<Recorded>) outcome).value();
     }
 
-    private static void openAccounts(Cluster cluster) {
+    static void openAccounts(Cluster cluster) {
         call(cluster,
                 gateway -> gateway.createAccount(new AccountDefinition("ann", AccountKind.CUSTOMER, "USD", 10, 0)));
         call(cluster,
@@ -480,21 +477,48 @@ final class LedgerTimeTest {
         assertThat(held(cluster)).isZero();
     }
 
-    private static long held(Cluster cluster) {
+    /** After its real end the hold keeps its funds and is not captured, for no longer than some outages of under 7 s lasted. */
+    private static void assertHoldWaitsFrom(Cluster cluster, long expiryNanos, int outages) {
+        runUntil(cluster, expiryNanos - Duration.ofMillis(500).toNanos());
+        assertThat(held(cluster)).isEqualTo(10);
+        var hold = (Outcome.Applied<Tracked>) call(cluster, gateway -> gateway.findByKey("hold")).orElseThrow();
+        runUntil(cluster, expiryNanos + Duration.ofMillis(100).toNanos());
+        Order capture = new Order.Capture(hold.value().recorded().id(), 10, 0, Metadata.NONE);
+        Order debit = new Order.Transfer("ann", "shop", 10, "USD", Metadata.NONE);
+        assertThatThrownBy(() -> attempt(cluster, gateway -> gateway.submit("capture", capture)).join())
+                .hasMessageContaining(IN_DOUBT);
+        assertThatThrownBy(() -> attempt(cluster, gateway -> gateway.submit("debit", debit)).join())
+                .hasMessageContaining("the time is in doubt");
+        runUntil(cluster, expiryNanos + Duration.ofSeconds(7L * outages).toNanos());
+        assertThat(attempt(cluster, gateway -> gateway.submit("debit", debit)).join())
+                .isInstanceOf(Outcome.Applied.class);
+    }
+
+    static void runUntil(Cluster cluster, long nanos) {
+        cluster.scheduler.runFor(Duration.ofNanos(nanos - cluster.scheduler.nowNanos()));
+    }
+
+    static long held(Cluster cluster) {
         return call(cluster, gateway -> gateway.account("ann")).orElseThrow().held().longValueExact();
     }
 
     /** Tries for an answer, and at last throws why there is none. */
     private static <T> T call(Cluster cluster, Function<Gateway, CompletableFuture<T>> request) {
         for (int tries = 1;; tries++) {
-            var answer = new CompletableFuture<CompletableFuture<T>>();
-            cluster.running().getFirst().enter(cluster.scheduler.random(), gateway -> {
-                CompletableFuture<T> sent = request.apply(gateway);
-                sent.whenComplete((_, _) -> answer.complete(sent));
-            });
-            cluster.demand("an answer", answer::isDone);
-            if (tries == 20 || !answer.join().isCompletedExceptionally()) return answer.join().join();
+            CompletableFuture<T> answer = attempt(cluster, request);
+            if (tries == 20 || !answer.isCompletedExceptionally()) return answer.join();
             cluster.scheduler.runFor(Duration.ofMillis(100));
         }
+    }
+
+    /** Sends a request once, and waits until it is done. */
+    private static <T> CompletableFuture<T> attempt(Cluster cluster, Function<Gateway, CompletableFuture<T>> request) {
+        var answer = new CompletableFuture<CompletableFuture<T>>();
+        cluster.running().getFirst().enter(cluster.scheduler.random(), gateway -> {
+            CompletableFuture<T> sent = request.apply(gateway);
+            sent.whenComplete((_, _) -> answer.complete(sent));
+        });
+        cluster.demand("an answer", answer::isDone);
+        return answer.join();
     }
 }

@@ -26,7 +26,6 @@ final class UnfinalizedJanitorTest {
             script.runFor(5);
             cluster.demand("its first leader", () -> cluster.leadersOf(0).equals(List.of(witness)));
             var host = script.node(witness).hosts().iterator().next();
-            assertThat(host.outages().untold()).isNotNull();
             script.runFor(5);
             long before = host.soundMicros();
             script.runFor(10);

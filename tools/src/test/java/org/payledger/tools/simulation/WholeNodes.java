@@ -2,6 +2,8 @@ package org.payledger.tools.simulation;
 
 import static org.payledger.tools.chaos.history.Views.JSON;
 
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -10,7 +12,9 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.server.http.Lane;
+import org.payledger.simulator.Machine;
 import org.payledger.simulator.Scheduler;
+import org.payledger.tools.chaos.history.HiddenStop;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Reply;
 import org.payledger.tools.chaos.history.Rules;
@@ -19,6 +23,7 @@ import org.payledger.tools.chaos.load.Population;
 
 /** A cluster of production nodes, as its callers see it. */
 record WholeNodes(Cluster cluster) implements SimulatedLedger {
+    private static final Duration LONGEST_STOP = Duration.ofSeconds(30);
     private static final Reply OVERLOADED = new Reply(429, false,
             JSON.writeValueAsBytes(new Views.Problem("overloaded", true)));
 
@@ -39,9 +44,19 @@ record WholeNodes(Cluster cluster) implements SimulatedLedger {
 
     @Override
     public Rules rules() {
-        return BareShards.rulesOf(cluster.map().rules(), Rules.DEFAULTS.allowance(),
-                cluster.plan.faults().contains(Fault.UPGRADE)
-                        && cluster.plan.faults().stream().anyMatch(fault -> fault.name().contains("CLOCK")));
+        return BareShards.rulesOf(cluster.map().rules(), Rules.DEFAULTS.allowance(), hiddenStops());
+    }
+
+    /** A longer step back leaves the clocks earlier than before any stop, which the ledger must notice. */
+    private List<HiddenStop> hiddenStops() {
+        List<Machine> machines = cluster.ids().stream().map(cluster::machine).toList();
+        List<Machine.Shift> steps = machines.stream().flatMap(machine -> machine.shifts().stream())
+                .filter(shift -> shift.by().isNegative() && shift.by().abs().compareTo(LONGEST_STOP) < 0).toList();
+        return steps.stream().distinct()
+                .filter(shift -> Collections.frequency(steps, shift) > cluster.plan.replicas() / 2)
+                .filter(shift -> machines.stream().flatMap(machine -> machine.starts().stream().skip(1))
+                        .anyMatch(start -> Math.abs(start - shift.atNanos()) < LONGEST_STOP.toNanos()))
+                .map(shift -> new HiddenStop(shift.atNanos(), shift.by().abs())).toList();
     }
 
     @Override

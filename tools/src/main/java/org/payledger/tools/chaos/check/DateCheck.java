@@ -9,13 +9,12 @@ import org.payledger.tools.chaos.history.Views.Transaction;
 
 /** Ledger time never goes back, so a wrong clock that it had followed would show in each partition's last transaction. */
 public final class DateCheck {
-    /** Far more than healthy clocks differ by, and far less than the faults move them. */
-    private static final Duration ALLOWANCE = Duration.ofHours(1);
-
     private DateCheck() {}
 
+    /** @param now by the clock that has been furthest ahead, of those that ledger time may follow */
     public static void run(List<List<Transaction>> feed, Instant now, Findings findings) {
         feed.stream().filter(partition -> !partition.isEmpty()).map(List::getLast).forEach(last -> findings
-                .expect(DATES, last.time().isBefore(now.plus(ALLOWANCE)), () -> "it is " + now + ", but " + last));
+                .expect(DATES, last.time().isBefore(now.plus(EndingCheck.SKEW)),
+                        () -> "it is " + now + ", but " + last));
     }
 }

@@ -6,11 +6,13 @@ import static org.payledger.tools.chaos.check.Promise.HOLDS;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Journal.Commit;
 import org.payledger.tools.chaos.check.Outcomes.Outcome;
 import org.payledger.tools.chaos.history.Exchange;
+import org.payledger.tools.chaos.history.HiddenStop;
 import org.payledger.tools.chaos.history.Operation.Capture;
 import org.payledger.tools.chaos.history.Operation.PlaceHold;
 import org.payledger.tools.chaos.history.Operation.Reverse;
@@ -21,10 +23,11 @@ import org.payledger.tools.chaos.history.Window;
 /** Things that happen at most once to something else: the end of a hold, the reversal of a transaction. */
 final class EndingCheck {
     private static final Duration EXPIRY_ALLOWANCE = Duration.ofSeconds(30);
-    /** Clocks that were set back may hide some downtime from the ledger, but the faults never hide this much. */
-    private static final Duration WRONG_CLOCKS = Duration.ofHours(1);
+    /** What round trips and healthy clocks may leave uncertain of a hold's age. */
+    static final Duration SKEW = Duration.ofSeconds(1);
 
     private final Map<String, Commit> endings = new HashMap<>();
+    private final List<HiddenStop> hiddenStops;
     private final Jumps jumps;
     private final Lapses lapses;
     private final Findings findings;
@@ -32,7 +35,8 @@ final class EndingCheck {
     EndingCheck(Journal journal, Lapses lapses, Outcomes outcomes, Findings findings) {
         this.lapses = lapses;
         this.findings = findings;
-        jumps = new Jumps(journal, outcomes.rules);
+        jumps = new Jumps(journal);
+        hiddenStops = outcomes.rules.hiddenStops();
         for (Commit commit : journal.commits()) {
             String hold = Books.endedHold(commit);
             if (hold != null) holdEnded(commit, outcomes.byTransaction().get(hold));
@@ -70,12 +74,15 @@ final class EndingCheck {
         Duration life = Duration.ofSeconds(hold.expiresInSeconds());
         Duration mostRealAge = Duration.ofNanos(commit.window().end() - placed.window().start());
         Duration leastRealAge = Duration.ofNanos(commit.window().start() - placed.window().end());
+        Duration hidden = hiddenStops.stream()
+                .filter(stop -> placed.window().start() <= stop.at() && stop.at() <= commit.window().end())
+                .map(HiddenStop::length).reduce(Duration.ZERO, Duration::plus);
         boolean right = switch (commit.cause()) {
             case Capture capture -> capture.amount() <= hold.amount()
-                    && leastRealAge.compareTo(life.plus(WRONG_CLOCKS)) < 0
+                    && leastRealAge.compareTo(life.plus(hidden).plus(SKEW)) < 0
                     && (!time.isAfter(expires)
                             || jumps.leastAge(expires.minus(life), commit, leastRealAge, life).compareTo(life) <= 0);
-            case null -> !time.isBefore(expires) && mostRealAge.plus(EXPIRY_ALLOWANCE).compareTo(life) >= 0;
+            case null -> !time.isBefore(expires) && mostRealAge.plus(SKEW).compareTo(life) >= 0;
             default -> true;
         };
         findings.expect(HOLDS, right, () -> commit + " may not end " + placed);

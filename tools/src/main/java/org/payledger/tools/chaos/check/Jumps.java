@@ -5,23 +5,21 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import org.payledger.tools.chaos.check.Journal.Commit;
-import org.payledger.tools.chaos.history.Rules;
 
-/** What the feed shows of jumps in ledger time, which age no hold. */
-record Jumps(Journal journal, Rules rules) {
+/** What the feed shows of jumps in ledger time, after which a hold that was placed while it lagged is captured beyond its expiry time. */
+record Jumps(Journal journal) {
     private static final Duration LONGEST_COUNTED_STEP = Duration.ofSeconds(1);
 
     /**
      * The ledger time up to a commit that must count as having passed. That is all of it, unless ledger time has outrun
      * the clients' own. From then on, any long step on the commit's partition may have been a jump. So may one
-     * during a hold's own life, if its capture was sent in time and is stamped over a step later than that, or if
-     * the clocks may be behind.
+     * during a hold's own life, if its capture was sent in time and is stamped over a step later than that.
      */
     Duration leastAge(Instant since, Commit commit, Duration leastRealAge, Duration life) {
         Duration age = Duration.between(since, timeOf(commit));
         boolean outrun = leastRealAge.compareTo(life) <= 0
                 && age.minus(leastRealAge).compareTo(LONGEST_COUNTED_STEP) > 0;
-        if (!rules.clocksGoBack() && !outrun && !isAhead(commit)) return age;
+        if (!outrun && !isAhead(commit)) return age;
         List<Commit> partition = journal.partitions().stream().filter(commits -> commits.contains(commit)).findAny()
                 .orElseThrow();
         for (int i = partition.indexOf(commit); i > 0 && timeOf(partition.get(i)).isAfter(since); i--) {

@@ -17,9 +17,6 @@ import org.payledger.tools.chaos.history.Window;
 
 /** Holds that nobody captured or voided. Each holds nothing once it has expired, though the record of that comes later. */
 final class Lapses {
-    /** How much faster than the clients' clock ledger time may have run, as when it catches up after an election. */
-    private static final Duration DRIFT = Duration.ofSeconds(1);
-
     /**
      * @param earliest the first instant at which it can have expired
      * @param shown when a look-up first showed it as expired, which may be never
@@ -55,7 +52,8 @@ final class Lapses {
                 Instant expires = placed.reply().as(Hold.class).expires();
                 int before = Books.count(partition, each -> each.transaction().time().isBefore(expires));
                 long earliest = Math.max(partition.get(Math.max(0, before - 1)).window().start(),
-                        placed.window().start() + Duration.ofSeconds(hold.expiresInSeconds()).minus(DRIFT).toNanos());
+                        placed.window().start()
+                                + Duration.ofSeconds(hold.expiresInSeconds()).minus(EndingCheck.SKEW).toNanos());
                 var lapse = new Lapse(id, hold.amount(), earliest, shown.getOrDefault(id, NEVER),
                         ending == null ? NEVER : ending.window());
                 byHold.put(id, lapse);

@@ -1,6 +1,7 @@
 package org.payledger.tools.chaos.history;
 
 import java.time.Duration;
+import java.util.List;
 
 /**
  * The settings of the ledger that made a history, and what it had to live with.
@@ -8,12 +9,11 @@ import java.time.Duration;
  * @param window how long a key may wait for its first execution, and an early fact for its payment
  * @param pending how long a payment may have no fact before it is an exception
  * @param allowance how much later than that the ledger may act, as it counts no time in which it was down
- * @param clocksGoBack whether they may be set behind the truth at cluster version 4, which cannot tell that from a jump that has
- *        ended
  */
-public record Rules(Duration window, Duration retention, Duration pending, Duration allowance, boolean clocksGoBack) {
+public record Rules(Duration window, Duration retention, Duration pending, Duration allowance,
+        List<HiddenStop> hiddenStops) {
     public static final Rules DEFAULTS = new Rules(Duration.ofDays(1), Duration.ofDays(30), Duration.ofDays(1),
-            Duration.ofHours(1), false);
+            Duration.ofHours(1), List.of());
 
     /** Whether the window can have passed between two of the clients' times. */
     public boolean mayLapse(long from, long to) {

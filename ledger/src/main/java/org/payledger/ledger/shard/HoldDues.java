@@ -1,0 +1,21 @@
+package org.payledger.ledger.shard;
+
+/**
+ * What ledger time and each count of the {@link HoldClock} read when a hold has had its life.
+ *
+ * @param time later than the hold's expiry time if ledger time lagged behind the clocks when it was placed
+ */
+record HoldDues(long amount, long expires, long time, long seen, long dated, long feared) {
+    /** Whether its least age has reached its life. Even then it does not end before the time that its caller was told. */
+    boolean hasExpired(HoldClock clock, long now) {
+        return clock.seen() >= seen && now >= expires;
+    }
+
+    /**
+     * Whether its greatest age has. A lead counts while it lasts, but not the part that is older than the hold. Ledger
+     * time is a count apart, so a stop that both the clocks and another shard's time show is not counted twice.
+     */
+    boolean mayHaveExpired(HoldClock clock, long now) {
+        return now >= time || (clock.dated() + clock.lead() >= dated && clock.feared() >= feared);
+    }
+}
