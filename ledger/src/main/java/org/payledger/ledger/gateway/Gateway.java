@@ -38,8 +38,6 @@ import org.payledger.ledger.protocol.Reply;
 public final class Gateway {
     /** Stands for this release's own cluster version, at which no request has to be looked at. */
     public static final int ALL_SWITCHED_ON = Integer.MAX_VALUE;
-    /** The {@link #clusterVersion} at which the rules of release 0.5.0 are on. */
-    public static final int VERSION_5 = 5;
     /** The {@link #clusterVersion} at which the rules of release 0.6.0 are on. */
     public static final int VERSION_6 = 6;
 

@@ -32,7 +32,7 @@ public final class Unavailable extends CompletionException {
 
     static Unavailable whileBackfilling() {
         return new Unavailable("the shards are going through their keys from before the upgrade;"
-                + " until then no slots move, and a notification must name its payment by id", false);
+                + " until then no slots move, and no notification is matched to a payment by its key", false);
     }
 
     static Unavailable outdated() {

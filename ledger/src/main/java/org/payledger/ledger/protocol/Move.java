@@ -6,8 +6,6 @@ package org.payledger.ledger.protocol;
  * @param started the source's clock when it began, which orders the moves of a slot
  */
 public record Move(int from, int to, int source, int target, long started) {
-    public static final Move NONE = new Move(0, 0, 0, 0, Long.MAX_VALUE);
-
     public boolean overlaps(Move other) {
         return from < other.to && other.from < to;
     }

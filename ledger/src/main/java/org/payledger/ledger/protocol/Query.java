@@ -165,12 +165,7 @@ public sealed interface Query {
 
     /** The claims of moving slots, while the source still serves them, or of a move that has ended. */
     @Tag(17)
-    record Claims(Move move, byte[] cursor) implements Query {
-        /** Asks any shard that has slots for its gaps. Release 0.4.0 replies that there is no such move. */
-        public static Claims onlyGaps() {
-            return new Claims(Move.NONE, new byte[0]);
-        }
-    }
+    record Claims(Move move, byte[] cursor) implements Query {}
 
     /** What the source has packed, and the claims made since the move began. */
     @Tag(18)

@@ -23,7 +23,11 @@ final class BackfillWait {
         rows = new Rows<>(store, Table.REGISTERS, Rows.Present.class);
         this.header = header;
         this.lost = lost;
-        waiting = rows.get(RowKeys.BACKFILL_WAIT) != null;
+        waiting = isOn(store);
+    }
+
+    static boolean isOn(Store store) {
+        return store.get(Table.REGISTERS, RowKeys.BACKFILL_WAIT) != null;
     }
 
     /** Call it before the header takes up a log entry's rules. */

@@ -111,12 +111,27 @@ final class EarlyNotices {
         return reply;
     }
 
-    /** Before a key is claimed or gets another notice: lists those that have had their time, as the sweep may not have yet. */
-    void giveUpIfOverdue(KeyHash key) {
+    /**
+     * Lists the notices that a key's new payment must not take. Earlier rules may have let one wait that is about an ended use.
+     *
+     * @return false if that cannot be told yet, so that the key must not be claimed
+     */
+    boolean clearForClaim(KeyHash key) {
+        Queue queue = giveUpIfOverdue(key);
+        if (queue == null || !header.follows(RuleVersion.V0_6)) return true;
+        if (reuse.awaitsUses()) return false;
+        while (queue != null && reuse.hasEndedUse(key))
+            queue = giveUpPage(key, queue, _ -> true) ? null : parked.get(key);
+        return true;
+    }
+
+    /** Before a key is claimed or gets another notice: lists those that have had their time, as the sweep may not have yet. Returns the rest. */
+    private @Nullable Queue giveUpIfOverdue(KeyHash key) {
         Queue queue = header.follows(RuleVersion.V0_5) ? parked.open(key) : null;
         while (queue != null && verdict(key, queue, null) instanceof Verdict.Unmatched(IntPredicate due)) {
             queue = giveUpPage(key, queue, due) ? null : parked.get(key);
         }
+        return queue;
     }
 
     /** Returns whether none is left. */

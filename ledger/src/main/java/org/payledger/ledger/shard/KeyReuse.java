@@ -18,6 +18,7 @@ import org.payledger.ledger.store.Store;
  * match too.
  */
 final class KeyReuse {
+    private final Store store;
     private final LedgerRules rules;
     private final Header header;
     private final Leaps leaps;
@@ -26,6 +27,7 @@ final class KeyReuse {
     private final EarlierUses earlier;
 
     KeyReuse(Store store, LedgerRules rules, Header header, Leaps leaps, KeyBook keys, KeyUses uses) {
+        this.store = store;
         this.rules = rules;
         this.header = header;
         this.leaps = leaps;
@@ -48,6 +50,11 @@ final class KeyReuse {
     /** For a command on the key's owner, from version 6. */
     boolean hasEndedUse(KeyHash key) {
         return mayHaveForgottenAKey() && earlier.existFor(key);
+    }
+
+    /** Whether a backfill may yet find an ended use of any key. */
+    boolean awaitsUses() {
+        return mayHaveForgottenAKey() && BackfillWait.isOn(store);
     }
 
     /** Null if no notice of the next entry is expected to search. */

@@ -70,7 +70,8 @@ final class KeyedOrders {
     /** A claim that is being made can have no result yet, and its row takes the position of a transaction made now. */
     private Reply claimFirst(KeyedCommand command) {
         if (passed.mayInclude(command)) return new Reply.Forgotten();
-        if (header.parkedKeys > 0) early.giveUpIfOverdue(command.key());
+        if (header.parkedKeys > 0 && !early.clearForClaim(command.key()))
+            return new Reply.Backfilling(lost.forcedQuorums());
         boolean sharesRow = header.follows(RuleVersion.V0_4);
         Reply reply = Reply.LATER;
         if (command.hasOrder() && command.shard == territory.shard) {

@@ -187,8 +187,6 @@ final class Moves {
 
     /** The pages of the claims, then those of unknown slots, and then those of the keys' uses. */
     Reply claims(Move move, byte[] cursor) {
-        if (move.equals(Move.NONE))
-            return territory.tenure().owned().isEmpty() ? Reply.ABSENT : new Reply.Parcels(ages(move), RowKeys.FIRST);
         if (!move.equals(territory.leaving()) && !hasEnded(move)) return Reply.ABSENT;
         // A claim in doubt may yet give way to an earlier one, and the target would keep the later.
         boolean waits = lost.searchesFirst() || (lost.inDoubt() && territory.owns(move.from()));

@@ -157,8 +157,11 @@ final class ReadSet {
         if (command.aided) add(command.aids);
         if (command.pays) add(command.payment);
         if (command.other != null) add(execution(command, command.other));
-        if (outlook.parked() && mayHaveParked(command.key()) && command.hasOrder()) {
-            rehearsed.add(execution(command, command.other != null ? command.other : command.payment.order()));
+        if (outlook.parked() && mayHaveParked(command.key())) {
+            EarlierUses.Foresight uses = outlook.uses();
+            if (command.claims && uses != null && uses.forEveryNotice()) uses.name(rows, command.key());
+            if (command.hasOrder())
+                rehearsed.add(execution(command, command.other != null ? command.other : command.payment.order()));
         }
     }
 

@@ -71,6 +71,32 @@ final class BackfillTest extends LedgerScript {
     }
 
     @Test
+    void aRefundThatVersion4ParkedUnderAnExpiredKeyGoesToNoLaterPayment() {
+        open(RuleVersion.V0_4);
+        pay(key);
+        sweepAfter(33 * DAY);
+        assertThat(refund(key)).isEqualTo(Delivery.PARKED);
+        finalizeUpgrade();
+        pay(key);
+        sweepAfter(0);
+        assertThat(balance(shop)).isEqualTo(200);
+        assertThat(openAnomalies()).containsExactly(Anomaly.Kind.UNMATCHED);
+    }
+
+    @Test
+    void aPaymentWhoseNoticeVersion4ParkedWaitsForTheBackfillAndThenTakesIt() {
+        open(RuleVersion.V0_4);
+        sweepAfter(33 * DAY);
+        assertThat(refund(key)).isEqualTo(Delivery.PARKED);
+        enter(RuleVersion.LATEST);
+        assertWaitsForTheBackfill(() -> pay(key));
+        finalizeUpgrade();
+        pay(key);
+        assertThat(balance(shop)).isEqualTo(60);
+        assertThat(openAnomalies()).isEmpty();
+    }
+
+    @Test
     void aShardThatHasYetToEnterVersion5HasNotEndedItsBackfill() {
         open(RuleVersion.V0_4);
         world.follow(RuleVersion.LATEST);
