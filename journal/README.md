@@ -66,6 +66,7 @@ its test. Those that are still open say so.
 | [The audit in place](audit-in-place.md) | Checking records without decoding them |
 | [Warming up](warming-up.md) | A rehearsal on a throwaway cluster, and no ahead-of-time cache |
 | [Rolling upgrades](rolling-upgrades.md) | One cluster version, and records that gain fields |
+| [Serving nothing at version 4](ending-version-4.md) | Old rules are replayed, and decide nothing new |
 | [Scenarios](scenarios.md) | Scripted accidents, since random faults missed 0.3.0's losses |
 | [Simulating whole nodes](whole-node-simulation.md) | Production nodes on faulty machines, judged by the fault test's model |
 | [Giving up data](giving-up-data.md) | When a node may force a quorum, discard damaged files or drop a voter |

@@ -94,3 +94,12 @@ Another reviewer that wrote none of them, a model, read each change to an existi
 
 `DivergenceTest.aCopyAndItsSourceServeWhileTheThirdIsAway` is reversed, as `aCopyAndItsSourceWaitForTheThirdAndSaySo`, since a sound copy and a wrong one look alike. Its two checks of money now follow the third's return,
 and are also made with the third away in two new cases: after the copy has been compared, and when the third was a copy too.
+
+## 0.6.0: nothing is served at version 4
+
+| Test | Change | Reason |
+|---|---|---|
+| `MovedKeysTest`: two cases of a growth at version 4. `NoticeOrderTest`: two of refunds. `RestoreTest.aLostIdThatCarriesNoKeyRecordsNothingAtVersion4`, and all of `StandInsTest` | Deleted | Each sent a request to a cluster at version 4, which [no node now takes](ending-version-4.md). `FullStopTest` and `EarlierReleasesTest` check that |
+| `ForeignIdsTest`: the cases that announced version 4 | They store what that version stored, and expect the same replays | The same. Its keys outlive it |
+| `BackupTest.theReleaseBeforeCanRestoreThatBackupUntilTheUpgradeIsFinalized` | Deleted | It needed a growth before `finalize`, which `FinalizationTest` sees refused |
+| `GuessedTagTest` and `RestoreTest` | They end the backfill before they move slots | No slot moves until then. `BackfillTest` keeps the case in which version 5 had moved one |

@@ -1,13 +1,14 @@
 package org.payledger.ledger.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Order;
@@ -30,11 +31,11 @@ final class NeededShardsTest extends LedgerScript {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = Unavailable.class)
+    @KnownIssue(symptom = "the payment.*Unavailable: timed out")
     void aFirstPaymentNeedsNoHomeOfTheFeeAccount() {
         Order local = paymentBesideFees();
         leaveOnly(besideFees);
-        value(submit(keyOn(besideFees), local));
+        assertThatCode(() -> value(submit(keyOn(besideFees), local))).as("the payment").doesNotThrowAnyException();
     }
 
     /** Whatever lets the test above pass makes this one fail. */

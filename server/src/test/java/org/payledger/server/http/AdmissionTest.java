@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.payledger.testkit.KnownIssue;
 
 /** The rule against a model of a ledger, in steps of a millisecond. */
 class AdmissionTest {
@@ -100,13 +100,14 @@ class AdmissionTest {
         assertThat(finished).hasSize(1000 * PEAK);
     }
 
+    /** Refusing all of it would leave no time to serve. */
     @Test
-    @ExpectedToFail(value = "refusing all of it would leave no time to serve", withExceptions = AssertionError.class)
+    @KnownIssue(symptom = "requests that still wait.* false but was true")
     void answersAllOfALargeFloodWithinThreeSeconds() {
         admission = new Admission(Lane.WRITES, ROOM, ROOM, () -> refused * 25_000L);
         run(3000, 5, () -> offer("a", 10 * PEAK));
         run(3000, 5, () -> {});
-        assertThat(admission.hasWaiters()).isFalse();
+        assertThat(admission.hasWaiters()).as("requests that still wait").isFalse();
     }
 
     /** A connection has one request in line, so this is the longest line that connections can make. */

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.simulator.Simulation;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Pay;
@@ -41,9 +41,9 @@ final class SlowMachineTest {
         }
     }
 
-    /** A seed gives all its readers two minutes of simulated time. */
+    /** A seed gives all its readers two minutes of simulated time, and a page takes several confirmed reads in turn. */
     @Test
-    @ExpectedToFail(value = "a page takes several confirmed reads in turn", withExceptions = AssertionError.class)
+    @KnownIssue(symptom = "pages in two minutes.* actual: [1-9]\\d+ to be greater")
     void aLongStatementIsReadOneRowAtATimeOnMachinesThatStumble() {
         var simulation = new Simulation(1);
         try (var diary = new Diary(simulation.scheduler(), _ -> {})) {
@@ -63,7 +63,7 @@ final class SlowMachineTest {
                 String path = "/v1/accounts/shop/entries?limit=1" + (cursor.isEmpty() ? "" : "&cursor=" + cursor);
                 cursor = callers.await(new ReadPage(path)).as(JsonNode.class).path("next_cursor").stringValue(null);
             }
-            assertThat(pages).isGreaterThanOrEqualTo(ROWS);
+            assertThat(pages).as("pages in two minutes").isGreaterThanOrEqualTo(ROWS);
         }
     }
 
