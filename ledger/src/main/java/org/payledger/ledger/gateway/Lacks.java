@@ -71,8 +71,8 @@ final class Lacks {
     /** A shard puts up each fence on itself too. Where that cannot tell, any forced quorum of the time will do. */
     private boolean wasForcedFor(Milestones.Fence fence) {
         Milestones.Older older = own.older();
-        return fence.id() == null || fence.hasExpired()
-                ? older.forcedQuorums() >= fence.forcedQuorums() || older.forcedMicros() > fence.after()
+        return (fence.id() == null || fence.hasExpired())
+                ? (older.forcedQuorums() >= fence.forcedQuorums() || older.forcedMicros() > fence.after())
                 : older.fences().stream().anyMatch(same -> Objects.equals(same.id(), fence.id()));
     }
 

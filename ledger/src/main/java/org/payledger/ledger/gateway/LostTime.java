@@ -2,12 +2,10 @@ package org.payledger.ledger.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Mended;
 import org.payledger.ledger.protocol.Move;

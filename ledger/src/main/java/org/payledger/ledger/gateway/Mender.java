@@ -1,19 +1,11 @@
 package org.payledger.ledger.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Register;
-import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Mended;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;

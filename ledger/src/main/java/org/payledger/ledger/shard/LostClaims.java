@@ -1,6 +1,5 @@
 package org.payledger.ledger.shard;
 
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -77,7 +78,7 @@ public final class Auditor implements AutoCloseable {
     /** Sentences for an operator, who must not stop another node of these shards yet. */
     public List<String> problems() {
         List<Integer> copies = site.localShards().stream()
-                .filter(shard -> site.origin(shard) instanceof Origin origin && origin.isCopy()
+                .filter(shard -> Optional.ofNullable(site.origin(shard)).filter(Origin::isCopy).isPresent()
                         && site.holders(shard).size() > 1 && site.holders(shard).contains(peers.self()))
                 .toList();
         return copies.isEmpty()

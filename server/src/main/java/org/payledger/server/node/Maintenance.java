@@ -21,7 +21,6 @@ final class Maintenance implements AutoCloseable {
     /** Expired keys leave the disk only at a checkpoint. */
     private static final Duration CHECKPOINT_PERIOD = Duration.ofMinutes(10);
 
-    private final Loop loop;
     private final Hosts hosts;
     private final Gateway gateway;
     private final MedianClock clock;
@@ -33,7 +32,6 @@ final class Maintenance implements AutoCloseable {
 
     Maintenance(Loop loop, Hosts hosts, Gateway gateway, MedianClock clock, Maps maps, FailedCharges charges) {
         this.charges = charges;
-        this.loop = loop;
         this.maps = maps;
         this.clock = clock;
         this.hosts = hosts;

@@ -30,9 +30,8 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
     record Total(long amount, long time, @Since(6) @Nullable String event) {
         /** One that was noted without its event is taken for any other of its amount and time. */
         private boolean isSameAs(Total other) {
-            return event != null && other.event != null
-                    ? event.equals(other.event)
-                    : (amount == other.amount && time == other.time);
+            if (event != null && other.event != null) return event.equals(other.event);
+            return amount == other.amount && time == other.time;
         }
 
         boolean announces(Adjustment refund) {

@@ -37,7 +37,6 @@ import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Placement;
-import org.payledger.server.host.ClusterVersions;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cli.MapAnswers;
 import org.payledger.tools.cluster.ClusterDirectory;

@@ -103,7 +103,7 @@ class EarlierReleasesTest {
         LocalCluster cluster = new LocalCluster(root.resolve("cluster"));
         int port = moveToFreePorts(cluster);
         Map<Path, ByteBuffer> before = filesOf(cluster.directory(0).data());
-        try (var node1 = new ServerSocket(port + 3, 10, InetAddress.getByName("127.0.0.1"))) {
+        try (var node1 = new ServerSocket(port + 3, 10, InetAddress.ofLiteral("127.0.0.1"))) {
             Process node0 = cluster.start(0);
             try (Socket asked = node1.accept()) {
                 // The start of release 0.3.0's greeting.

@@ -134,21 +134,21 @@ final class HoldTimingTest {
 
     /** Kills, pauses or cuts off a node. Returns the cure. */
     private Runnable hurt(int id) {
-        switch (random.nextInt(3)) {
+        return switch (random.nextInt(3)) {
             case 0 -> {
                 cluster.machine(id).kill();
-                return () -> cluster.start(id);
+                yield () -> cluster.start(id);
             }
             case 1 -> {
                 var process = requireNonNull(cluster.machine(id).process());
                 process.pause();
-                return process::resume;
+                yield process::resume;
             }
             default -> {
                 setCutOff(id, true);
-                return () -> setCutOff(id, false);
+                yield () -> setCutOff(id, false);
             }
-        }
+        };
     }
 
     private void setCutOff(int node, boolean isCut) {

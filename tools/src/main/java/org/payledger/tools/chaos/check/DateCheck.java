@@ -2,7 +2,6 @@ package org.payledger.tools.chaos.check;
 
 import static org.payledger.tools.chaos.check.Promise.DATES;
 
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.payledger.tools.chaos.history.Views.Transaction;

@@ -20,7 +20,6 @@ import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.CloseException;
 import org.payledger.tools.chaos.history.Operation.Notify;
 import org.payledger.tools.chaos.history.Operation.Transfer;
-import org.payledger.tools.chaos.history.Reply;
 import org.payledger.tools.chaos.history.Views.ListedException;
 
 /** Each check of exceptions, and of what takes a day or more, is given a right history and a wrong one. */
