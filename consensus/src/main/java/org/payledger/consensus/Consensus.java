@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.payledger.consensus.replica.NodeConsensus;
@@ -44,16 +45,22 @@ public interface Consensus {
     /**
      * Orders a node's replica to go on as the only member of its group, because a majority is gone for good. Whatever
      * was acknowledged but never reached this replica is lost. Only a replica that is running takes the order,
-     * within a second. It declines if it restarts or is paused first, if the group has a leader, if it holds nothing itself,
-     * or if any other node has a better claim, has files that it cannot read, or is silent without being gone.
+     * within a second. It declines if it restarts or is paused first, if the group has a leader, if it holds nothing of a group
+     * that was used, if any other node has a better claim, has files that it cannot read, runs an older release or is silent
+     * without being gone, or if its state machine's {@link Examination} says so.
      */
     static void forceQuorum(Path directory, int group, ForceOrder order) throws IOException {
         new ReplicaDirectory(directory, group).giveOrder(order);
     }
 
-    /** Whether a node's replica has come straight from a release before 0.4.0. That is known once it has been opened. */
-    static boolean wasConverted(Path directory, int group) {
-        return new ReplicaDirectory(directory, group).wasConverted();
+    /** Whether an order lies ready for a node's replica. */
+    static boolean hasOrder(Path directory, int group) {
+        return new ReplicaDirectory(directory, group).orders().isGiven();
+    }
+
+    /** Why a node's replica has not obeyed its last order, once it has said. See {@link ForceOrder#DECLINED}. */
+    static Optional<String> answerToOrder(Path directory, int group) throws IOException {
+        return new ReplicaDirectory(directory, group).orders().answer();
     }
 
     /** How often a group's quorum has been forced, as far as a node's files know. */

@@ -12,27 +12,24 @@ import org.payledger.ledger.codec.Since;
  *
  * @param gone the nodes that are known to be stopped, or that the operator vouches for. Every other node that may
  *        hold the group has to agree, and so has one of these that is still heard
- * @param unused whether the group is known never to have been given any data, so that it may begin from nothing
+ * @param unused whether the group is not known to have been given any data, so that it may begin from nothing
  * @param watchedMillis for how long the giver has seen all that are gone stay so. From {@link #WATCH} on, the replica decides
  *        as soon as it has heard from the others
  * @param map the cluster as the operator last knew it, for {@link Roster#learn}. A replica that was down or cut off cannot know
  *        what it has missed, so without this it obeys only if its peers can be {@linkplain Roster#confirmPeers confirmed}
- * @param silent those that are gone and were not seen to have stopped, so that they may only be paused
  */
 public record ForceOrder(List<Integer> gone, boolean unused,
         @Since(value = 5, ignorable = true) @Nullable Long watchedMillis,
-        @Since(value = 5, ignorable = true) @Nullable String map,
-        @Since(value = 5, ignorable = true) @Nullable List<Integer> silent) {
+        @Since(value = 5, ignorable = true) @Nullable String map) {
     /** A node that was stopped before this time began, and starts after it, is too late to be sure. */
     public static final Duration WATCH = Duration.of(Witness.MAX_AGE_MICROS * 21 / 20, ChronoUnit.MICROS);
 
+    /** How a replica's problem begins once it has declined an order, and while it waits for other groups. */
+    public static final String DECLINED = "it declined to force a quorum: ";
+    public static final String WAITS = "its order to force a quorum waits: ";
+
     public ForceOrder {
         gone = List.copyOf(gone);
-    }
-
-    /** An order all of whose gone nodes have been seen to have stopped. */
-    public ForceOrder(List<Integer> gone, boolean unused, @Nullable Long watchedMillis, @Nullable String map) {
-        this(gone, unused, watchedMillis, map, null);
     }
 
     public boolean isWatched() {

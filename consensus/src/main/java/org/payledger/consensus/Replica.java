@@ -1,5 +1,6 @@
 package org.payledger.consensus;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,12 @@ public interface Replica<A> {
 
     /** On a leader's loop: tells a follower in this turn what is committed, so that it applies that without delay. */
     void hasten(int node);
+
+    /**
+     * On a leader's loop: completes once every voter that is heard from has all that is committed now on its disk. It also
+     * completes after the wait, or if this replica does not lead.
+     */
+    CompletableFuture<?> whenEveryVoterHasAll(Duration longestWait);
 
     Origin origin();
 

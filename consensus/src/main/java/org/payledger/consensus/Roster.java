@@ -23,11 +23,19 @@ public interface Roster {
      */
     CompletableFuture<?> confirmPeers();
 
+    /** The latest cluster version that this node's release can serve. */
+    int newestVersion();
+
     /**
-     * Whether the cluster still goes by the rules of 0.4.0, which have no defence against a node that wakes from a pause. An
-     * order to force a quorum must then hear even from nodes that are known to have no part in the group.
+     * Whether the cluster has yet to reach that version. An order to force a quorum takes it there, so it must then hear even
+     * from nodes that are known to have no part in the group.
      */
     default boolean isUnfinalized() {
+        return false;
+    }
+
+    /** Whether the cluster's data is so old that no group is served, or can answer an order, until the upgrade is finalized. */
+    default boolean awaitsFinalizing() {
         return false;
     }
 

@@ -75,22 +75,14 @@ public interface StateMachine<A> {
         return Long.MAX_VALUE;
     }
 
-    /** Whether a forced quorum on this state may lose something that the rules of 0.4.0 could not mend. */
-    default boolean needsLatestRules() {
-        return false;
-    }
-
-    /** Whether a forced quorum must ask {@link #countKept} before it commits entries. */
-    default boolean checksTails() {
-        return false;
-    }
-
     /**
-     * Says how many of the entries that follow the applied ones a forced quorum may commit. It must keep any that the group had
-     * committed. If the future fails, it is asked again, and the order waits.
+     * Begins to check an order to force the quorum, to which the peers have agreed.
+     *
+     * @param orders the ids of this replica's orders since it last obeyed one, with the present one last. They are on its disk
+     * @param tail the entries that follow the applied ones
      */
-    default CompletableFuture<Integer> countKept(List<ByteBuffer> tail) {
-        return CompletableFuture.completedFuture(tail.size());
+    default Examination examine(List<Long> orders, List<ByteBuffer> tail) {
+        return () -> CompletableFuture.completedFuture(new Examination.Obey(tail.size(), List.of()));
     }
 
     /** Says that {@link #apply} will not get this attachment. Its entry may be committed all the same. */

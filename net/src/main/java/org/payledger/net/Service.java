@@ -19,5 +19,7 @@ public enum Service {
     /** The network's own word that a node has fallen silent. */
     SUSPICION,
     /** What replicas have made of their log, when they differ. */
-    DIGESTS
+    DIGESTS,
+    /** What a copy asks of the other shards before its quorum is forced. */
+    ORDERS
 }

@@ -102,6 +102,13 @@ public final class Leader implements Role {
         if (follower != null) follower.hastened = true;
     }
 
+    /** The voters that are heard from, and have yet to acknowledge an entry. */
+    public List<Integer> votersWithout(long index) {
+        return followers.values().stream()
+                .filter(follower -> follower.match < index && follower.wasHeardWithin(raft.timing.timeout()))
+                .map(follower -> follower.node).filter(log.members().voters()::contains).toList();
+    }
+
     /** Members change one at a time, and only after a commit in this term, so that any two quorums meet. */
     public boolean mayChangeMembers() {
         return isServing() && log.membersIndex() <= log.commit();

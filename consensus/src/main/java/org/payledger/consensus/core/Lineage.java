@@ -12,6 +12,11 @@ public record Lineage(int forcedQuorums, long id, long fromIndex) {
     /** Stands for a lineage of which only is known that it was forced. Any real one of those overrules it. */
     public static final Lineage EARLIEST_FORCED = new Lineage(1, 0, 0);
 
+    /** The id of an order of this date. */
+    public static long idAt(long dateMicros, long nonce) {
+        return dateMicros << 10 | (nonce & 1023);
+    }
+
     public boolean overrules(Lineage other) {
         return forcedQuorums != other.forcedQuorums ? forcedQuorums > other.forcedQuorums : id > other.id;
     }

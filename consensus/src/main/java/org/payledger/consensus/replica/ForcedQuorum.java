@@ -5,10 +5,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.Examination;
 import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.core.Position;
 import org.payledger.consensus.core.Raft;
@@ -43,12 +42,9 @@ final class ForcedQuorum {
         long endsAt;
         long askAt;
         int undecided = Raft.NOBODY;
-        /** The check of the {@link Tail}, and where the log ended when it began. */
         @Nullable
-        CompletableFuture<Position> lastKept;
-        @Nullable
-        Position checkedEnd;
-        /** Why the last check failed. */
+        OrderCheck check;
+        /** What the check last waited for. */
         @Nullable
         String obstacle;
 
@@ -59,12 +55,7 @@ final class ForcedQuorum {
         }
 
         boolean isBeingChecked() {
-            return lastKept != null && !lastKept.isCompletedExceptionally();
-        }
-
-        boolean namesSilentNode() {
-            List<Integer> silent = order.silent();
-            return silent != null && silent.stream().anyMatch(this::isGone);
+            return check != null && check.isBusy();
         }
 
         boolean isGone(int node) {
@@ -84,6 +75,8 @@ final class ForcedQuorum {
     private final ReplicaClock clock;
     private @Nullable Notice notice;
     private @Nullable String refusal;
+    /** The refusal that the order's giver has yet to be told. */
+    private @Nullable String news;
     private boolean decided;
     private long boundUntil;
 
@@ -103,9 +96,20 @@ final class ForcedQuorum {
         return refusal;
     }
 
+    /** The refusal, if the order's giver has yet to hear it. */
+    @Nullable
+    String takeNews() {
+        String taken = news;
+        news = null;
+        return taken;
+    }
+
     /** Takes an order that was given at some time within the last {@code ageMicros}. */
     void order(ForceOrder given, long ageMicros, long now) {
-        if (decided || (notice != null && notice.order.equals(given))) return;
+        boolean isRepeat = decided || (notice != null && notice.order.equals(given));
+        news = isRepeat ? refusal : null;
+        if (isRepeat) return;
+        done();
         refusal = null;
         notice = new Notice(given, now,
                 now + Math.max(ForceOrder.WATCH.toNanos(), timeouts(ELECTION_TIMEOUTS + BINDING_TIMEOUTS)));
@@ -118,19 +122,19 @@ final class ForcedQuorum {
     void decline(String why) {
         if (notice != null) {
             LOG.error("Group {} declines to force a quorum: {}", site.group(), why);
-            refusal = "it declined to force a quorum: " + why;
+            refuse(ForceOrder.DECLINED + why);
         }
         done();
     }
 
     void done() {
+        if (notice != null && notice.check != null) notice.check.close();
         notice = null;
         decided = false;
     }
 
-    /** Goes on with the order while the replica runs. Once it has decided to obey, it returns the last entry to keep. */
-    @Nullable
-    Position tend(Run<?> run, long now) {
+    /** Goes on with the order while the replica runs. Once it has decided to obey, it returns what to do with the files. */
+    Opening.Plan.@Nullable Force tend(Run<?> run, long now) {
         if (run.raft.leader() != Raft.NOBODY) refusal = null;
         Notice open = notice;
         if (open == null) return null;
@@ -144,7 +148,7 @@ final class ForcedQuorum {
                             + " has not yet opened its files, or knows of nodes that this one does not");
         } else if (run.raft.leader() != Raft.NOBODY) {
             decline("node " + run.raft.leader() + " leads it");
-        } else if (run.raft.log().last().index() == 0) {
+        } else if (run.raft.log().last().index() == 0 && !open.order.unused()) {
             decline("this replica holds nothing, so give the order on another or restore a backup");
         } else if (open.order.map() != null && !open.informed) {
             if (now >= open.endsAt) decline("it has not been able to save the cluster map that came with the order");
@@ -191,6 +195,11 @@ final class ForcedQuorum {
         return Verdict.of(site, run == null || run.raft.log().last().index() == 0 ? Answer.HAS_NOTHING : Answer.AGREED);
     }
 
+    private void refuse(String why) {
+        if (!why.equals(refusal)) news = why;
+        refusal = why;
+    }
+
     /** Nobody is bound for an order that is going to be declined anyway, since that costs the group their votes. */
     private void ask(Notice open, Run<?> run, long now) {
         if (!open.peersConfirmed && !open.confirming) confirmPeers(open);
@@ -203,7 +212,7 @@ final class ForcedQuorum {
             if (settled || !open.awaited.add(node)) continue;
             Claims.put(site, run, node, terms).whenComplete((verdict, _) -> {
                 open.awaited.remove(node);
-                if (verdict != null && notice == open && !decided) hear(open, run, node, verdict, binding);
+                if (verdict != null && notice == open && !decided) hear(open, node, verdict, binding);
             });
         }
     }
@@ -251,22 +260,11 @@ final class ForcedQuorum {
                 .filter(node -> open.running.contains(node) || (mayHold.contains(node) && !open.isGone(node))).toList();
     }
 
-    /**
-     * Whether the old rules could not mend this loss. They cannot stop a node that is only paused, or find every key that a
-     * release before 0.3.0 paid, which a log with no hashes may lack.
-     */
-    private boolean mustFinalize(Notice open, Run<?> run) {
-        Position last = run.raft.log().last();
-        return site.roster().isUnfinalized()
-                && (open.namesSilentNode() || (last.hash() == 0 && !last.isFounding())
-                        || run.tail.machine().needsLatestRules());
-    }
-
-    private void hear(Notice open, Run<?> run, int node, Verdict verdict, boolean binding) {
+    private void hear(Notice open, int node, Verdict verdict, boolean binding) {
         open.running.add(node);
         String objection = verdict.objection();
-        if (objection == null && verdict.grounds() == null && mustFinalize(open, run))
-            objection = "runs 0.4.0, and this order has to finalize the upgrade. Upgrade that node, or stop it";
+        if (objection == null && !verdict.supports(site.roster().newestVersion()))
+            objection = "runs an older release, and the order finalizes the upgrade. Upgrade that node, or stop it";
         if (objection != null) {
             decline("node " + node + " " + objection);
             return;
@@ -279,30 +277,28 @@ final class ForcedQuorum {
             extend(open);
     }
 
-    private @Nullable Position obeyOnceChecked(Notice open, Run<?> run, long now) {
-        CompletableFuture<Position> check = open.lastKept;
-        Position end = run.raft.log().last();
-        if (check != null && check.isCompletedExceptionally()) {
-            open.obstacle = check.exceptionNow().getMessage()
-                    + ". It must first check its last entries with the later shards, so start or force those too";
-            refusal = "its order to force a quorum waits: " + open.obstacle;
-            open.lastKept = null;
-            open.askAt = now + site.timing().timeout();
-            return null;
+    private Opening.Plan.@Nullable Force obeyOnceChecked(Notice open, Run<?> run, long now) {
+        OrderCheck check = open.check;
+        if (check == null || !check.end.equals(run.raft.log().last())) {
+            if (check != null) check.close();
+            check = new OrderCheck(site, run, clock.wallMicros());
+            open.check = check;
         }
-        if (check == null || !end.equals(open.checkedEnd)) {
-            if (open.obstacle != null && now < open.askAt) return null;
-            check = run.tail.lastToKeep();
-            if (mustFinalize(open, run)) {
-                check = check.thenComposeAsync(kept -> notice == open
-                        ? site.roster().finalizeUpgrade().thenApply(_ -> kept)
-                        : Jobs.refusal("the order has been given up"), site.loop());
+        switch (check.poll(now)) {
+            case null -> {
             }
-            open.lastKept = check;
-            open.checkedEnd = end;
+            case Examination.Decline(String reason) -> decline(reason);
+            case Examination.Wait(String reason) -> {
+                open.obstacle = reason;
+                refuse(ForceOrder.WAITS + reason);
+            }
+            case Examination.Obey obey -> {
+                decided = true;
+                refusal = null;
+                return check.planFor(obey);
+            }
         }
-        decided = check.state() == Future.State.SUCCESS;
-        return decided ? check.resultNow() : null;
+        return null;
     }
 
     /** It declines the order if not. */

@@ -2,6 +2,7 @@ package org.payledger.consensus.replica;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,8 +18,8 @@ import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.core.Leader;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Message;
-import org.payledger.consensus.core.Position;
 import org.payledger.consensus.core.RaftLog;
+import org.payledger.consensus.log.Witness;
 import org.payledger.consensus.replica.Halt.Remedy;
 import org.payledger.consensus.replica.Opening.Plan;
 import org.payledger.runtime.Loop;
@@ -30,6 +31,7 @@ final class LocalReplica<A> implements Replica<A> {
     private static final Logger LOG = LoggerFactory.getLogger(LocalReplica.class);
     private static final String NOT_RUNNING = "the replica is not running";
     private static final long CHORE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long VOTERS_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -128,6 +130,11 @@ final class LocalReplica<A> implements Replica<A> {
     public void hasten(int node) {
         Leader leader = run == null ? null : run.raft.leadership();
         if (run != null && leader != null) run.handle(() -> leader.hasten(node));
+    }
+
+    @Override
+    public CompletableFuture<?> whenEveryVoterHasAll(Duration longestWait) {
+        return whenEveryVoterHas(run == null ? 0 : run.raft.log().commit(), loop.nanoTime() + longestWait.toNanos());
     }
 
     @Override
@@ -275,6 +282,14 @@ final class LocalReplica<A> implements Replica<A> {
         return CompletableFuture.completedFuture(Wire.ANSWERS.encode(answer));
     }
 
+    private CompletableFuture<?> whenEveryVoterHas(long index, long deadline) {
+        Leader leader = run == null ? null : run.raft.leadership();
+        List<Integer> behind = leader == null ? List.of() : leader.votersWithout(index);
+        if (behind.isEmpty() || loop.nanoTime() - deadline >= 0) return CompletableFuture.completedFuture(true);
+        behind.forEach(this::hasten);
+        return loop.after(VOTERS_POLL_NANOS).thenCompose(_ -> whenEveryVoterHas(index, deadline));
+    }
+
     private void open(Plan next) {
         plan = next;
         open();
@@ -311,6 +326,8 @@ final class LocalReplica<A> implements Replica<A> {
             origin = opened.origin();
             lookedAtMicros = clock.wallMicros();
             order.done();
+            if (chosen instanceof Plan.Begin(ForceOrder given))
+                order.order(given, clock.wallMicros() - opening.nowMicros(), now);
             tendRun(begun, now);
         });
     }
@@ -375,9 +392,9 @@ final class LocalReplica<A> implements Replica<A> {
     }
 
     private void tendRun(Run<A> running, long now) {
-        Position lastKept = order.tend(running, now);
-        if (lastKept != null) {
-            plan = new Plan.Force(lastKept);
+        Plan forcing = order.tend(running, now);
+        if (forcing != null) {
+            plan = forcing;
             jobs.halt(new Halt(Remedy.RESTART, "an operator has given an order"));
         } else {
             repair.tend(running, jobs, now);
@@ -392,20 +409,30 @@ final class LocalReplica<A> implements Replica<A> {
         choresAt = now + CHORE_NANOS;
         long wallMicros = clock.wallMicros();
         Run<A> running = run;
+        boolean listens = running != null || repair.hasNoFiles();
+        String news = order.takeNews();
         loop.offload(Loop.Workers.URGENT, () -> {
             if (!closed) site.witness().refresh(wallMicros);
             ReplicaDirectory directory = site.directory();
-            return new Found(running == null ? Optional.empty() : directory.takeOrder(),
-                    directory.setAsideWithLoss());
+            Optional<ForceOrder> given = listens ? directory.orders().take() : Optional.empty();
+            if (news != null && given.isEmpty()) directory.orders().answer(news);
+            return new Found(given, directory.setAsideWithLoss());
         }).whenComplete((found, _) -> {
             choresRunning = false;
             if (found == null) return;
             board.noteSetAside(found.setAside.orElse(null));
             long then = clock.advance();
-            if (running == run)
-                found.order.ifPresent(given -> order.order(given, clock.wallMicros() - lookedAtMicros, then));
+            if (running == run) found.order.ifPresent(given -> take(given, then));
             lookedAtMicros = wallMicros;
         });
+    }
+
+    /** A replica with no files first needs an empty log, from which to put its claim to its peers. */
+    private void take(ForceOrder given, long now) {
+        long ageMicros = clock.wallMicros() - lookedAtMicros;
+        if (run != null) order.order(given, ageMicros, now);
+        else if (repair.hasNoFiles() && given.unused() && ageMicros <= Witness.MAX_AGE_MICROS)
+            open(new Plan.Begin(given));
     }
 
     private void doubtMachine() {

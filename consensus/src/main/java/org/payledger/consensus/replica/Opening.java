@@ -2,6 +2,8 @@ package org.payledger.consensus.replica;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.Origin;
 import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.checkpoint.Manifest;
@@ -27,7 +29,10 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         /** The state machine has failed, and nobody could replace the files. */
         record Retry() implements Plan {}
 
-        record Force(Position lastKept) implements Plan {}
+        record Force(Position lastKept, List<byte[]> entries) implements Plan {}
+
+        /** The replica has no files, and an order to begin its group from nothing. */
+        record Begin(ForceOrder order) implements Plan {}
 
         record Renew(Lineage lineage) implements Plan {}
 
@@ -63,27 +68,31 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         } else if (plan instanceof Plan.Renew(Lineage lineage)) {
             LOG.info("Group {} starts afresh on this node", site.group());
             directory.renew(site.self(), lineage, nonce);
+        } else if (plan instanceof Plan.Begin) {
+            directory.renew(site.self(), directory.lineage(), nonce);
         }
         ReplicaFiles files = ReplicaFiles.open(site);
         try {
             boolean sure = files.consult(site, generation, nonce, nowMicros, startedAtMicros);
             Manifest checkpoint = files.checkpoint();
 
-            if (plan instanceof Plan.Force(Position lastKept)) {
+            if (plan instanceof Plan.Force(Position lastKept, List<byte[]> entries)) {
                 LOG.warn("Group {} goes on with this node alone, by an operator's order. Anything after {} is lost",
                         site.group(), lastKept);
                 directory.setAside(files.log().read(lastKept.index() + 1, files.last().index()));
                 // Of two quorums that were forced apart, the later has probably served since the other was given up.
-                files.forceQuorum(nowMicros << 10 | (nonce & 1023), lastKept);
+                files.forceQuorum(Lineage.idAt(nowMicros, nonce), lastKept, entries);
+                directory.orders().forgetIds();
                 // The order has made this log the whole truth.
                 site.witness().vouch(files.log(), generation, nowMicros);
                 sure = true;
                 directory.note(files.log().state().lineage());
             }
             restore(machine, checkpoint, plan instanceof Plan.Retry);
-            if (directory.dropOrder()) {
+            if (directory.orders().drop()) {
                 // Its peers may have gone on since then, and be down now.
                 LOG.error("Group {} declines to force a quorum: the order was given before it started", site.group());
+                directory.orders().answer(ForceOrder.DECLINED + "the order was given before it started");
             }
             return new Opened(files, sure, directory.origin().read(site.self()));
         } catch (IOException | RuntimeException e) {

@@ -101,6 +101,10 @@ final class Repair {
         electingSince = NEVER;
     }
 
+    boolean hasNoFiles() {
+        return lost == Halt.Remedy.FILL;
+    }
+
     /** Notes that the files are being opened, or that the replica is closed. */
     void endWaiting(Plan plan) {
         lost = null;

@@ -23,7 +23,6 @@ import org.payledger.consensus.core.Position;
 import org.payledger.consensus.log.Change;
 import org.payledger.consensus.log.Damaged;
 import org.payledger.consensus.log.Log;
-import org.payledger.ledger.codec.Codec;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.SealedFile;
@@ -33,18 +32,19 @@ public final class ReplicaDirectory {
     private static final String LOG = "log";
     private static final String WITH_LOSS = "-lost-";
     private static final SealedFile LINEAGE_FILE = new SealedFile(0x504c4c4e, 1);
-    private static final Codec<ForceOrder> ORDERS = Codec.of(ForceOrder.class);
 
     private final int group;
     private final Path root;
     private final Path setAside;
     private final OriginFile origin;
+    private final OrderFiles orders;
 
     public ReplicaDirectory(Path directory, int group) {
         this.group = group;
         root = directory.resolve("group-" + group);
         setAside = directory.resolve("set-aside");
         origin = new OriginFile(root.resolve("origin"));
+        orders = new OrderFiles(root);
     }
 
     /** Writes a group's first entry, which names its founders, and the state that it starts from if there is any. */
@@ -72,23 +72,15 @@ public final class ReplicaDirectory {
         Log.create(log(), start, List.of(new Entry(new Position(1, first, 0), Entry.Kind.MEMBERS, founders.encode())));
     }
 
-    /** Leaves the operator's order where the replica looks for it. */
+    /** Only a group that is unused can be forced where it has no log. */
     public void giveOrder(ForceOrder given) throws IOException {
-        if (!hasLog()) throw new NoSuchFileException(log().toString(), null, "no replica of group " + group + " here");
-        Disk.replace(order(), ORDERS.encode(given));
+        if (!hasLog() && !given.unused())
+            throw new NoSuchFileException(log().toString(), null, "no replica of group " + group + " here");
+        orders.give(given);
     }
 
-    /** Removes the order, so that it is looked at only once. One that comes back after a power loss is void anyway. */
-    Optional<ForceOrder> takeOrder() throws IOException {
-        if (!Files.exists(order())) return Optional.empty();
-        byte[] bytes = Files.readAllBytes(order());
-        Files.delete(order());
-        return Optional.of(ORDERS.decode(bytes));
-    }
-
-    /** Removes an order unread, and says whether there was one. */
-    boolean dropOrder() throws IOException {
-        return Files.deleteIfExists(order());
+    public OrderFiles orders() {
+        return orders;
     }
 
     /** Records that the files hold a wrong state although their checksums are right, so that no restart trusts them. */
@@ -118,16 +110,6 @@ public final class ReplicaDirectory {
         else
             LINEAGE_FILE.write(lineageFile(), Wire.LINEAGES.encode(lineage));
         Disk.sync(root);
-    }
-
-    /** Records that the log is of a release before 0.4.0. This must come before the first write, which hides that. */
-    void noteConverted() throws IOException {
-        Disk.replace(converted(), new byte[0]);
-    }
-
-    /** Whether this release took the replica over from one before 0.4.0. */
-    public boolean wasConverted() {
-        return Files.exists(converted());
     }
 
     /** Replaces the replica with an empty one that is marked as damaged. Its files stay until it has caught up. */
@@ -232,14 +214,6 @@ public final class ReplicaDirectory {
 
     Path leftovers() {
         return root.resolve("leftovers");
-    }
-
-    private Path order() {
-        return root.resolve("force-quorum");
-    }
-
-    private Path converted() {
-        return root.resolve("converted");
     }
 
     private Path lineageFile() {

@@ -2,6 +2,7 @@ package org.payledger.consensus.replica;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.payledger.consensus.checkpoint.Manifest;
@@ -48,7 +49,6 @@ record ReplicaFiles(Log log, Manifest checkpoint) implements Closeable {
                         "it starts at entry " + log.firstIndex() + ", and no checkpoint reaches that far");
             }
             if (log.isFromEarlierRelease()) {
-                directory.noteConverted();
                 log.write(earlier.upgrade(log.state(), files.last()), 0, List.of());
             }
             return files;
@@ -90,13 +90,15 @@ record ReplicaFiles(Log log, Manifest checkpoint) implements Closeable {
     }
 
     /** Begins a lineage in which this node is the only member, in one write. */
-    void forceQuorum(long id, Position lastKept) throws IOException {
+    void forceQuorum(long id, Position lastKept, List<byte[]> data) throws IOException {
         // The end of the log may not have reached the disk.
         Position last = lastKept.index() < last().index() ? lastKept : last();
         long term = Math.max(log.state().term(), last().term()) + 1;
         var lineage = new Lineage(log.state().lineage().forcedQuorums() + 1, id, last.index());
-        log.write(new HardState(lineage, term, HardState.NO_BALLOT, false), last.index() + 1,
-                List.of(Entry.after(last, term, Entry.Kind.MEMBERS, Membership.of(List.of(log.node())).encode())));
+        List<Entry> entries = new ArrayList<>();
+        entries.add(Entry.after(last, term, Entry.Kind.MEMBERS, Membership.of(List.of(log.node())).encode()));
+        data.forEach(each -> entries.add(Entry.after(entries.getLast().position(), term, Entry.Kind.DATA, each)));
+        log.write(new HardState(lineage, term, HardState.NO_BALLOT, false), last.index() + 1, entries);
     }
 
     @Override

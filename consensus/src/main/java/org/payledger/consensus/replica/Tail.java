@@ -3,6 +3,8 @@ package org.payledger.consensus.replica;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.payledger.consensus.Examination;
 import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.core.Entry;
 import org.payledger.consensus.core.Position;
@@ -15,21 +17,26 @@ import org.payledger.runtime.Loop;
  * acknowledged, unless the state machine finds that the group went on without them.
  */
 record Tail(Jobs jobs, RaftLog log, Log disk, Applier<?> applier, StateMachine<?> machine) {
-    /** Gives the last entry to keep, or fails if that cannot be told yet. It holds only while the log ends where it does now. */
-    CompletableFuture<Position> lastToKeep() {
+    /** @param ends the last entry to keep, for each count that the examination may give */
+    record Examined(Examination examination, List<Position> ends) {}
+
+    /** Saves an order's id, and begins the state machine's check. That holds only while the log ends where it does now. */
+    CompletableFuture<Examined> examine(ReplicaDirectory directory, long order) {
+        record Read(List<Long> orders, List<Entry> entries) {}
         Position last = log.last();
         long commit = log.commit();
-        if (commit == last.index() || !machine.checksTails()) return CompletableFuture.completedFuture(last);
         if (applier.applied() < commit || log.synced() < last.index())
             return Jobs.refusal("it has yet to apply its own log");
-        var read = new CompletableFuture<List<Entry>>();
-        jobs.offload(Loop.Workers.URGENT, () -> disk.read(commit + 1, last.index()), read::complete);
-        return read.thenCompose(entries -> {
+        var read = new CompletableFuture<Read>();
+        jobs.offload(Loop.Workers.URGENT,
+                () -> new Read(directory.orders().save(order), disk.read(commit + 1, last.index())),
+                read::complete);
+        return read.thenCompose(found -> {
             if (applier.applied() != commit || !log.last().equals(last)) return Jobs.refusal("its log has changed");
-            List<Entry> data = entries.stream().filter(entry -> entry.kind() == Entry.Kind.DATA).toList();
-            List<Position> before = data.stream().map(entry -> log.at(entry.index() - 1)).toList();
-            return machine.countKept(data.stream().map(entry -> ByteBuffer.wrap(entry.data())).toList())
-                    .thenApply(kept -> kept == data.size() ? last : before.get(kept));
+            List<Entry> data = found.entries.stream().filter(entry -> entry.kind() == Entry.Kind.DATA).toList();
+            return CompletableFuture.completedFuture(new Examined(
+                    machine.examine(found.orders, data.stream().map(entry -> ByteBuffer.wrap(entry.data())).toList()),
+                    Stream.concat(data.stream().map(entry -> log.at(entry.index() - 1)), Stream.of(last)).toList()));
         });
     }
 }

@@ -5,6 +5,7 @@ import org.payledger.consensus.replica.Request.Answer;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.codec.Since;
 
 /**
  * A node's reply to a {@link Request.Claim}. Its bytes start with the answer, which is all that 0.4.0 reads or writes.
@@ -17,17 +18,20 @@ record Verdict(Answer answer, @Nullable Grounds grounds) {
      *
      * @param numbered how many nodes the answering one knows the cluster to have had
      * @param objection why it may know of more of the log, if it does not simply hold more. It follows the node's name
+     * @param newestVersion the latest cluster version that it can serve
      */
-    record Grounds(int numbered, @Nullable String objection) {}
+    record Grounds(int numbered, @Nullable String objection,
+            @Since(value = 6, ignorable = true) @Nullable Integer newestVersion) {}
 
     private static final Codec<Grounds> GROUNDS = Codec.of(Grounds.class);
 
     static Verdict of(Site site, Answer answer) {
-        return new Verdict(answer, new Grounds(site.roster().numbered(), null));
+        return new Verdict(answer, new Grounds(site.roster().numbered(), null, site.roster().newestVersion()));
     }
 
     static Verdict objecting(Site site, String objection) {
-        return new Verdict(Answer.HAS_MORE, new Grounds(site.roster().numbered(), objection));
+        return new Verdict(Answer.HAS_MORE,
+                new Grounds(site.roster().numbered(), objection, site.roster().newestVersion()));
     }
 
     static Verdict decode(byte[] bytes) {
@@ -40,6 +44,10 @@ record Verdict(Answer answer, @Nullable Grounds grounds) {
         Wire.ANSWERS.write(out, answer);
         if (grounds != null) GROUNDS.write(out, grounds);
         return out.take();
+    }
+
+    boolean supports(int clusterVersion) {
+        return grounds != null && grounds.newestVersion != null && grounds.newestVersion >= clusterVersion;
     }
 
     boolean agrees() {

@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.Examination;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.StateMachine;
 import org.payledger.runtime.Loop;
@@ -45,6 +47,10 @@ final class Diary implements StateMachine<Diary.Receipt> {
     Runnable wake = () -> {};
     int restores;
     long logCacheBytes = Long.MAX_VALUE;
+
+    /** Checks an order, given the ids that came with it. */
+    @Nullable
+    Function<List<Long>, Examination> examiner;
 
     private final Loop loop;
     private final Consumer<Diary> onEntry;
@@ -139,6 +145,11 @@ final class Diary implements StateMachine<Diary.Receipt> {
     @Override
     public long logCacheBytes() {
         return logCacheBytes;
+    }
+
+    @Override
+    public Examination examine(List<Long> orders, List<ByteBuffer> tail) {
+        return examiner == null ? StateMachine.super.examine(orders, tail) : examiner.apply(orders);
     }
 
     @Override

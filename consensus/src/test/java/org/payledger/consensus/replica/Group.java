@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -87,6 +88,11 @@ final class Group {
         }
 
         @Override
+        public int newestVersion() {
+            return outdated.contains(node) ? 5 : 6;
+        }
+
+        @Override
         public boolean isUnfinalized() {
             return unfinalized;
         }
@@ -108,6 +114,8 @@ final class Group {
     final Scheduler scheduler;
     final SplittableRandom random;
     boolean unfinalized;
+    /** The nodes that run an older release. */
+    final Set<Integer> outdated = new HashSet<>();
     /** The nodes that are meant to hold the group. */
     final List<Integer> hint = new ArrayList<>();
     /** The cluster's other nodes. */

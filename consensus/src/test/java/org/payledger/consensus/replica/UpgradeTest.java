@@ -64,7 +64,7 @@ class UpgradeTest {
     }
 
     @Test
-    void forcingALogThatNoLaterReleaseHasWrittenFinalizes() throws IOException {
+    void anOrderThatIsObeyedFinalizesTheUpgrade() throws IOException {
         founder(0, 2).lines(2, "a", "b", "c").write();
         group.unfinalized = true;
         group.hint.addAll(FOUNDERS);

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
@@ -177,12 +176,6 @@ final class Calls {
 
     int shardOf(int slot) {
         return map.get().shardOf(slot);
-    }
-
-    /** See {@link ShardPort#ownersAfterGrowth}. */
-    @Nullable
-    IntUnaryOperator ownersAfterGrowth() {
-        return port.ownersAfterGrowth();
     }
 
     /** Sends a command that begins a request. */

@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Encoder;
@@ -135,9 +134,8 @@ final class KeyedRequests {
 
         /** Chooses the executor for a claim that goes to this shard, and says whether the order may go with it. */
         private boolean aimAt(int owner, Order order) {
-            IntUnaryOperator grown = calls.ownersAfterGrowth();
-            executor = executor(order, owner, grown);
-            return executor == owner && grown == null;
+            executor = executor(order, owner);
+            return executor == owner;
         }
 
         @Override
@@ -370,14 +368,13 @@ final class KeyedRequests {
     }
 
     /** Any shard could execute an order that has a payer. The payer's home is the one that needs no other's help. */
-    private int executor(Order order, int keysShard, @Nullable IntUnaryOperator grown) {
+    private int executor(Order order, int keysShard) {
         String payer = payerOf(order);
         if (payer == null) {
             TransactionId subject = Objects.requireNonNull(order.subject());
             return lostIds.isReachable(subject) ? subject.shard() : keysShard;
         }
-        int slot = SlotMap.slotOf(payer);
-        return grown != null && grown.applyAsInt(slot) == keysShard ? keysShard : calls.shardOf(slot);
+        return calls.shardOf(SlotMap.slotOf(payer));
     }
 
     static @Nullable String payerOf(Order order) {

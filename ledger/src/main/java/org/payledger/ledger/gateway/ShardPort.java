@@ -1,8 +1,6 @@
 package org.payledger.ledger.gateway;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.protocol.Frames;
 
@@ -34,11 +32,6 @@ public interface ShardPort {
     /** From how many active parts a read is {@linkplain #delegate delegated}. */
     default int sharedFromParts() {
         return Integer.MAX_VALUE;
-    }
-
-    /** The shard that will own each slot once the cluster has grown, or null if none is due to move. */
-    default @Nullable IntUnaryOperator ownersAfterGrowth() {
-        return null;
     }
 
     /**

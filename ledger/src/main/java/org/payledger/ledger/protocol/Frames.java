@@ -71,4 +71,12 @@ public final class Frames {
         rest.writeRaw(frame, in.position(), frame.length - in.position());
         return finish(rest, clock);
     }
+
+    /** A frame of one command, from a sender that has seen no shard's clock. */
+    public static byte[] of(Command command) {
+        Encoder out = new Encoder(64);
+        start(out);
+        COMMANDS.write(out, command);
+        return finish(out, 0);
+    }
 }

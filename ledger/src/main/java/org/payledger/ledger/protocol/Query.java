@@ -19,7 +19,7 @@ public sealed interface Query {
     /** Whether the reply can be long, so that the query should have a frame to itself. */
     default boolean bulky() {
         return switch (this) {
-            case Homes _,Entries _,Records _,Anomalies _,ParkedNotices _,Referrals _,Claims _,Packed _,FormerHomes _,ImpliedClaims _,MilestonesOf _ ->
+            case Homes _,Entries _,Records _,Anomalies _,ParkedNotices _,Referrals _,Claims _,Packed _,FormerHomes _,ImpliedClaims _,MilestonesOf _,RivalResults _ ->
                 true;
             default -> false;
         };
@@ -202,4 +202,14 @@ public sealed interface Query {
     /** The claims of another shard's doubt that this one's results imply, up to a time. */
     @Tag(91)
     record ImpliedClaims(Doubt doubt, long until, byte[] cursor) implements Query {}
+
+    /**
+     * Which deeds of another shard's {@link Tail} have a key with a result here too. It is answered by a {@link Reply.Rivalled}.
+     *
+     * @param after that shard's time before its tail
+     * @param until the time of the last claim whose result is looked at
+     */
+    @Tag(190)
+    @Since(6)
+    record RivalResults(List<Deed> deeds, long after, long until, byte[] cursor) implements Query {}
 }

@@ -216,6 +216,10 @@ public sealed interface Reply {
     @Since(6)
     record Testimony(Milestones milestones) implements Reply {}
 
+    @Tag(191)
+    @Since(6)
+    record Rivalled(List<Deed> deeds, byte[] cursor) implements Reply {}
+
     @Tag(26)
     record Overdue(List<Long> positions, long upTo) implements Reply {}
 

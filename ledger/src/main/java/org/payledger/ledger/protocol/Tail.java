@@ -1,13 +1,24 @@
 package org.payledger.ledger.protocol;
 
 import java.util.List;
+import org.payledger.ledger.model.KeyHash;
 
 /**
- * What a replica's last log entries would do, which it does not know to be committed.
+ * What a copy's last log entries would do, which it does not know to be committed.
  *
+ * @param order the id of the order to force it
  * @param after the shard's time before them
- * @param forcedQuorums that the shard knew of by then
- * @param moves the shard's side of all moves, once they have been applied
- * @param entries the deeds of each, in order
+ * @param milestones the copy's, if it keeps none of the entries, one of them, and so on
  */
-public record Tail(int shard, long after, int forcedQuorums, Reply.MoveHistory moves, List<List<Deed>> entries) {}
+public record Tail(long order, long after, List<Deed> deeds, List<Lapse> lapses, List<Milestones> milestones) {
+    /** A claim that an entry asks to replace, since its executor had answered that it would give it no result. */
+    public record Lapse(KeyHash key, long time) {}
+
+    public int shard() {
+        return milestones.getFirst().shard();
+    }
+
+    public int entries() {
+        return milestones.size() - 1;
+    }
+}

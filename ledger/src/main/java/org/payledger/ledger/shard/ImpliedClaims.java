@@ -165,7 +165,7 @@ final class ImpliedClaims {
         };
     }
 
-    private static long claimTimeOf(byte[] resultKey) {
+    static long claimTimeOf(byte[] resultKey) {
         return ByteBuffer.wrap(resultKey).getLong();
     }
 }

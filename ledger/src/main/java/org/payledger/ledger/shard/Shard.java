@@ -522,6 +522,7 @@ public final class Shard {
             case Query.MilestonesOf _ -> new Reply.Testimony(milestones());
             case Query.Doubts _ -> lost.doubts();
             case Query.ImpliedClaims search -> implied.page(search);
+            case Query.RivalResults search -> RivalResults.page(keys, keyLifeMicros, search);
             case Query.Ties(int other, byte[] cursor) -> mending.ties(other, cursor);
         };
     }

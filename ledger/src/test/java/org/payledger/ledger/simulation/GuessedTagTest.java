@@ -120,9 +120,9 @@ final class GuessedTagTest extends ForcedLedger {
     void aKeyWhoseTagCannotBeAGuessIsReplayed(RuleVersion madeBy) {
         open(madeBy);
         Order refund = prepare(Kind.REFUND);
-        node.grown = world.map;
+        node.takesTwoSteps = true;
         TransactionId made = applied(taggedWith(shop), refund);
-        node.grown = null;
+        node.takesTwoSteps = false;
         world.follow(RuleVersion.V0_4);
         if (madeBy == RuleVersion.V0_4) {
             move(SlotMap.slotOf(shop), THIRD);
@@ -220,11 +220,11 @@ final class GuessedTagTest extends ForcedLedger {
         mend();
     }
 
-    /** A gateway takes two steps while the cluster grows, and the result then has a row of its own. */
+    /** A gateway of 0.5.0 took two steps while the cluster grew, and the result then has a row of its own. */
     private TransactionId inTwoSteps(Order order) {
-        node.grown = world.map;
+        node.takesTwoSteps = true;
         TransactionId made = applied(tagged, order);
-        node.grown = null;
+        node.takesTwoSteps = false;
         return made;
     }
 

@@ -329,6 +329,7 @@ final class LossStory {
 
     void lose(int[] losers, boolean deep) {
         opened.clear();
+        Map<Integer, Integer> committed = new TreeMap<>();
         for (int shard : losers) {
             SimulatedShard loser = world.shards.get(shard);
             int kept = Math.max(loser.restoredEntries(),
@@ -336,17 +337,23 @@ final class LossStory {
             if (deposing) loser.deposeAfter(kept, random.nextLong(-SECOND / 10, SECOND), _ -> random.nextInt(4) > 0);
             else
                 loser.loseAllBut(kept);
-            if (checkingTails) checkTail(shard, kept);
+            committed.merge(shard, kept, Math::min);
             loser.version = RuleVersion.LATEST;
-            loser.inform(janitors.get(shard));
         }
+        if (checkingTails) order(committed);
+        committed.keySet().forEach(shard -> world.shards.get(shard).inform(janitors.get(shard)));
         world.scheduler.after(SECOND / 2, () -> world.follow(RuleVersion.LATEST));
     }
 
-    /** A committed entry must be kept. */
-    void checkTail(int shard, int committed) {
-        world.checkTail(shard, Math.max(0, committed - random.nextInt(12)));
-        assertThat(world.shards.get(shard).entries()).isGreaterThanOrEqualTo(committed);
+    /** A committed entry must be kept. An order that is declined is obeyed as an older release would. */
+    void order(Map<Integer, Integer> committed) {
+        Map<Integer, Integer> known = new TreeMap<>();
+        committed.forEach((shard, entries) -> known.put(shard, Math.max(0, entries - random.nextInt(12))));
+        world.order(known);
+        committed.forEach((shard, entries) -> {
+            world.setReachable(shard, true);
+            assertThat(world.shards.get(shard).entries()).isGreaterThanOrEqualTo(entries);
+        });
     }
 
     void trade(int steps) {

@@ -104,7 +104,7 @@ final class RivalSurvivorTest extends ForcedLedger {
     void orTheLedgerHasGrownSince(boolean takesTwoSteps) {
         World grown = new World(1, world.rules, 1, 1);
         World.Node first = grown.new Node();
-        if (takesTwoSteps) first.grown = grown.map;
+        first.takesTwoSteps = takesTwoSteps;
         String tagged = "{basket}order";
         int slot = KeyHash.of(Hashes.sha256(), tagged).slot();
         SimulatedShard only = grown.shards.getFirst();
@@ -144,7 +144,7 @@ final class RivalSurvivorTest extends ForcedLedger {
         world.pass(world.rules.keyLifeMicros());
         applied("{" + shop + "}old", deposit);
         world.follow(version);
-        node.grown = world.map;
+        node.takesTwoSteps = true;
         applied("{" + account("basket", LOSER) + "}new", deposit);
         world.shards.forEach(SimulatedShard::force);
         mend();

@@ -209,12 +209,25 @@ final class SimulatedShard {
     }
 
     /** What the entries beyond these would do, to a replica that has yet to apply them. */
-    Tail tailAfter(int committed) {
+    Tail tailAfter(int committed, long order) {
         MemoryStore rows = storeAfter(committed);
         return TailRehearsal.of(open.apply(rows), IntStream.range(committed, log.size())
                 .mapToObj(i -> new TailRehearsal.Entry(copy -> begin(i, copy),
                         log.get(i).frames.stream().map(Decoder::new).toList()))
-                .toList()).apply(rows);
+                .toList(), List.of(order)).apply(rows);
+    }
+
+    Shard stateAfter(int entries) {
+        return open.apply(storeAfter(entries));
+    }
+
+    /** Obeys an order: keeps the first entries of the log, and logs the record of its forcing after them. */
+    void obey(int kept, Command record) {
+        goBackTo(kept);
+        forcedQuorums = shard.forcedQuorums() + 1;
+        version = RuleVersion.LATEST;
+        append(List.of(new Pending(Frames.of(record), _ -> {})), date(), version, forcedQuorums);
+        reachable = true;
     }
 
     private MemoryStore storeAfter(int entries) {

@@ -5,14 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
@@ -20,7 +19,6 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.gateway.ShardPort;
 import org.payledger.ledger.gateway.ShardPort.Access;
-import org.payledger.ledger.gateway.TailCheck;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Entry;
@@ -59,25 +57,21 @@ public final class World {
     final class Node implements ShardPort {
         final Gateway gateway = new Gateway(this, rules, () -> this.knownMap);
         SlotMap knownMap = map;
-        @Nullable
-        SlotMap grown;
+        /** Whether it sends no order with its claim, as 0.5.0 did while the cluster grew. */
+        boolean takesTwoSteps;
         boolean crashed;
 
         @Override
         public CompletableFuture<byte[]> send(int shard, Access access, byte[] frame) {
             CompletableFuture<byte[]> reply = new CompletableFuture<>();
-            transmit(() -> shards.get(shard).receive(access, frame, answer -> {
+            byte[] sent = takesTwoSteps && access == Access.START ? withoutOrders(frame) : frame;
+            transmit(() -> shards.get(shard).receive(access, sent, answer -> {
                 if (answer.length <= MAX_MESSAGE_BYTES) transmit(whileAlive(() -> reply.complete(answer)));
             }));
             scheduler.after(TIMEOUT_MICROS, whileAlive(() -> {
                 if (!reply.isDone()) reply.completeExceptionally(new Unavailable("timed out", false));
             }));
             return reply;
-        }
-
-        @Override
-        public @Nullable IntUnaryOperator ownersAfterGrowth() {
-            return grown == null ? null : grown::shardOf;
         }
 
         @Override
@@ -233,14 +227,29 @@ public final class World {
                 .collect(Collectors.groupingBy(Transaction::time, Collectors.counting())).values());
     }
 
-    /** Does what a survivor does before it obeys an order, given how many of its entries it knows to be committed. */
+    /** Gives a {@link SimulatedOrder}, and returns why it was declined. */
+    Optional<String> order(Map<Integer, Integer> committed) {
+        return new SimulatedOrder(this, committed).give();
+    }
+
+    /** The same for one shard, which goes on even if the order is declined, as it would under an older release. */
     void checkTail(int shard, int committed) {
-        SimulatedShard survivor = shards.get(shard);
-        List<Integer> others = IntStream.range(0, shards.size()).filter(other -> other != shard).boxed().toList();
-        survivor.reachable = false;
-        int kept = committed + await(TailCheck.countKept(newGateway(), survivor.tailAfter(committed), _ -> others));
-        if (kept < survivor.entries()) survivor.goBackTo(kept);
-        survivor.reachable = true;
+        order(Map.of(shard, committed));
+        setReachable(shard, true);
+    }
+
+    private static byte[] withoutOrders(byte[] frame) {
+        var in = new Decoder(frame);
+        long clock = Frames.open(in);
+        var out = new Encoder(frame.length);
+        Frames.start(out);
+        while (in.hasMore()) {
+            Command command = Frames.COMMANDS.read(in);
+            Frames.COMMANDS.write(out, command instanceof Command.ClaimKey(var key, var fingerprint, int executor, _)
+                    ? new Command.ClaimKey(key, fingerprint, executor, null)
+                    : command);
+        }
+        return Frames.finish(out, clock);
     }
 
     public void restart(int shard) {

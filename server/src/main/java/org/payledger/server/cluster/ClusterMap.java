@@ -113,6 +113,19 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         return IntStream.range(0, placements.size()).filter(shard -> holdersOf(shard).contains(node)).boxed().toList();
     }
 
+    /** Whether a shard was added, and no move of slots to it has ended. */
+    public boolean isNew(int shard) {
+        return shard >= slots.shards();
+    }
+
+    /** The new shards whose founders have been named, and which a node holds or is meant to. */
+    public List<Integer> newShardsFor(int node) {
+        return IntStream.range(slots.shards(), placements.size())
+                .filter(shard -> !holdersOf(shard).isEmpty()
+                        && placements.get(shard).involved().anyMatch(other -> other == node))
+                .boxed().toList();
+    }
+
     /** Whether a shard's founders have been named, and it has not yet been seen to run on all of them. */
     public boolean isFounding(int shard) {
         Placement placement = placements.get(shard);

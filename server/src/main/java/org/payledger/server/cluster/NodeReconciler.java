@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.payledger.consensus.Consensus;
 import org.payledger.runtime.Loop;
 import org.payledger.runtime.Loop.Workers;
 import org.payledger.server.config.NodeDirectory;
@@ -36,6 +37,7 @@ public final class NodeReconciler {
     private final Loop loop;
     private final NodeDirectory directory;
     private final Hosts hosts;
+    private final Inquests inquests;
     private final Founding founding;
     private final Map<Integer, Tended> tended = new HashMap<>();
     private final Leftovers leftovers;
@@ -54,10 +56,11 @@ public final class NodeReconciler {
     private boolean listed;
 
     /** Opens the replicas of the current map before it returns. */
-    public NodeReconciler(ClusterContext node, NodeDirectory directory, Hosts hosts) {
+    public NodeReconciler(ClusterContext node, NodeDirectory directory, Hosts hosts, Inquests inquests) {
         this.node = node;
         this.directory = directory;
         this.hosts = hosts;
+        this.inquests = inquests;
         loop = node.loop();
         startedNanos = loop.nanoTime();
         founding = new Founding(node, hosts, this::open);
@@ -147,7 +150,7 @@ public final class NodeReconciler {
 
     /** A replica that the map has elsewhere may still be a voter, or the last copy, so it runs until it is deleted. */
     private CompletableFuture<?> sweep() {
-        if (listed) return leftovers.sweep();
+        if (listed) return openOrdered().thenCompose(_ -> leftovers.sweep());
         return loop.offload(Workers.BACKGROUND, directory::shardsHeld).thenAccept(shards -> {
             listed = true;
             shards.forEach(leftovers::hold);
@@ -155,6 +158,19 @@ public final class NodeReconciler {
             leftovers.by(map).stream().filter(shard -> map.isFounded(shard) && hosts.get(shard) == null)
                     .forEach(this::open);
         });
+    }
+
+    /** A new shard whose nodes are all lost can be forced to begin on one that it is meant to move to. */
+    private CompletableFuture<Void> openOrdered() {
+        ClusterMap map = node.map();
+        List<Integer> unopened = map.newShardsFor(node.self()).stream().filter(shard -> hosts.get(shard) == null)
+                .toList();
+        if (unopened.isEmpty()) return DONE;
+        return loop
+                .offload(Workers.BACKGROUND,
+                        () -> unopened.stream().filter(shard -> Consensus.hasOrder(directory.consensus(), shard))
+                                .toList())
+                .thenAccept(ordered -> ordered.stream().filter(shard -> hosts.get(shard) == null).forEach(this::open));
     }
 
     /**
@@ -195,7 +211,7 @@ public final class NodeReconciler {
         founding.opened(shard);
         leftovers.hold(shard);
         ShardHost host = hosts.open(shard, map.rules(), map.genesis(), () -> node.map().holdersOf(shard),
-                new Heirs(node));
+                inquests);
         var reconciler = new ShardReconciler(node, shard, host.replica());
         tended.put(shard, new Tended(reconciler, new Chore(loop, "tend shard " + shard, PERIOD,
                 () -> reconciler.tend(host.isTrusted()))));

@@ -17,12 +17,9 @@ public final class SlotSpreader {
     private final BackgroundGateway gateway;
     private final BooleanSupplier leads;
     private final RollCall rollCall;
-    private final LogTails tails;
     private final MoveSize size = new MoveSize();
 
-    public SlotSpreader(ClusterContext node, BackgroundGateway gateway, BooleanSupplier leads, RollCall rollCall,
-            LogTails tails) {
-        this.tails = tails;
+    public SlotSpreader(ClusterContext node, BackgroundGateway gateway, BooleanSupplier leads, RollCall rollCall) {
         this.rollCall = rollCall;
         this.node = node;
         this.gateway = gateway;
@@ -51,15 +48,14 @@ public final class SlotSpreader {
     }
 
     /**
-     * A shard is given slots only once it has all its copies. Its first wait until every node knows of it, and for the
-     * {@link LogTails}.
+     * A shard is given slots only once it has all its copies. Its first wait until every node knows of it.
      */
     private ClusterMap announced(ClusterMap map) {
         if (map.moving() != null) return map;
         return SlotMove.next(map.slots(), map.placements().size(), size::slotsFor)
                 .filter(move -> map.placements().get(move.target()).members().size() >= map.replicas())
                 .filter(move -> move.target() < map.slots().shards()
-                        || (rollCall.isKnown(map, move.target()) && tails.areGone(map)))
+                        || rollCall.isKnown(map, move.target()))
                 .map(move -> map.with(map.slots(), move)).orElse(map);
     }
 }

@@ -96,12 +96,13 @@ public final class Hosts implements Sightings {
     }
 
     /** Starts a replica from whatever is on disk. */
-    public ShardHost open(int shard, LedgerRules rules, SlotMap genesis, Supplier<List<Integer>> holders, Tails tails) {
+    public ShardHost open(int shard, LedgerRules rules, SlotMap genesis, Supplier<List<Integer>> holders,
+            Survivor.Examiner examiner) {
         var state = new ShardState(storage, loops.ofShard(shard), directory.store(shard),
                 store -> new Shard(shard, rules, genesis, store));
         var entries = DistributionSummary.builder(METRICS + "entry").baseUnit("bytes")
                 .description("Log entries proposed here").tag("shard", "" + shard).register(registry);
-        var host = new ShardHost(shard, loops.ofShard(shard), state, clock, clusterVersion, entries, digests, tails,
+        var host = new ShardHost(shard, loops.ofShard(shard), state, clock, clusterVersion, entries, digests, examiner,
                 machine -> consensus.open(shard, holders, machine));
         gauge(host, "leading", "1 if this replica leads", it -> it.leads() ? 1 : 0);
         gauge(host, "caught.up", "1 if this replica leads or follows", it -> it.replica().status().caughtUp() ? 1 : 0);

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.DistributionSummary;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.Examination;
 import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
@@ -41,6 +43,7 @@ public final class ShardHost {
     public static final int MAX_FRAME_BYTES = Replica.MAX_ENTRY_BYTES - 8 * Proposals.ENTRY_BYTES;
     /** Neighbours are heard twice a second. One that has stopped holds nothing up. */
     private static final long PEER_FULL_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final Duration MILESTONE_WAIT = Duration.ofMillis(250);
     private static final Logger LOG = LoggerFactory.getLogger(ShardHost.class);
 
     /** The time for new entries, given the shard's voters. Empty if too little is known of the clocks. */
@@ -54,6 +57,7 @@ public final class ShardHost {
     public record EntryDate(long micros, long doubtedMicros) {}
 
     private final int number;
+    private final int self;
     private final Loop loop;
     private final ShardState state;
     private final Clock clock;
@@ -77,16 +81,17 @@ public final class ShardHost {
     private volatile boolean suspect;
 
     ShardHost(int number, Loop loop, ShardState state, Clock clock, IntSupplier clusterVersion,
-            DistributionSummary entryBytes, DigestPeers peers, Tails tails,
+            DistributionSummary entryBytes, DigestPeers peers, Survivor.Examiner examiner,
             Function<StateMachine<List<Caller>>, Replica<List<Caller>>> opener) {
         this.number = number;
+        self = peers.self();
         this.loop = loop;
         peerFullUntilNanos = loop.nanoTime();
         this.state = state;
         this.clock = clock;
         this.clusterVersion = clusterVersion;
         timekeeper = new Timekeeper(number, () -> loop.random().nextLong());
-        replica = opener.apply(new Machine(tails));
+        replica = opener.apply(new Machine(examiner));
         readAhead = new ReadAhead(state, replica, this::batchOf, entry -> entryBytes.record(entry.length),
                 this::settle);
         proposals = new Proposals(readAhead, loop::nanoTime, task -> loop.defer(Loop.Stage.REPLICATE, task));
@@ -268,14 +273,20 @@ public final class ShardHost {
     }
 
     /** Gives the replies to the entry that has just been applied, once the followers have made the same of it. */
-    private void answer(List<Caller> callers, List<byte[]> replies, Shard shard, long replyHash) {
+    private void answer(List<Caller> callers, List<byte[]> replies, Shard shard, long replyHash, boolean isMilestone) {
+        // The other side of a move will remember it, and a voter that lacked it could then not be forced.
+        CompletableFuture<?> spread = isMilestone ? replica.whenEveryVoterHasAll(MILESTONE_WAIT) : null;
         polls.ask(shard.clock(), new byte[0]).compare(shard.digest(), replyHash, verdict -> {
-            for (int i = 0; i < callers.size(); i++) {
-                if (verdict == Poll.Verdict.CONFIRMED) callers.get(i).reply(replies.get(i));
-                else
-                    callers.get(i).refuse(Refusal.NOT_LEADER);
-            }
+            if (verdict != Poll.Verdict.CONFIRMED) callers.forEach(caller -> caller.refuse(Refusal.NOT_LEADER));
+            else if (spread == null) reply(callers, replies);
+            else
+                spread.thenRun(() -> reply(callers, replies));
         });
+    }
+
+    private static void reply(List<Caller> callers, List<byte[]> replies) {
+        for (int i = 0; i < callers.size(); i++)
+            callers.get(i).reply(replies.get(i));
     }
 
     /**
@@ -346,6 +357,21 @@ public final class ShardHost {
                 frames.stream().map(Batch.Part::of).toList());
     }
 
+    /** The entry with which this replica would go on alone after these, by the latest rules. */
+    private Batch forcingAfter(List<Batch> kept, Frame frame) {
+        EntryDate now = clock.dateFor(number, List.of(self), false)
+                .orElseThrow(() -> new Unavailable("too few of its nodes have told their time", false));
+        kept.forEach(this::follow);
+        return new Batch(RuleVersion.LATEST, now.micros(), now.doubtedMicros(),
+                timekeeper.read(loop.nanoTime() / 1000, now.micros()), replica.status().forcedQuorums() + 1, -1, 0,
+                List.of(Batch.Part.of(frame)));
+    }
+
+    private void follow(Batch batch) {
+        if (batch.stopwatch() != null)
+            timekeeper.follow(batch.stopwatch(), batch.clockMicros(), loop.nanoTime() / 1000);
+    }
+
     private void settle() {
         proposals.settled();
     }
@@ -363,12 +389,12 @@ public final class ShardHost {
     }
 
     private final class Machine implements StateMachine<List<Caller>> {
-        private final Tails tails;
+        private final Survivor.Examiner examiner;
         /** The entry whose rows a worker was last sent for. Any that are still missing are waited for. */
         private long fetchedIndex;
 
-        Machine(Tails tails) {
-            this.tails = tails;
+        Machine(Survivor.Examiner examiner) {
+            this.examiner = examiner;
         }
 
         @Override
@@ -417,8 +443,7 @@ public final class ShardHost {
             try {
                 Shard shard = state.get().shard();
                 Batch batch = Batch.decode(entry);
-                if (callers == null && batch.stopwatch() != null)
-                    timekeeper.follow(batch.stopwatch(), batch.clockMicros(), loop.nanoTime() / 1000);
+                if (callers == null) follow(batch);
                 if (timekeeper.applied(batch.stopwatch())) replica.status().members().forEach(sightingAsker::accept);
                 crossCheck.compare(batch.digestTime(), batch.digest());
                 shard.limitCache(cacheBytes);
@@ -432,8 +457,9 @@ public final class ShardHost {
                 lagMicros = shard.lagMicros();
                 merges.look(state.get().store(), loop.nanoTime());
                 long replyHash = opinions.applied(shard);
+                boolean isMilestone = shard.takeMilestone();
                 polled = callers != null && !crossCheck.inDispute();
-                if (callers != null && polled) answer(callers, replies, shard, replyHash);
+                if (callers != null && polled) answer(callers, replies, shard, replyHash, isMilestone);
             } finally {
                 if (callers != null && !polled) callers.forEach(caller -> caller.refuse(Refusal.NOT_LEADER));
             }
@@ -445,19 +471,8 @@ public final class ShardHost {
         }
 
         @Override
-        public boolean checksTails() {
-            return tails.areChecked();
-        }
-
-        @Override
-        public boolean needsLatestRules() {
-            ShardState.Open open = state.ifOpen();
-            return open != null && tails.missesMoves(number(), open.shard().slots());
-        }
-
-        @Override
-        public CompletableFuture<Integer> countKept(List<ByteBuffer> tail) {
-            return state.rehearse(tail).thenCompose(tails::countKept);
+        public Examination examine(List<Long> orders, List<ByteBuffer> tail) {
+            return examiner.examine(new Survivor(loop, state, orders, tail, ShardHost.this::forcingAfter));
         }
 
         @Override

@@ -1,17 +1,13 @@
 package org.payledger.server.host;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.StateMachine;
-import org.payledger.ledger.protocol.Tail;
 import org.payledger.ledger.shard.Shard;
-import org.payledger.ledger.shard.TailRehearsal;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
@@ -90,14 +86,13 @@ final class ShardState {
         storage.verify(checkpoint, file);
     }
 
-    /** Finds out, on a worker, what some entries would do if they were the next to be applied. */
-    CompletableFuture<Tail> rehearse(List<ByteBuffer> entries) {
-        Function<StoreReader, Tail> rehearsal = TailRehearsal.of(get().shard(), entries.stream().map(Batch::decode)
-                .map(batch -> new TailRehearsal.Entry(batch::beginOn, batch.calls())).toList());
+    /** Prepares a task from the shard as it is now, and runs it on a worker. */
+    <T> CompletableFuture<T> onView(Function<Shard, Function<StoreReader, T>> prepare) {
+        Function<StoreReader, T> task = prepare.apply(get().shard());
         StoreView view = get().store().view();
         return loop.offload(Loop.Workers.URGENT, () -> {
             try (view) {
-                return rehearsal.apply(view);
+                return task.apply(view);
             }
         });
     }

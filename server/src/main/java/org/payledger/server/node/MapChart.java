@@ -5,17 +5,15 @@ import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
-import org.payledger.server.cluster.SlotMove;
 import org.payledger.server.routing.Layout;
 import org.payledger.server.routing.Routing;
 
 /** Gives routing what it needs of the latest cluster map. Thread-safe. */
 public final class MapChart implements Routing.Chart {
-    private record Drawn(long version, Layout layout, @Nullable IntUnaryOperator ownersAfterGrowth) {}
+    private record Drawn(long version, Layout layout) {}
 
     /** Among so few shards, a read's calls ride in frames that leave anyway, and sharing a sweep only adds a trip. */
     private static final int FEW_SHARDS = 12;
@@ -56,11 +54,6 @@ public final class MapChart implements Routing.Chart {
         return latest().layout();
     }
 
-    @Override
-    public @Nullable IntUnaryOperator ownersAfterGrowth() {
-        return latest().ownersAfterGrowth();
-    }
-
     private Drawn latest() {
         ClusterMap map = maps.current();
         Drawn latest = drawn;
@@ -77,7 +70,6 @@ public final class MapChart implements Routing.Chart {
         return new Drawn(map.version(),
                 new Layout(map.members().stream().filter(node -> node.state() == Member.State.ACTIVE)
                         .map(node -> new Layout.Node(node.id(), node.zone(), node.cell(), leaders.contains(node.id())))
-                        .toList(), map.replicas()),
-                map.areSlotsEven() ? null : SlotMove.afterAll(map.slotsAfterMove(), map.placements().size())::shardOf);
+                        .toList(), map.replicas()));
     }
 }

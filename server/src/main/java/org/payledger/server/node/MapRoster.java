@@ -41,8 +41,18 @@ record MapRoster(Maps maps, NodeDirectory directory, Supplier<ClusterContext> cl
     }
 
     @Override
+    public int newestVersion() {
+        return ClusterVersions.THIS_RELEASE.newest();
+    }
+
+    @Override
     public boolean isUnfinalized() {
-        return maps.clusterVersion() == ClusterVersions.FIRST;
+        return !maps.isFinalized();
+    }
+
+    @Override
+    public boolean awaitsFinalizing() {
+        return maps.awaitsVersion();
     }
 
     @Override

@@ -30,7 +30,7 @@ import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Finalization;
 import org.payledger.server.cluster.FullStop;
 import org.payledger.server.cluster.Gossip;
-import org.payledger.server.cluster.LogTails;
+import org.payledger.server.cluster.Inquests;
 import org.payledger.server.cluster.MapRecovery;
 import org.payledger.server.cluster.MapRegister;
 import org.payledger.server.cluster.Maps;
@@ -79,7 +79,7 @@ public final class Node {
     private final ClusterContext cluster;
     private final NodeReconciler reconciler;
     private final RollCall rollCall;
-    private final LogTails tails;
+    private final Inquests inquests;
     private final MapRecovery recovery;
     private final MapRegister ownRegister;
     private final Chore movingSlots;
@@ -111,9 +111,9 @@ public final class Node {
                 new Gossip(network, loop, maps, clock, environment.compilingMillis(), environment.probeNanos()),
                 environment.rebuildAfter());
         cluster.gossip().carry(hosts);
-        reconciler = new NodeReconciler(cluster, environment.directory(), hosts);
+        inquests = new Inquests(cluster, network, hosts);
+        reconciler = new NodeReconciler(cluster, environment.directory(), hosts, inquests);
         rollCall = new RollCall(cluster, this::firstShard);
-        tails = new LogTails(cluster, background, rollCall);
         var own = new BackgroundGateway(
                 gateway(routing.localPortOn(loop, loops, hosts::get), maps.current()::slots),
                 loop);
@@ -125,7 +125,7 @@ public final class Node {
                         .thenCompose(rescue -> rescue.map(left -> own.call(left::handOver))
                                 .orElse(CompletableFuture.completedFuture(true))));
         movingSlots = new Chore(loop, "move slots", Duration.ofMillis(200),
-                new SlotSpreader(cluster, background, this::leadsFirstShard, rollCall, tails)::run);
+                new SlotSpreader(cluster, background, this::leadsFirstShard, rollCall)::run);
         // The target of a shard's first move needs its janitor, and must be asked when a forced quorum is mended.
         maintenance = new Maintenance(loop, hosts,
                 gateway(routing.portOn(loop), () -> maps.current().slotsAmongFounded()),
@@ -136,10 +136,9 @@ public final class Node {
     public void join(Census census) {
         loop.enter(() -> {
             cluster.gossip().start(this::fitToLead, census, cluster.register());
+            inquests.serve();
             new Chore(loop, "tell every node of the new shards", Duration.ofMillis(100),
                     () -> stopping ? Chore.DONE : rollCall.run(census));
-            new Chore(loop, "wait for every replica before slots move", Duration.ofMillis(50),
-                    () -> stopping ? Chore.DONE : tails.run(census));
             var strays = new StraySlots(cluster, hosts, background);
             new Chore(loop, "move slots to where the map has them", Duration.ofMillis(200),
                     () -> stopping ? Chore.DONE : strays.run());
@@ -158,7 +157,7 @@ public final class Node {
     /** Adds what this node knows of the cluster to what its process says of itself. */
     public NodeReport complete(NodeReport report) {
         return report.withCluster(
-                Stream.of(reconciler.problems(), rollCall.problems(), tails.problems(), recovery.problems(),
+                Stream.of(reconciler.problems(), rollCall.problems(), recovery.problems(),
                         FullStop.problems(maps))
                         .flatMap(List::stream)
                         .toList(),

@@ -4,8 +4,6 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.ShardPort;
 import org.payledger.net.Network;
 import org.payledger.runtime.Loop;
@@ -38,11 +36,6 @@ final class LoopPort implements ShardPort {
     @Override
     public int sharedFromParts() {
         return chart.sharedFromParts();
-    }
-
-    @Override
-    public @Nullable IntUnaryOperator ownersAfterGrowth() {
-        return chart.ownersAfterGrowth();
     }
 
     @Override

@@ -3,7 +3,6 @@ package org.payledger.server.routing;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.ShardPort;
@@ -26,11 +25,6 @@ public final class Routing {
 
         /** See {@link ShardPort#sharedFromParts}. */
         int sharedFromParts();
-
-        /** See {@link ShardPort#ownersAfterGrowth}. */
-        default @Nullable IntUnaryOperator ownersAfterGrowth() {
-            return null;
-        }
     }
 
     private final Network network;

@@ -2,6 +2,7 @@ package org.payledger.server.host;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -110,7 +111,7 @@ final class OvertakenReadTest {
         states.add(state);
         hosts.add(new ShardHost(0, loop, state, (_, _, _) -> Optional.of(new ShardHost.EntryDate(1, 0)),
                 RuleVersion.LATEST::number, new SimpleMeterRegistry().summary("entries"), new Peers(node),
-                new ShardHostTest.NoGrowth(), machine -> {
+                _ -> fail("no order was given"), machine -> {
                     machines.add(machine);
                     return replica(node);
                 }));

@@ -1,6 +1,7 @@
 package org.payledger.server.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -29,7 +30,6 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.protocol.Tail;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.Stopwatch;
@@ -57,7 +57,7 @@ class ShardHostTest {
         host = new ShardHost(0, loop, state, (_, _, _) -> Optional.of(new ShardHost.EntryDate(1, 0)),
                 RuleVersion.LATEST::number,
                 new SimpleMeterRegistry().summary("entries"), new NoPeers(),
-                new NoGrowth(),
+                _ -> fail("no order was given"),
                 LoneLeader::new);
     }
 
@@ -205,6 +205,11 @@ class ShardHostTest {
         }
 
         @Override
+        public CompletableFuture<?> whenEveryVoterHasAll(Duration longestWait) {
+            return CompletableFuture.completedFuture(true);
+        }
+
+        @Override
         public Origin origin() {
             return Origin.own(0);
         }
@@ -267,23 +272,6 @@ class ShardHostTest {
         @Override
         public CompletableFuture<Void> close() {
             throw new UnsupportedOperationException();
-        }
-    }
-
-    static final class NoGrowth implements Tails {
-        @Override
-        public boolean areChecked() {
-            return false;
-        }
-
-        @Override
-        public boolean missesMoves(int shard, SlotMap own) {
-            return false;
-        }
-
-        @Override
-        public CompletableFuture<Integer> countKept(Tail tail) {
-            throw new AssertionError("nothing is forced here");
         }
     }
 }

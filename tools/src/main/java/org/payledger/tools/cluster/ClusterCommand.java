@@ -124,11 +124,8 @@ public final class ClusterCommand {
             @Parameters(arity = "1..*", paramLabel = "SHARD") List<Integer> shards)
             throws IOException, InterruptedException {
         if (!accepted) throw new CommandFailure("give --accept-data-loss");
-        int node = ForcedQuorumOrders.give(new NodeDirectory(dir), shards, gone == null ? List.of() : gone, map,
+        ForcedQuorumOrders.give(new NodeDirectory(dir), shards, gone == null ? List.of() : gone, map,
                 this::say);
-        say("Ordered node " + node + " to decide alone for the shards " + shards
-                + ". It declines if one has a leader, or unless every other node of it agrees or is gone.");
-        say("In ten seconds, check `payledger status`. Then replace the lost nodes, to restore their copies.");
     }
 
     private void join(ClusterOptions cluster, List<Site> sites, @Nullable Path certificates, @Nullable Integer replaces)

@@ -45,8 +45,6 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
     private final List<Integer> named;
     /** How often each of the shards had been forced when the command began. */
     private final Map<Integer, Integer> forcedBefore = new TreeMap<>();
-    /** See {@link ForceOrder#silent}. It matters only at the first cluster version. */
-    private List<Integer> silent = List.of();
 
     private ForcedQuorumOrders(NodeDirectory directory, int node, ClusterMap map, @Nullable String operatorsMap,
             List<Integer> shards, List<Integer> named) throws IOException {
@@ -61,11 +59,11 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
     }
 
     /**
-     * Returns the node's number.
+     * Returns once the replicas have obeyed, or wait for something else. It fails if one declines.
      *
      * @param mapFile the operator's copy of the cluster map, if it is not to be looked for beside the node's directory
      */
-    static int give(NodeDirectory directory, List<Integer> shards, List<Integer> named, @Nullable Path mapFile,
+    static void give(NodeDirectory directory, List<Integer> shards, List<Integer> named, @Nullable Path mapFile,
             Consumer<String> say)
             throws IOException, InterruptedException {
         int node = directory.readConfig().node();
@@ -78,9 +76,10 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
                     + " If there is no such file, use the map.json of the node that was added last");
         }
         ClusterMap map = operators.filter(later -> later.version() > own.version()).orElse(own);
-        // A replica that the map has elsewhere may be the last copy.
-        List<Integer> held = sorted(Stream.concat(map.shardsOn(node).stream(),
-                directory.shardsHeld().stream().filter(shard -> !map.holdersOf(shard).isEmpty())));
+        // A replica that the map has elsewhere may be the last copy, and a new shard may begin with none.
+        List<Integer> held = sorted(
+                Stream.concat(Stream.concat(map.shardsOn(node).stream(), map.newShardsFor(node).stream()),
+                        directory.shardsHeld().stream().filter(shard -> !map.holdersOf(shard).isEmpty())));
         if (!held.containsAll(shards)) throw new CommandFailure("node " + node + " holds only the shards " + held);
         if (PidFile.holder(directory).isEmpty()) {
             throw new CommandFailure(
@@ -95,13 +94,15 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
         var orders = new ForcedQuorumOrders(directory, node, map, operators.map(Maps::text).orElse(null), shards,
                 named);
         List<Integer> gone = orders.gone();
-        if (map.clusterVersion() == ClusterVersions.FIRST) orders.warnOfFinalizing(gone, say);
+        if (map.clusterVersion() < ClusterVersions.THIS_RELEASE.newest())
+            say.accept(
+                    "If this order is obeyed, it also finalizes the upgrade. Every node that runs must have this release.");
         Integer firstShardForced = orders.forcedBefore.get(0);
         if (firstShardForced != null) say.accept(RescueKey.leaveWith(directory, firstShardForced));
         if (noteOrder(directory)) RepeatedOrders.give(orders);
         else
             orders.order(gone, Duration.ZERO);
-        return node;
+        new OrderAnswers(directory, node, orders.forcedBefore).report(say);
     }
 
     /** Notes which start of the node gets this order, and returns whether a recent order went to another. */
@@ -123,31 +124,6 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
                 + (beside.holdsCluster() ? "." : ", and add it to the urls in cluster.json.");
     }
 
-    private void warnOfFinalizing(List<Integer> gone, Consumer<String> say) throws InterruptedException {
-        silent = silent(gone.stream().map(map::member).filter(member -> !hasLostItsAddress(member)).toList());
-        if (!silent.isEmpty()) {
-            say.accept("The nodes " + silent + " may only be paused, and cluster version 4 has no defence against that."
-                    + " Unless they answer, this order also finalizes the upgrade, and every node that runs must have this release.");
-        }
-        if (map.placements().size() > map.genesis().shards()) {
-            say.accept(
-                    "If this node's replica has not seen the end of the latest growth, cluster version 4 cannot mend its loss."
-                            + " This order then also finalizes the upgrade, and every node that runs must have this release.");
-        }
-    }
-
-    /** Whatever answers there is another node. */
-    private boolean hasLostItsAddress(Member member) {
-        return member.listensAt(map.member(node).peer()) || (member.state() == Member.State.REMOVED
-                && map.present().stream().anyMatch(other -> other.listensAt(member.peer())));
-    }
-
-    /** Those that are not seen to have stopped. A node that has been removed counts as gone even while its ports are open. */
-    static List<Integer> silent(List<Member> nodes) throws InterruptedException {
-        return Liveness.of(nodes, Map.of()).entrySet().stream().filter(seen -> seen.getValue() != Liveness.STOPPED)
-                .map(Map.Entry::getKey).toList();
-    }
-
     @Override
     public List<Integer> gone() throws InterruptedException {
         // A node that was given this one's address cannot be running, and this one would answer in its place.
@@ -165,7 +141,7 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
             int shard = before.getKey();
             if (Consensus.forcedQuorums(directory.consensus(), shard) > before.getValue()) continue;
             leave(directory, shard,
-                    new ForceOrder(gone, map.isFounding(shard), watched.toMillis(), operatorsMap, silent));
+                    new ForceOrder(gone, map.isNew(shard), watched.toMillis(), operatorsMap));
             given = true;
         }
         return given;

@@ -10,7 +10,6 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
@@ -20,6 +19,7 @@ import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.Stopwatch;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Placement;
 import org.payledger.server.cluster.SlotMove;
 import org.payledger.storage.DurableStore;
@@ -39,8 +39,7 @@ class LostTargetTest {
     private Path root;
 
     @Test
-    @ExpectedToFail(value = "the lost shard may have served that slot", withExceptions = AssertionError.class)
-    void theOtherShardsCanBeBackedUp() throws Exception {
+    void theLedgerCanBeBackedUpOnceTheLostShardIsForcedOnAnotherNode() throws Exception {
         int port = LocalCluster.freePorts(4);
         var unplaced = new Placement(List.of(), null, List.of());
         Path dir = root.resolve("cluster");
@@ -53,6 +52,12 @@ class LostTargetTest {
             // Node 1 holds shard 1, and never answers.
             cluster.nodes().start(0);
             cluster.client().build().delete("/v1/cluster/nodes/1");
+            while (Maps.load(cluster.nodes().directory(0)).current().newShardsFor(0).isEmpty())
+                Thread.sleep(50);
+            TestCluster.Run forced = TestCluster.command("cluster", "force-quorum", "--accept-data-loss", "--dir",
+                    cluster.nodes().directory(0).root().toString(), "1");
+            assertThat(forced.status()).as(forced.err()).isZero();
+            cluster.run("cluster", "wait");
             TestCluster.Run backup = TestCluster.command("backup", "--to", root.resolve("vault").toString(), "--dir",
                     dir.toString(), "--timeout", "10");
             assertThat(backup.status()).as(backup.err()).isZero();

@@ -100,18 +100,14 @@ class ForcedQuorumOrdersTest {
 
     /** The ports of a paused process still take connections. */
     @Test
-    void aRemovedNodeThatIsPausedIsGoneAndSilent() throws InterruptedException {
+    void aRemovedNodeThatIsPausedIsGone() throws InterruptedException {
         Member paused = node(refusing.getLocalPort(), listening.getLocalPort()).with(Member.State.REMOVED);
         assertThat(ForcedQuorumOrders.gone(List.of(paused), List.of(), List.of(), Map.of())).isEqualTo(NODE);
-        assertThat(ForcedQuorumOrders.silent(List.of(paused))).isEqualTo(NODE);
-        assertThat(ForcedQuorumOrders.silent(List.of(node(refusing.getLocalPort(), refusing.getLocalPort()))))
-                .isEmpty();
     }
 
     private static void assertNeedsTheOperatorsWord(int httpPort, int peerPort) throws InterruptedException {
         assertThatThrownBy(() -> gone(httpPort, peerPort, List.of())).hasMessageContaining("name them with --gone");
         assertThat(gone(httpPort, peerPort, NODE)).isEqualTo(NODE);
-        assertThat(ForcedQuorumOrders.silent(List.of(node(httpPort, peerPort)))).isEqualTo(NODE);
     }
 
     private static List<Integer> gone(int httpPort, int peerPort, List<Integer> named) throws InterruptedException {

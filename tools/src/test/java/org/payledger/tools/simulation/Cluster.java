@@ -147,9 +147,8 @@ final class Cluster {
     void order(int id, int shard, List<Integer> gone, @Nullable ClusterMap operators) {
         boolean unused = Stream.concat(Stream.ofNullable(up(id)).map(NodeProcess::map), Stream.ofNullable(operators))
                 .max(Comparator.comparingLong(ClusterMap::version))
-                .filter(map -> shard < map.placements().size() && map.isFounding(shard)).isPresent();
-        var order = new ForceOrder(gone, unused, null, operators == null ? null : Maps.text(operators),
-                gone.stream().filter(other -> machine(other).process() != null).toList());
+                .filter(map -> shard < map.placements().size() && map.isNew(shard)).isPresent();
+        var order = new ForceOrder(gone, unused, null, operators == null ? null : Maps.text(operators));
         try {
             Consensus.forceQuorum(NodeProcess.directoryOn(machine(id).disk()).consensus(), shard, order);
         } catch (NoSuchFileException _) {

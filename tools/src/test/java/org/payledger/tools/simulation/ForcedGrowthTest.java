@@ -7,6 +7,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.ReadAccount;
 
@@ -26,6 +28,30 @@ final class ForcedGrowthTest {
             IntStream.range(0, 3).forEach(shard -> cluster.order(0, shard, List.of(1, 2)));
             script.runFor(15);
             assertThat(script.callers.await(new ReadAccount("ann", null)).status()).isEqualTo(200);
+        }
+    }
+
+    /** The survivor may be the follower that a leader sends its entries to last. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+    void anyReplicaThatWasInTouchCanBeForcedInTheMiddleOfAGrowth(int turn) {
+        try (var script = new Script(turn)) {
+            Cluster cluster = script.cluster;
+            List<String> customers = IntStream.range(0, 12).mapToObj(number -> "c" + number).toList();
+            customers.forEach(id -> script.callers.await(new OpenAccount(id, "customer", "USD", 1000, 0)));
+            script.addACell();
+            script.awaitWell();
+            script.change(0, map -> map.withShards(2));
+            cluster.demand("the end of a move", () -> cluster.map().slots().shards() == 2);
+            int survivor = turn % 6;
+            int[] lost = cluster.map().holdersOf(survivor / 3).stream().filter(id -> id != survivor).mapToInt(id -> id)
+                    .toArray();
+            script.kill(lost);
+            script.forceWithMap(survivor, survivor / 3);
+            script.start(lost);
+            script.awaitWell();
+            new Owners(cluster).awaitAgreement();
+            assertThat(customers).allMatch(id -> script.balance(id) == 1000);
         }
     }
 
@@ -52,6 +78,25 @@ final class ForcedGrowthTest {
     void movesThatBothTheirSidesHaveLostAreMadeAgain() {
         try (var script = new Script(1)) {
             Cluster cluster = script.cluster;
+            script.change(0, map -> map.withShards(2));
+            cluster.demand("the first move", () -> cluster.map().moving() != null);
+            script.kill(2);
+            cluster.demand("the end of the growth", () -> cluster.map().areSlotsEven());
+            script.recorded = cluster.map();
+            script.kill(0, 1);
+            script.start(2);
+            script.forceWithMap(2, 0, 1);
+            script.start(0, 1);
+            script.awaitWell();
+
+            new Owners(cluster).awaitAgreement();
+        }
+    }
+
+    @Test
+    void aTargetThatLostMovesWhichAThirdShardRemembersIsDeclined() {
+        try (var script = new Script(1)) {
+            Cluster cluster = script.cluster;
             script.growToTwoCells();
             script.change(0, map -> map.withShards(3));
             cluster.demand("the first move", () -> cluster.map().moving() != null);
@@ -63,7 +108,8 @@ final class ForcedGrowthTest {
             script.runFor(2);
             script.kill(cell.get(1), cell.get(2));
             script.start(cell.getFirst());
-            shards.forEach(shard -> script.force(cell.getFirst(), shard));
+            script.order(cell.getFirst(), shards.getFirst(), shards.getLast());
+            script.assertDeclined(cell.getFirst(), 2, "lacks the arrival of slots");
             script.start(cell.get(1), cell.get(2));
             script.awaitWell();
             new Owners(cluster).awaitAgreement();

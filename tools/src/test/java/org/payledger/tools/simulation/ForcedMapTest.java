@@ -16,19 +16,19 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.cluster.SlotMove;
 import org.payledger.simulator.disk.SimulatedDisk;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.ReadAccount;
 import org.payledger.tools.chaos.history.Operation.Transfer;
 import org.payledger.tools.chaos.history.Reply;
 
-/** Shard 0 is forced on node 2, whose cluster map is out of date, while every other node is stopped. */
+/** Shard 0 is forced on node 2, whose cluster map is out of date, while the other shard answers or does not. */
 final class ForcedMapTest {
     private static final List<String> CUSTOMERS = IntStream.range(0, 12).mapToObj(number -> "c" + number).toList();
 
@@ -102,7 +102,7 @@ final class ForcedMapTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void theSurvivorDoesNotAnswerForSlotsThatMayHaveMoved(long seed) {
+    void aSurvivorThatMissedMovesIsDeclinedAndDoesNotAnswerForTheirSlots(long seed) {
         try (var script = new Script(seed)) {
             Cluster cluster = script.cluster;
             openAccounts(script);
@@ -116,16 +116,16 @@ final class ForcedMapTest {
 
             script.kill(0, 1, 3, 4, 5);
             script.start(2);
-            script.force(2, 0);
-            script.runFor(10);
+            script.order(2, 0);
+            script.assertDeclined(2, 0, "no replica of shard 1");
             assertNoAnswers(script, paid);
-            assertThat(script.node(2).report().problems()).singleElement().asString()
-                    .contains("waits to hear from the leaders of the shards [1]");
 
             script.start(3, 4, 5);
-            assertKept(script, paid);
+            script.order(2, 0);
+            script.assertDeclined(2, 0, "lacks the handover of slots");
             script.start(0, 1);
             script.awaitWell();
+            assertKept(script, paid);
         }
     }
 
@@ -139,9 +139,10 @@ final class ForcedMapTest {
             Files.write(NodeProcess.directoryOn(script.cluster.machine(2).disk()).latestMap(), new byte[64]);
 
             script.start(2);
-            script.force(2, 0);
-            script.runFor(10);
+            script.order(2, 0);
+            script.assertDeclined(2, 0, "no replica of shard 1");
             script.start(3, 4, 5);
+            script.force(2, 0);
             assertKept(script, paid);
             assertThat(script.node(2).map().members()).hasSize(6);
         }
@@ -162,10 +163,17 @@ final class ForcedMapTest {
 
             script.kill(0, 1, 3, 4, 5, 6, 7, 8);
             script.start(2);
+            script.order(2, 0);
+            script.assertDeclined(2, 0, "no replica of shard 1");
+            script.start(6, 7, 8);
             script.force(2, 0);
+            script.kill(6, 7, 8);
+            script.runFor(2);
+            assertThat(script.node(2).report().problems()).singleElement().asString()
+                    .contains("waits to hear from the leaders of the shards [1]");
             var addition = script.node(2).change(map -> cluster.adding(map, 20, 0));
             cluster.demand("an answer", addition::isDone);
-            assertThat(addition).as("it would have the number of a node that holds shard 1").isCompletedExceptionally();
+            assertThat(addition).as("the map may not change before it is recovered").isCompletedExceptionally();
 
             script.start(6, 7, 8);
             assertKept(script, paid);
@@ -206,8 +214,7 @@ final class ForcedMapTest {
             script.cluster.demand("a move", () -> script.cluster.map().moving() != null
                     && script.node(2).map().placements().getLast().isSettled());
             script.kill(0, 1);
-            for (int shard = 0; shard < 3; shard++)
-                script.force(2, shard);
+            script.force(2, 0, 1, 2);
             script.start(0, 1);
             script.awaitWell();
         }
@@ -217,13 +224,25 @@ final class ForcedMapTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aNodeThatWasDrainedWhileItWasDownDoesNotAnswerForLaterShards(boolean commandInterrupted) {
-        forceADrainedNode(commandInterrupted, script -> script.forceWithMap(2, 0));
+        forceADrainedNode(commandInterrupted, ForcedMapTest::assertDeclinedWithMap);
     }
 
+    /** No order can tell this from a cluster that never grew, and whose other nodes are destroyed. */
     @Test
-    @ExpectedToFail(value = "neither the node nor the order knows of the growth", withExceptions = AssertionError.class)
-    void norIfTheOrdersMapIsOutOfDateToo() {
-        forceADrainedNode(false, script -> script.force(2, 0));
+    @KnownIssue(symptom = "amount=600, currency=USD] gets 201")
+    void aDrainedNodeDoesNotAnswerForLaterShardsIfTheOrdersMapIsOldAndNoOtherNodeAnswers() {
+        forceADrainedNode(false, script -> script.order(2, 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5})
+    void anOrderWithAnOldMapIsDeclinedIfOneNodeThatKnowsOfTheGrowthAnswers(int informed) {
+        forceADrainedNode(false, script -> {
+            script.start(informed);
+            script.order(2, 0);
+            script.runFor(130);
+            script.assertDeclined(2, 0, "");
+        });
     }
 
     /** The new shard cannot be founded without shard 0, so the word of a node that was staying must do. */
@@ -261,10 +280,10 @@ final class ForcedMapTest {
             int[] emptied = IntStream.of(0, 1, 3, 4, 5).filter(id -> !sound.contains(id)).toArray();
             IntStream.of(emptied).forEach(script.cluster::erase);
             script.start(emptied);
-            script.forceWithMap(2, 0);
+            assertDeclinedWithMap(script);
             script.kill(emptied);
             script.start(emptied);
-            script.runFor(10);
+            assertDeclinedWithMap(script);
             script.kill(emptied);
         });
     }
@@ -272,7 +291,7 @@ final class ForcedMapTest {
     /** They can become whole only by reading shard 0, which waits for their word. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void unlessNoOtherNodeIsLeft(boolean oneStartsLate) {
+    void nodesOnEmptyDisksVouchIfNoOtherNodeIsLeft(boolean oneStartsLate) {
         try (var script = new Script(1)) {
             Cluster cluster = script.cluster;
             openAccounts(script);
@@ -281,18 +300,18 @@ final class ForcedMapTest {
             script.change(0, map -> map.withShards(2));
             script.runFor(2);
             script.kill(0);
-            script.forceWithMap(2, 0);
-            script.runFor(10);
-            assertThat(script.node(2).report().problems()).anyMatch(problem -> problem.contains("on empty disks"));
+            script.orderWithMap(2, 0);
+            script.assertDeclined(2, 0, "on empty disks");
 
             IntStream.of(0, 1).forEach(cluster::erase);
             script.start(0, 1);
             if (oneStartsLate) {
-                script.runFor(30);
-                assertThat(script.node(2).report().problems()).as("while node 3, which may hold the new shard, is down")
-                        .anyMatch(problem -> problem.contains("start every node"));
+                // Node 3 may hold the new shard.
+                script.orderWithMap(2, 0);
+                script.assertDeclined(2, 0, "Start every node");
             }
             script.start(3);
+            script.forceWithMap(2, 0);
             cluster.demand("the growth", () -> cluster.map().slots().shards() == 2);
             assertThat(script.callers.await(new ReadAccount(CUSTOMERS.getFirst(), null)).status()).isEqualTo(200);
         }
@@ -317,11 +336,12 @@ final class ForcedMapTest {
             script.kill(0, 1, 3, 4, 5);
             IntStream.of(0, 1).forEach(cluster::erase);
             script.start(0, 1, 2);
-            script.forceWithMap(2, 0);
-            script.runFor(10);
+            script.orderWithMap(2, 0);
+            script.runFor(20);
             assertNoAnswers(script, paid);
 
             script.start(3, 4, 5);
+            script.orderWithMap(2, 0);
             script.force(3, 1);
             assertKept(script, paid);
         }
@@ -330,7 +350,7 @@ final class ForcedMapTest {
     /** Such a node takes its map for whole, as does one of 0.4.0 on an empty disk. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norDoesANodeOnAnOldCopyOfItsDisk(boolean isAFounder) {
+    void aNodeOnAnOldCopyOfItsDiskDoesNotVouchThatAShardWasNeverFounded(boolean isAFounder) {
         Map<Integer, SimulatedDisk.Snapshot> copies = new HashMap<>();
         forceADrainedNode(true,
                 cluster -> cluster.ids().forEach(id -> copies.put(id, cluster.machine(id).disk().snapshot())),
@@ -340,8 +360,13 @@ final class ForcedMapTest {
                             .orElseThrow();
                     script.cluster.machine(old).disk().restore(requireNonNull(copies.get(old)));
                     script.start(old);
-                    script.forceWithMap(2, 0);
+                    assertDeclinedWithMap(script);
                 });
+    }
+
+    private static void assertDeclinedWithMap(Script script) {
+        script.orderWithMap(2, 0);
+        script.assertDeclined(2, 0, "no replica of shard 1");
     }
 
     private static void forceADrainedNode(boolean commandInterrupted, Consumer<Script> order) {

@@ -16,12 +16,12 @@ import org.payledger.tools.chaos.history.Views;
 
 /**
  * Shard 1's leader logs a payment after it has been cut off from its followers. The payer is due to move to a new shard. The
- * payment is sent again, the followers are lost, and the old leader is forced.
+ * payment is sent again, the followers are lost, and the old leader is ordered to force the quorum.
  */
 final class GrowingPastATailTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void thePaymentIsMadeOnce(boolean slotsAreMovingAlready) {
+    void theOrderIsDeclinedAndThePaymentIsMadeOnce(boolean slotsAreMovingAlready) {
         try (var script = new Script(1)) {
             Cluster cluster = script.cluster;
             script.growToTwoCells();
@@ -49,21 +49,19 @@ final class GrowingPastATailTest {
             cluster.simulation.network().heal();
             lost.forEach(id -> cluster.simulation.network().cut(survivor, id));
             if (!slotsAreMovingAlready) script.change(0, map -> map.withShards(3));
-            boolean grown = cluster.await(() -> cluster.map().areSlotsEven(), Duration.ofSeconds(20));
+            assertThat(cluster.await(() -> cluster.map().areSlotsEven(), Duration.ofSeconds(20))).isTrue();
             var retry = script.callers.once(lost.getFirst(), payment);
             script.runFor(5);
             assertThat(retry.join().succeeded()).isTrue();
-            List<String> problems = script.node(cluster.leadersOf(0).getFirst()).report().problems();
 
             lost.forEach(script::kill);
             cluster.simulation.network().heal();
-            script.force(survivor, 1);
+            script.order(survivor, 1);
+            script.assertDeclined(survivor, 1, "lacks the handover");
             lost.forEach(script::start);
             script.awaitWell();
             assertThat(script.callers.await(payment).succeeded()).isTrue();
             assertThat(script.callers.await(new ReadAccount(shop, null)).as(Views.Account.class).balance()).isOne();
-            assertThat(grown).isEqualTo(slotsAreMovingAlready);
-            if (!grown) assertThat(problems).anyMatch(problem -> problem.contains("nodes [" + survivor + "]"));
         }
     }
 }

@@ -65,7 +65,7 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
         return calm(3, 3, 1, false, faults);
     }
 
-    private static Plan calm(int nodes, int replicas, int shards, boolean thrifty, Set<Fault> faults) {
+    static Plan calm(int nodes, int replicas, int shards, boolean thrifty, Set<Fault> faults) {
         return new Plan(nodes, replicas, shards, 0, 1, thrifty, 1 << 20, 1 << 20, Duration.ofMinutes(10),
                 Duration.ofMinutes(10), false,
                 new Population(3, 2, 1, 1, 2), faults, 0, 0, 32, false);

@@ -1,35 +1,34 @@
 package org.payledger.tools.simulation;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.cluster.SlotMove;
-import org.payledger.storage.files.Disk;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Pay;
-import org.payledger.tools.chaos.history.Operation.ReadAccount;
+import org.payledger.tools.chaos.history.Operation.Transfer;
 import org.payledger.tools.chaos.history.Reply;
-import org.payledger.tools.chaos.history.Views;
 
-/** Shard 1's leader stops and is replaced, and a third shard is added. Then the old leader's copy is the last, and is forced. */
+/**
+ * Shard 1's leader stops and is replaced. Then its copy is the last, and is ordered to force the quorum. A third shard is added
+ * before all that, or in between.
+ */
 final class ReplacedSurvivorTest {
     private final Script script = new Script(1);
     private final Cluster cluster = script.cluster;
     private final String shop;
     private final OpenAccount opening;
     private final Pay payment;
-    /** Its key moves as well as its payer. */
-    private final Pay movingPayment;
-    private final int survivor;
+    private int survivor;
 
     ReplacedSurvivorTest() {
         script.growToTwoCells();
@@ -42,10 +41,8 @@ final class ReplacedSurvivorTest {
         shop = Script.accountIn("shop", slot -> before.shardOf(slot) == 1 && after.shardOf(slot) == 1);
         opening = new OpenAccount(Script.accountIn("bob", moves), "customer", "USD", 50, 0);
         payment = new Pay("{" + shop + "}order", payer, shop, 1, 0, "USD", null);
-        movingPayment = new Pay("{" + payer + "}order", payer, shop, 1, 0, "USD", null);
         script.callers.await(new OpenAccount(payer, "customer", "USD", 1000, 0));
         script.callers.await(new OpenAccount(shop, "merchant", "USD", 0, 0));
-        survivor = cluster.leadersOf(1).getFirst();
     }
 
     @AfterEach
@@ -54,92 +51,90 @@ final class ReplacedSurvivorTest {
     }
 
     @Test
-    void aPaymentThatOnlyItLoggedIsNotMadeBesideItsRetry() throws IOException {
+    void aCopyThatMissedTheMoveOfItsLastPayerIsDeclined() {
         logAlone(payment);
-        replaceAndGrow();
+        replace();
+        grow();
         Reply paid = script.callers.await(payment);
-        force(loseTheShard());
+        assertDeclined(loseTheShard());
         assertThat(script.callers.await(payment).body()).isEqualTo(paid.body());
-        assertThat(balance(shop)).isOne();
-        Path setAside = NodeProcess.directoryOn(cluster.machine(survivor).disk()).consensus().resolve("set-aside");
-        assertThat(Disk.list(setAside)).anyMatch(file -> file.toString().contains("group-1-entry-"));
+        assertThat(script.balance(shop)).isOne();
     }
 
     @Test
-    void norIsAnOpening() {
+    void aCopyThatMissedTheMoveOfAnAccountThatItOpenedIsDeclined() {
         logAlone(opening);
-        replaceAndGrow();
+        replace();
+        grow();
         script.callers.await(opening);
-        force(loseTheShard());
-        assertThat(balance(opening.id())).isEqualTo(50);
+        assertDeclined(loseTheShard());
+        assertThat(script.balance(opening.id())).isEqualTo(50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDepositThatTheCopyDoesNotKnowToBeCommittedIsKept(boolean newShardIsForcedToo) {
+        grow();
+        Reply paid = commitUnbeknownToTheLeader();
+        replace();
+        List<Integer> lost = new ArrayList<>(loseTheShard());
+        if (newShardIsForcedToo) {
+            List<Integer> holders = cluster.map().holdersOf(2);
+            lost.addAll(holders.subList(1, 3));
+            holders.subList(1, 3).forEach(script::kill);
+            script.orderWithMap(holders.getFirst(), 2);
+        }
+        script.forceWithMap(survivor, 1);
+        assertKept(lost, paid);
     }
 
     @Test
-    void aPaymentThatItDoesNotKnowToBeCommittedIsKept() {
-        keep(payment, () -> {});
-    }
-
-    /** That shard is in doubt until it has heard from shard 1. */
-    @Test
-    void alsoIfTheNewShardIsForcedFirst() {
-        keep(movingPayment, () -> {
-            List<Integer> heirs = cluster.map().holdersOf(2);
-            heirs.stream().skip(1).forEach(script::kill);
-            script.force(heirs.getFirst(), 2);
-            heirs.stream().skip(1).forEach(script::start);
-        });
-    }
-
-    @Test
-    void theOrderWaitsForTheShardThatMayHavePaid() {
-        logAlone(payment);
-        replaceAndGrow();
-        script.callers.await(payment);
+    void theOrderWaitsForAShardThatHasYetToElect() {
+        grow();
+        Reply paid = commitUnbeknownToTheLeader();
+        replace();
         List<Integer> lost = loseTheShard();
-        List<Integer> heirs = cluster.map().holdersOf(2);
-        heirs.forEach(script::kill);
-        script.runFor(8);
-        cluster.order(survivor, 1, cluster.ids().stream().filter(id -> cluster.up(id) == null).toList(),
-                script.recorded);
+        List<Integer> late = cluster.map().holdersOf(2).subList(1, 3);
+        late.forEach(script::kill);
+        script.orderWithMap(survivor, 1);
         script.runFor(20);
         assertThat(cluster.leadersOf(1)).isEmpty();
-        assertThat(requireNonNull(script.node(survivor).status(1)).problem()).contains("shard 2 has no leader");
-        heirs.forEach(script::start);
+        assertThat(script.problem(survivor, 1)).contains("the shards [2] have no leader");
+
+        late.forEach(script::start);
         cluster.demand("the forced quorum", () -> cluster.leadersOf(1).contains(survivor));
-        lost.forEach(script::start);
-        script.awaitWell();
-        assertThat(balance(shop)).isOne();
+        assertKept(lost, paid);
     }
 
-    private void keep(Pay committed, Runnable afterTheLoss) {
+    private Transfer deposit() {
+        return new Transfer("{" + shop + "}deposit", "funding:USD", shop, 1, "USD");
+    }
+
+    private Reply commitUnbeknownToTheLeader() {
+        script.callers.await(new Transfer("{" + shop + "}first", "funding:USD", shop, 10, "USD"));
+        survivor = cluster.leadersOf(1).getFirst();
         cluster.simulation.network()
                 .lose(message -> message.to() == survivor && cluster.ids().contains(message.from()));
-        script.callers.once(survivor, committed);
+        script.callers.once(survivor, deposit());
         script.runFor(4);
         script.kill(survivor);
         cluster.simulation.network().lose(_ -> false);
-        Reply paid = script.callers.await(committed);
+        Reply paid = script.callers.await(deposit());
         assertThat(paid.replayed()).isTrue();
-        replaceAndGrow();
-        List<Integer> lost = loseTheShard();
-        afterTheLoss.run();
-        force(lost);
-        assertThat(balance(shop)).isOne();
-        assertThat(script.callers.await(committed).body()).isEqualTo(paid.body());
+        return paid;
     }
 
     private void logAlone(Operation request) {
-        cluster.ids().stream().filter(id -> id != survivor)
-                .forEach(id -> cluster.simulation.network().cut(survivor, id));
-        script.callers.once(survivor, request);
-        script.runFor(4);
-        script.kill(survivor);
-        cluster.simulation.network().heal();
+        survivor = cluster.leadersOf(1).getFirst();
+        script.logAlone(survivor, request);
     }
 
-    private void replaceAndGrow() {
+    private void replace() {
         script.add(0, 9, survivor);
         script.awaitWell();
+    }
+
+    private void grow() {
         script.change(0, map -> map.withShards(3));
         script.awaitWell();
     }
@@ -151,13 +146,17 @@ final class ReplacedSurvivorTest {
         return lost;
     }
 
-    private void force(List<Integer> lost) {
-        script.forceWithMap(survivor, 1);
+    private void assertDeclined(List<Integer> lost) {
+        script.orderWithMap(survivor, 1);
+        script.assertDeclined(survivor, 1, "lacks the handover of slots");
         lost.forEach(script::start);
         script.awaitWell();
     }
 
-    private long balance(String id) {
-        return script.callers.await(new ReadAccount(id, null)).as(Views.Account.class).balance();
+    private void assertKept(List<Integer> lost, Reply paid) {
+        lost.forEach(script::start);
+        script.awaitWell();
+        assertThat(script.balance(shop)).isEqualTo(11);
+        assertThat(script.callers.await(deposit()).body()).isEqualTo(paid.body());
     }
 }

@@ -7,11 +7,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.cluster.Member.State;
 import org.payledger.simulator.disk.SimulatedDisk;
+import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.simulation.Invariants.Excuse;
 
@@ -150,11 +150,15 @@ final class ReshapingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "they may only be cut off", withExceptions = AssertionError.class)
-    void aNewShardThatHadStartedAndLostAllItsFoundersStartsOnOtherNodes() {
+    void aNewShardThatHadStartedAndLostAllItsFoundersStartsOnOtherNodesOnceForced() {
         try (var script = new Script(1)) {
             loseEveryFounderOnceStarted(script);
+            script.forceWithMap(0, 1);
             script.awaitWell();
+            assertThat(script.cluster.map().holdersOf(1)).containsExactlyInAnyOrder(0, 1, 2);
+            String ann = Script.accountIn("ann", slot -> script.cluster.map().slots().shardOf(slot) == 1);
+            script.callers.await(new Operation.OpenAccount(ann, "customer", "USD", 50, 0));
+            assertThat(script.balance(ann)).isEqualTo(50);
         }
     }
 

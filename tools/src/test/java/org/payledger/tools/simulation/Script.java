@@ -11,9 +11,12 @@ import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.ForceOrder;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.simulator.Simulation;
+import org.payledger.tools.chaos.history.Operation;
+import org.payledger.tools.chaos.history.Views;
 
 /** A calm cluster of three nodes and one shard, and the steps by which a test changes its shape. */
 final class Script implements AutoCloseable {
@@ -33,7 +36,7 @@ final class Script implements AutoCloseable {
         cluster = new Cluster(simulation, plan, diary);
         callers = new Traffic(cluster).callers;
         recorded = cluster.map();
-        start(0, 1, 2);
+        cluster.ids().forEach(cluster::start);
         awaitWell();
     }
 
@@ -81,25 +84,57 @@ final class Script implements AutoCloseable {
         Arrays.stream(ids).forEach(id -> cluster.machine(id).kill());
     }
 
-    /** Forces a shard on a node, counting every stopped node as gone. The order's map tells the node nothing new. */
-    void force(int id, int shard) {
-        runFor(8);
-        cluster.order(id, shard, stopped());
-        assertObeyed(id, shard);
+    /** Forces shards on a node, counting every stopped node as gone. The order's map tells the node nothing new. */
+    void force(int id, int... shards) {
+        order(id, shards);
+        Arrays.stream(shards).forEach(shard -> assertObeyed(id, shard));
     }
 
     /** The same, with the map that was last recorded. */
-    void forceWithMap(int id, int shard) {
+    void forceWithMap(int id, int... shards) {
+        orderWithMap(id, shards);
+        Arrays.stream(shards).forEach(shard -> assertObeyed(id, shard));
+    }
+
+    /** Like {@link #force}, but it does not wait for what comes of the order. */
+    void order(int id, int... shards) {
         runFor(8);
-        cluster.order(id, shard, stopped(), recorded);
-        assertObeyed(id, shard);
+        Arrays.stream(shards).forEach(shard -> cluster.order(id, shard, stopped()));
+    }
+
+    void orderWithMap(int id, int... shards) {
+        runFor(8);
+        Arrays.stream(shards).forEach(shard -> cluster.order(id, shard, stopped(), recorded));
+    }
+
+    void assertDeclined(int id, int shard, String why) {
+        runFor(15);
+        assertThat(cluster.leadersOf(shard)).doesNotContain(id);
+        assertThat(problem(id, shard)).contains(ForceOrder.DECLINED, why);
+    }
+
+    String problem(int id, int shard) {
+        return String.valueOf(cluster.status(id, shard).orElseThrow().problem());
+    }
+
+    /** Has a leader log a request after it has been cut off, and then stops it. */
+    void logAlone(int leader, Operation request) {
+        cluster.ids().stream().filter(id -> id != leader).forEach(id -> cluster.simulation.network().cut(leader, id));
+        callers.once(leader, request);
+        runFor(4);
+        kill(leader);
+        cluster.simulation.network().heal();
+    }
+
+    long balance(String account) {
+        return callers.await(new Operation.ReadAccount(account, null)).as(Views.Account.class).balance();
     }
 
     private List<Integer> stopped() {
         return cluster.ids().stream().filter(other -> cluster.up(other) == null).toList();
     }
 
-    private void assertObeyed(int id, int shard) {
+    void assertObeyed(int id, int shard) {
         assertThat(cluster.await(() -> cluster.leadersOf(shard).contains(id), Duration.ofSeconds(15)))
                 .as("the order is obeyed: %s", cluster).isTrue();
     }

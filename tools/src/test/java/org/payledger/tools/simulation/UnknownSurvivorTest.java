@@ -3,7 +3,6 @@ package org.payledger.tools.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -110,8 +109,7 @@ final class UnknownSurvivorTest {
             script.awaitWell();
             script.kill(0, 1, 3);
             script.start(2);
-            script.forceWithMap(2, 0);
-            script.forceWithMap(2, 1);
+            script.forceWithMap(2, 0, 1);
             assertKept(script, paid);
 
             script.start(0, 1, 3);
@@ -125,16 +123,13 @@ final class UnknownSurvivorTest {
     @Test
     void theOnlyOtherNodeHearsThatAReplacedOneWasForced() {
         try (var script = new Script(1)) {
+            script.growToTwoCells();
             script.kill(2);
-            script.add(0, 3, 2);
-            script.awaitWell();
-            IntStream.range(4, 7).forEach(id -> script.add(0, id, null));
-            script.awaitWell();
-            script.change(0, map -> map.withShards(2));
+            script.add(0, 6, 2);
             script.awaitWell();
             script.kill(0, 1, 3, 4, 6);
-            script.forceWithMap(5, 1);
             script.start(2);
+            script.orderWithMap(5, 1);
             script.forceWithMap(2, 0);
             script.runFor(20);
             assertThat(script.node(5).map().holdersOf(0)).contains(2);

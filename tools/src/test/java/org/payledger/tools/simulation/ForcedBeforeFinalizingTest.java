@@ -6,25 +6,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.server.cluster.SlotMove;
+import org.payledger.server.host.ClusterVersions;
 import org.payledger.server.host.ShardHost;
 import org.payledger.simulator.SimulatedProcess;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Pay;
-import org.payledger.tools.chaos.history.Operation.ReadAccount;
 import org.payledger.tools.chaos.history.Operation.Transfer;
 import org.payledger.tools.chaos.history.Reply;
-import org.payledger.tools.chaos.history.Views;
 
 /** Shard 1, on the nodes 3, 4 and 5, loses two of them in a cluster that has not been finalized. */
-final class ForcedAtVersion4Test {
+final class ForcedBeforeFinalizingTest {
     private static final List<Integer> LOST = List.of(4, 5);
+    private static final int LATEST = ClusterVersions.THIS_RELEASE.newest();
 
     @Test
     void theOrderIsDeclinedWhileAnyNodeIsPaused() {
@@ -60,53 +60,34 @@ final class ForcedAtVersion4Test {
             }
             cluster.demand("the mending", () -> cluster.leadersOf(1).contains(3)
                     && script.node(3).hosts().stream().noneMatch(ShardHost::isUnsound)
-                    && script.node(0).map().clusterVersion() == 5);
+                    && script.node(0).map().clusterVersion() == LATEST);
             paused.resume();
             LOST.forEach(script::start);
             script.awaitWell();
-            assertThat(cluster.running()).allMatch(node -> node.map().clusterVersion() == 5);
+            assertThat(cluster.running()).allMatch(node -> node.map().clusterVersion() == LATEST);
         }
     }
 
     @Test
-    void oneThatNamesOnlyStoppedNodesDoesNot() {
+    void anOrderThatNamesOnlyStoppedNodesFinalizesToo() {
         try (var script = twoShards()) {
             LOST.forEach(script::kill);
             script.force(3, 1);
             LOST.forEach(script::start);
             script.awaitWell();
-            assertThat(script.cluster.map().clusterVersion()).isEqualTo(4);
+            assertThat(script.cluster.map().clusterVersion()).isEqualTo(LATEST);
         }
     }
 
-    /** Version 4 could not pay the opening balance again, since the account's definition survives on the third shard. */
     @Test
-    void butOneWhoseSurvivorMissedAMoveDoes() {
+    void anOrderThatIsDeclinedFinalizesNothing() {
         try (var script = twoShards()) {
-            Cluster cluster = script.cluster;
-            IntStream.range(6, 9).forEach(id -> script.add(0, id, null));
+            script.kill(0, 1, 2, 4, 5);
+            script.orderWithMap(3, 1);
+            script.assertDeclined(3, 1, "no replica of shard 0");
+            script.start(0, 1, 2, 4, 5);
             script.awaitWell();
-            SlotMap before = cluster.map().slots();
-            SlotMap after = SlotMove.afterAll(before, 3);
-            var bob = new OpenAccount(
-                    Script.accountIn("bob", slot -> before.shardOf(slot) == 1 && after.shardOf(slot) == 2), "customer",
-                    "USD", 50, 0);
-            script.kill(3);
-            script.callers.await(bob);
-            script.add(0, 9, 3);
-            script.awaitWell();
-            script.change(0, map -> map.withShards(3));
-            script.awaitWell();
-            List<Integer> lost = cluster.map().holdersOf(1);
-            lost.forEach(script::kill);
-            script.start(3);
-            script.forceWithMap(3, 1);
-            lost.forEach(script::start);
-            script.awaitWell();
-            script.callers.await(bob);
-            assertThat(script.callers.await(new ReadAccount(bob.id(), null)).as(Views.Account.class).balance())
-                    .isEqualTo(50);
-            assertThat(cluster.map().clusterVersion()).isEqualTo(5);
+            assertThat(script.cluster.map().clusterVersion()).isEqualTo(LATEST - 1);
         }
     }
 
@@ -137,8 +118,7 @@ final class ForcedAtVersion4Test {
     }
 
     private static Script twoShards() {
-        var script = new Script(1, Plan.beforeFinalizing());
-        script.growToTwoCells();
+        var script = new Script(1, Plan.calm(6, 3, 2, false, Set.of(Fault.UPGRADE)));
         assertThat(script.cluster.map().holdersOf(1)).containsExactlyInAnyOrder(3, 4, 5);
         return script;
     }

@@ -1,0 +1,27 @@
+package org.payledger.consensus;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A state machine's check of whether its replica may obey a {@link ForceOrder}. It is called on the replica's loop. */
+@FunctionalInterface
+public interface Examination {
+    /** What it has come to so far. */
+    sealed interface Ruling {}
+
+    /**
+     * @param kept how many entries of the tail to commit. It must include any that the group had committed
+     * @param entries the first of the new lineage. They reach the disk in the one write that begins it
+     */
+    record Obey(int kept, List<byte[]> entries) implements Ruling {}
+
+    record Decline(String reason) implements Ruling {}
+
+    record Wait(String reason) implements Ruling {}
+
+    /** Goes on as far as it can. After a wait or a failure it is called again. */
+    CompletableFuture<Ruling> resume();
+
+    /** Says that the order has ended, whether or not it was obeyed. */
+    default void close() {}
+}

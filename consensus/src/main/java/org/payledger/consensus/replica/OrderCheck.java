@@ -1,0 +1,75 @@
+package org.payledger.consensus.replica;
+
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.Examination;
+import org.payledger.consensus.Examination.Ruling;
+import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Position;
+import org.payledger.consensus.replica.Opening.Plan;
+
+/** Takes the state machine's {@link Examination} of one order to its end, once the peers have agreed. */
+final class OrderCheck {
+    /** Where the log ended when it began. */
+    final Position end;
+
+    private final Site site;
+    private final Tail tail;
+    private final long id;
+    private @Nullable CompletableFuture<Tail.Examined> begun;
+    private @Nullable CompletableFuture<Ruling> ruling;
+    private long pauseNanos;
+    private long resumeAt;
+    private boolean closed;
+
+    OrderCheck(Site site, Run<?> run, long wallMicros) {
+        this.site = site;
+        tail = run.tail;
+        end = run.raft.log().last();
+        id = Lineage.idAt(wallMicros, site.loop().random().nextLong());
+    }
+
+    boolean isBusy() {
+        return ruling != null;
+    }
+
+    /** Gives each ruling once, and null between them. */
+    @Nullable
+    Ruling poll(long now) {
+        if (ruling == null && now >= resumeAt) ruling = resume();
+        if (ruling == null || !ruling.isDone()) return null;
+        Ruling given = ruling.isCompletedExceptionally()
+                ? new Examination.Wait(String.valueOf(ruling.exceptionNow().getMessage()))
+                : ruling.resultNow();
+        ruling = null;
+        // Copies that are forced together wait for each other twice, and that must not take long.
+        resumeAt = now + pauseNanos;
+        pauseNanos = Math.min(pauseNanos + site.timing().heartbeat(), 2 * site.timing().timeout());
+        return given;
+    }
+
+    Plan.Force planFor(Examination.Obey obey) {
+        return new Plan.Force(Objects.requireNonNull(begun).resultNow().ends().get(obey.kept()), obey.entries());
+    }
+
+    void close() {
+        closed = true;
+        if (begun != null) begun.thenAccept(examined -> examined.examination().close());
+    }
+
+    private CompletableFuture<Ruling> resume() {
+        if (begun == null || begun.isCompletedExceptionally()) begun = tail.examine(site.directory(), id);
+        return begun.thenCompose(examined -> finalizeIf(site.roster().awaitsFinalizing(), examined))
+                .thenCompose(examined -> examined.examination().resume())
+                .thenComposeAsync(
+                        found -> finalizeIf(found instanceof Examination.Obey && site.roster().isUnfinalized(), found),
+                        site.loop());
+    }
+
+    private <T> CompletableFuture<T> finalizeIf(boolean due, T result) {
+        return due && !closed
+                ? site.roster().finalizeUpgrade().thenApplyAsync(_ -> result, site.loop())
+                : CompletableFuture.completedFuture(result);
+    }
+}

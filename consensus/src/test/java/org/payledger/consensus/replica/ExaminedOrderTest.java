@@ -1,0 +1,134 @@
+package org.payledger.consensus.replica;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.payledger.consensus.Consensus;
+import org.payledger.consensus.Examination;
+import org.payledger.consensus.Examination.Ruling;
+import org.payledger.consensus.ForceOrder;
+
+/** The peers of node 0 have agreed to its order, or are gone, and its state machine has the last word. */
+final class ExaminedOrderTest {
+    private static final Ruling OBEY = new Examination.Obey(0, List.of("forced".getBytes(StandardCharsets.UTF_8)));
+
+    private final Group group = Group.started(3);
+    private final List<List<Long>> ordersSeen = new ArrayList<>();
+
+    @Test
+    void aDeclineIsShownAndLeftForTheOrdersGiver() throws IOException {
+        losePeers();
+        order(() -> new Examination.Decline("it lacks a move"));
+        group.assertNoLeader();
+        assertThat(group.status(0).problem()).contains(ForceOrder.DECLINED + "it lacks a move");
+        assertThat(answer()).contains(ForceOrder.DECLINED + "it lacks a move");
+        assertThat(group.status(0).forcedQuorums()).isZero();
+    }
+
+    @Test
+    void theGiverOfANeedlessOrderHearsOfTheLeader() throws IOException {
+        group.order(0);
+        group.runFor(2_000);
+        assertThat(answer()).contains(ForceOrder.DECLINED + "node " + group.leader() + " leads it");
+    }
+
+    @Test
+    void anOrderThatWaitsIsDeclinedAfterTwoMinutesAndFinalizesNothing() throws IOException {
+        group.unfinalized = true;
+        losePeers();
+        order(() -> new Examination.Wait("another group has no leader"));
+        group.runFor(110_000);
+        assertThat(answer()).contains(ForceOrder.WAITS + "another group has no leader");
+        group.awaitProblem(0, ForceOrder.DECLINED + "another group has no leader");
+        assertThat(group.unfinalized).isTrue();
+    }
+
+    @Test
+    void theIdOfAnOrderThatAPowerLossVoidedIsPartOfTheNextForcedQuorumOnly() {
+        losePeers();
+        order(() -> new Examination.Wait("another group has no leader"));
+        group.awaitProblem(0, ForceOrder.WAITS);
+        for (int forced = 1; forced <= 2; forced++) {
+            group.losePower(0);
+            group.start(0);
+            group.runFor(2_000);
+            order(() -> OBEY);
+            group.leader();
+        }
+        assertThat(ordersSeen).map(List::size).containsExactly(1, 2, 1);
+        assertThat(ordersSeen.get(1)).startsWith(ordersSeen.getFirst().getFirst()).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void noPowerLossPartsTheNewLineageFromItsFirstEntry() throws IOException {
+        losePeers();
+        order(() -> OBEY);
+        group.await("the new lineage", () -> Files.exists(group.data(0).resolve("group-7/lineage")));
+        group.losePower(0);
+        group.startAll();
+        assertThat(group.leader()).isZero();
+        assertThat(group.node(0).diary().lines()).hasSize(4).endsWith("forced");
+    }
+
+    @Test
+    void anOrderIsDeclinedWhileANodeRunsAnOlderRelease() {
+        group.bystanders.add(5);
+        group.outdated.add(5);
+        group.startWithoutReplica(5);
+        losePeers();
+        group.order(0, List.of(1, 2));
+        group.assertNoLeader();
+        assertThat(group.status(0).problem()).contains(ForceOrder.DECLINED + "node 5 runs an older release");
+    }
+
+    @Test
+    void anUnusedGroupBeginsAgainOnAnEmptyDisk() throws IOException {
+        group.kill(0, 1, 2);
+        orderOnAnEmptyDisk(List.of(1, 2));
+        group.write(2);
+        group.start(1);
+        group.await(group.replica(0).addMember(1));
+        group.awaitAgreement();
+        assertThat(group.node(1).diary().lines()).hasSize(2);
+    }
+
+    @Test
+    void anEmptyDiskYieldsToAPeerThatHoldsTheGroup() throws IOException {
+        group.losePower(0, 1, 2);
+        group.start(1);
+        orderOnAnEmptyDisk(List.of(2));
+        group.awaitProblem(0, ForceOrder.DECLINED + "node 1 has more of its log");
+    }
+
+    private void orderOnAnEmptyDisk(List<Integer> gone) throws IOException {
+        group.machine(0).disk().erase();
+        group.start(0);
+        group.runFor(2_000);
+        Consensus.forceQuorum(group.data(0), Group.NUMBER, new ForceOrder(gone, true, null, Group.MAP));
+    }
+
+    private void losePeers() {
+        group.kill(1, 2);
+        group.runFor(2_000);
+    }
+
+    private void order(Supplier<Ruling> ruling) {
+        group.node(0).diary().examiner = orders -> {
+            ordersSeen.add(orders);
+            return () -> completedFuture(ruling.get());
+        };
+        group.order(0);
+    }
+
+    private Optional<String> answer() throws IOException {
+        return Consensus.answerToOrder(group.data(0), Group.NUMBER);
+    }
+}

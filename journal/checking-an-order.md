@@ -1,0 +1,57 @@
+# Checking an order before it is obeyed
+
+## The problem
+
+Release 0.5.0 obeyed an order to force a quorum on the word of the shard's own nodes, and mended afterwards whatever turned out to be lost. It checked the copy's
+uncommitted tail only in a cluster that had grown, and only with shards that were added later. Its open bugs in this area nearly all needed a lost move or a lost forced quorum.
+
+A probe then showed that the tail needs no move at all. A deposed leader claims a key and pays a deposit in one entry, the others bind that key to a payment on another shard, and one
+forced quorum keeps [both](bugs/tail-pays-another-body.md).
+
+## The options
+
+The first three rows and their figures came from a prototype: a model of three shards, one key with two bodies and one moving slot, which was searched breadth first.
+
+| Option | Result |
+|---|---|
+| One epoch for each shard, and lost moves are made again | It survives one loss. It fails when a second shard loses the first one's mending |
+| Every other shard's leader must answer | Shards that lose their quorums together wait for each other for ever |
+| Every shard answers, through its leader or its copy. A copy that lacks a milestone is declined, and its tail is cut where a key has a result elsewhere | No fault in 37 million states with two losses and a move, or in 11 million with three losses. Each of 18 weakenings gave one |
+| An offline recovery into a new cluster | Not built. It stops every shard and takes all data through one machine, though an order is also the cure for one dead node beside one that rebooted |
+
+We built the third. The model leaves out three things that the product needed.
+
+**Copies do not obey in one step.** Each records the forced quorums that are ordered with its own. Had the first obeyed as soon as its own check passed, and the second then been declined, the first would
+remember a forced quorum that was never made, and the better copy of the second shard would be declined for lacking it. So each copy publishes what it keeps of its tail, and then the orders
+beside which it has passed. It obeys once every other copy lists its order. A crash can still fall between two copies' writes. So a copy saves its order's id first and brings it to its next order, and if the shard's
+quorum returns instead, the mending hands it the id.
+
+**A tail also holds second steps.** A deposed leader may log the execution of another shard's claim. If that claim is then renewed, or lost in another forced quorum, no shard has a result for the key, and yet
+a retry would pay beside the tail. So the tail is also cut where the key's shard no longer has the claim and will not search for it. `ForcedTailTest` pays twice without that.
+
+**Two tails can decide one key.** The model cuts both. But the second step's claim was committed, so that one may have been acknowledged, and the entry that claimed and paid at once cannot have been.
+Both copies apply that rule to each other's deeds.
+
+## Smaller choices
+
+| Choice | What else was considered |
+|---|---|
+| The questions go straight to the node that speaks for a shard | Ordinary routing goes by a map that may be old. It also deadlocks: a forced shard 0 takes no calls until every shard has a leader, and the other copy waits for its answer |
+| The record of a forced quorum is a log entry, in the same write as the new lineage | A file that the leader logs later. Leadership can pass to a new voter before that |
+| The search for results is a query of its own, which compares digests | The mending's query reads each result's transaction, and all claims of the slots that it is asked about |
+| The cluster is finalized after the check, just before the write | Finalizing first would let a declined order take away the way back to 0.5.0 |
+| The command waits for the answer, but returns once an order has waited for 8 s | Waiting for the end would block a script that gives the orders on two machines in turn |
+| The order's file has a new name | Under the old name, a node of 0.5.0 would obey this release's command with no check |
+
+## What went
+
+A growth no longer waits for every replica to catch up before its first move, and no longer claims and executes in separate entries. Both kept a tail from paying a key twice, which the check
+now does in every case.
+
+## What it costs
+
+- A copy that missed a move of slots or a forced quorum cannot be forced. Release 0.5.0 obeyed those orders. The operator now needs a later copy, or a backup.
+- An order needs every shard. If one has no copy left, the others cannot be forced either.
+- A declined order may leave a password on other shards, which makes each gateway repeat a call once.
+- The search reads every result that the other shards have made since the tail began. It is skipped if the tail decides no key.
+- A move's pause includes two waits for the slowest voter, of at most 250 ms each. A voter that is down is not waited for.

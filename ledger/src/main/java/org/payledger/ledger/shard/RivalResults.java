@@ -1,0 +1,52 @@
+package org.payledger.ledger.shard;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Collectors;
+import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.Deed;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.Tail;
+/** Searches a shard's results for the keys that another shard's {@link Tail} decides too. */
+final class RivalResults {
+    /** Only their keys are looked at, and each page's query carries all the deeds. */
+    private static final int RESULTS_PER_PAGE = 20_000;
+
+    private RivalResults() {}
+
+    static Reply page(KeyBook keys, long keyLifeMicros, Query.RivalResults query) {
+        Map<Digest, List<Deed>> deeds = query.deeds().stream()
+                .collect(Collectors.groupingBy(deed -> deed.key().digest()));
+        List<Deed> rivalled = new ArrayList<>();
+        // An earlier result is of an earlier use of the key, and one that came after the deed's key had expired is of a later.
+        ObjLongConsumer<Deed> meet = (deed, time) -> {
+            if (time > Math.min(query.after(), deed.time())
+                    && (time - deed.time() <= keyLifeMicros || !keys.forgotten(deed.time()))) {
+                rivalled.add(deed);
+            }
+        };
+        byte[] from = query.cursor();
+        if (from.length == 0) {
+            query.deeds().forEach(deed -> meet.accept(deed, decidedClaim(keys, deed.key())));
+            from = RowKeys.result(query.after() + 1, new Digest(0, 0));
+        }
+        Rows.Page<KeyResult> page = keys.results.page(from, key -> ImpliedClaims.claimTimeOf(key) <= query.until(),
+                RESULTS_PER_PAGE);
+        for (Rows.Row<KeyResult> row : page.rows()) {
+            deeds.getOrDefault(RowKeys.digestOf(row.key()), List.of())
+                    .forEach(deed -> meet.accept(deed, ImpliedClaims.claimTimeOf(row.key())));
+        }
+        return new Reply.Rivalled(rivalled, page.next());
+    }
+
+    /** The time of the claim that the shard has for a key, if it has that claim's result too, and otherwise 0. */
+    static long decidedClaim(KeyBook keys, KeyHash key) {
+        Claim claim = keys.claim(RowKeys.key(key));
+        return claim == null || keys.result(key, claim.time()) == null ? 0 : claim.time();
+    }
+}

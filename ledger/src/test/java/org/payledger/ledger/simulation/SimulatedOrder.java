@@ -1,0 +1,96 @@
+package org.payledger.ledger.simulation;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.Inquest;
+import org.payledger.ledger.gateway.ShardPort;
+import org.payledger.ledger.protocol.Candidacy;
+import org.payledger.ledger.shard.Shard;
+/** Does what the copies of some shards do with orders to force their quorums together. */
+final class SimulatedOrder {
+    /** Each copy cuts its tail, accepts the others, and hears that they have accepted it. */
+    private static final int MOST_ROUNDS = 4;
+
+    private final World world;
+    private final Map<Integer, Integer> committed;
+    private final Map<Integer, Shard> committedStates = new TreeMap<>();
+    private final Map<Integer, Inquest> inquests = new TreeMap<>();
+
+    /** @param committed for each shard whose log is now that of its copy, how many entries that knows to be committed */
+    SimulatedOrder(World world, Map<Integer, Integer> committed) {
+        this.world = world;
+        this.committed = new TreeMap<>(committed);
+        this.committed.forEach((shard, entries) -> {
+            SimulatedShard copy = world.shards.get(shard);
+            copy.reachable = false;
+            committedStates.put(shard, copy.stateAfter(entries));
+            inquests.put(shard, new Inquest(new Gateway(new Port(), world.rules, world::map),
+                    copy.tailAfter(entries, world.random.nextLong(1, Long.MAX_VALUE))));
+        });
+    }
+
+    /** Returns why they were declined, in which case the copies stay out of reach. It throws if a leader does not answer. */
+    Optional<String> give() {
+        Map<Integer, Inquest.Finding> findings = new TreeMap<>();
+        for (int round = 0; round < MOST_ROUNDS; round++) {
+            for (int shard : inquests.keySet()) {
+                Inquest.Finding finding = hear(shard);
+                if (finding instanceof Inquest.Decline(String reason)) return Optional.of(reason);
+                findings.put(shard, finding);
+            }
+            if (findings.values().stream().allMatch(Inquest.Obey.class::isInstance)) {
+                findings.forEach((shard, finding) -> obey(shard, (Inquest.Obey) finding));
+                return Optional.empty();
+            }
+        }
+        throw new AssertionError("the orders come to no end: " + findings);
+    }
+
+    /** Has one copy hear the other shards once. */
+    Inquest.Finding hear(int shard) {
+        List<Integer> led = IntStream.range(0, world.shards.size()).filter(other -> !inquests.containsKey(other))
+                .boxed()
+                .toList();
+        List<Candidacy> others = inquests.values().stream().map(Inquest::candidacy)
+                .filter(copy -> copy.shard() != shard).toList();
+        return world.await(Objects.requireNonNull(inquests.get(shard)).hear(led, others, world.map.shards()));
+    }
+
+    private void obey(int shard, Inquest.Obey finding) {
+        world.shards.get(shard).obey(Objects.requireNonNull(committed.get(shard)) + finding.kept(), finding.record());
+    }
+
+    /** Only an order's questions reach a copy. */
+    private final class Port implements ShardPort {
+        private final ShardPort leaders = world.newPort();
+
+        @Override
+        public CompletableFuture<byte[]> send(int shard, Access access, byte[] frame) {
+            Shard copy = committedStates.get(shard);
+            return copy == null
+                    ? leaders.send(shard, access, frame)
+                    : CompletableFuture.supplyAsync(() -> copy.read(frame), leaders::soon);
+        }
+
+        @Override
+        public CompletableFuture<byte[]> delegate(int slot, byte[] request) {
+            return leaders.delegate(slot, request);
+        }
+
+        @Override
+        public void soon(Runnable task) {
+            leaders.soon(task);
+        }
+
+        @Override
+        public void after(long delayMillis, Runnable task) {
+            leaders.after(delayMillis, task);
+        }
+    }
+}
