@@ -12,7 +12,7 @@ moving money again would refund twice. No rule can tell two equal histories apar
 No other field helps. A notice that is dated before the request may be its own, since a caller may ask the processor first. A label or an idempotency key at the processor can show that
 two are the same, but its absence does not show that they differ.
 
-**Fix.** None. The second notice puts it right, and a request with an id of its own never has the fault.
+**Fix.** None, but from cluster version 6 the API shows such a refund as `presumed`. The second notice puts it right, and a request with an id of its own never has the fault.
 
 **Test.** `NoticeOrderTest.aSeparateRefundIsNotTakenForARequestThatWaitsForItsNotice`, which is expected to fail.
 

@@ -1293,6 +1293,7 @@ components:
               status: {type: string, enum: [succeeded, failed]}
               processor_id: {type: string, description: "The processor's id, if the refund is listed under another."}
               reported: {type: boolean, description: 'False or absent. It is present until the processor reports a refund that you started, and for one of a charge that has failed.'}
+              presumed: {type: boolean, description: 'True or absent. It is present if a refund that you started with no id is taken for this one only because their amounts are equal.'}
         disputes:
           type: array
           items:

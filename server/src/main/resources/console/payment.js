@@ -21,7 +21,8 @@ export async function paymentPage(id) {
   const [payment, timeline] = await Promise.all([get(path`/v1/payments/${id}`), get(path`/v1/payments/${id}/timeline`, { limit: 1000 })]);
   const amount = value => money(value, payment.currency);
   const remark = part => part.amount_reinstated ? [amount(part.amount_reinstated), ' reinstated']
-    : part.reported === false ? 'not reported by the processor' : part.processor_id && `reported as ${part.processor_id}`;
+    : [part.processor_id && `reported as ${part.processor_id}`, part.reported === false && 'not reported by the processor',
+      part.presumed && 'presumed to be a request with no id'].filter(Boolean).join(', ');
   const status = part => [badge(part.status), remark(part) && muted(remark(part))];
   const adjustments = (title, parts) => parts.length > 0 && card(title, null,
     table(['Id', 'Status', '>Amount'], parts.map(part => [el('span', { class: 'id wraps' }, part.id), status(part), amount(part.amount)])));

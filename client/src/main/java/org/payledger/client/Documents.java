@@ -130,7 +130,7 @@ final class Documents {
     private static Payment.Adjustment adjustment(JsonParser json) {
         String id = null, status = null, processorId = null;
         Long amount = null, reinstated = null;
-        Boolean reported = null;
+        Boolean reported = null, presumed = null;
         for (String name = firstName(json); name != null; name = nextName(json)) {
             switch (name) {
                 case "id" -> id = text(json);
@@ -139,11 +139,12 @@ final class Documents {
                 case "processor_id" -> processorId = text(json);
                 case "amount_reinstated" -> reinstated = json.getLongValue();
                 case "reported" -> reported = json.getBooleanValue();
+                case "presumed" -> presumed = json.getBooleanValue();
                 default -> json.skipChildren();
             }
         }
         return new Payment.Adjustment(got(json, id), got(json, amount), got(json, status), processorId, reinstated,
-                reported);
+                reported, presumed);
     }
 
     private static Net net(JsonParser json) {

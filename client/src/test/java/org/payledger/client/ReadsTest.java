@@ -43,7 +43,7 @@ class ReadsTest {
                 "metadata":{},"created":"2027-01-04T00:00:00.000000Z","amount_refunded":300,"amount_disputed":0,"charge":"ch_1",
                 "processor_account":"acct_1","amount_captured":800,"entries":[],
                 "refunds":[{"id":"a","amount":100,"status":"succeeded","reported":false},
-                {"id":"b","amount":200,"status":"succeeded","processor_id":"re_1"}],
+                {"id":"b","amount":200,"status":"succeeded","processor_id":"re_1","presumed":true}],
                 "disputes":[{"id":"du_1","amount":500,"status":"lost","amount_reinstated":500}]}""";
         try (FakeNode node = new FakeNode((asked, exchange) -> send(exchange, 200, payment))) {
             String written = Json.MAPPER.writeValueAsString(client(node).payment("pay_1").orElseThrow());

@@ -28,7 +28,9 @@ public record Payment(String id, Status status, String customer, String merchant
      * @param processorId the processor's id of a refund that is listed under another
      * @param amountReinstated what the processor has given back of a dispute, if anything
      * @param reported false for a refund that the processor has yet to report, and otherwise null
+     * @param presumed true if a request with no id is taken for this refund only because their amounts are equal, and
+     *        otherwise null
      */
     public record Adjustment(String id, long amount, String status, @Nullable String processorId,
-            @Nullable Long amountReinstated, @Nullable Boolean reported) {}
+            @Nullable Long amountReinstated, @Nullable Boolean reported, @Nullable Boolean presumed) {}
 }

@@ -20,15 +20,24 @@ public record PaymentView(PaymentTotals totals, @Nullable Charge charge, List<Li
      * @param reported false for a refund that a caller asked for, until the processor reports it, and for one that
      *        was made on a charge that has failed, and so counts for nothing
      * @param ended present for the latter
+     * @param presumed present if a request with no id is taken for this refund only because their amounts are equal
      */
     public record Line(Fact fact, String processorId, boolean reported, long reinstated,
-            @Since(5) @Nullable Ended ended) {
+            @Since(5) @Nullable Ended ended, @Since(6) @Nullable Presumed presumed) {
         public enum Ended {
             WITH_ITS_CHARGE
         }
 
+        public enum Presumed {
+            BY_AMOUNT
+        }
+
         public Line(Fact fact, String processorId, boolean reported, long reinstated) {
-            this(fact, processorId, reported, reinstated, null);
+            this(fact, processorId, reported, reinstated, null, null);
+        }
+
+        public Line asPresumed() {
+            return new Line(fact, processorId, reported, reinstated, ended, Presumed.BY_AMOUNT);
         }
 
         /** The id that it was reported under, if it has been. */

@@ -32,7 +32,8 @@ record OldRequests(Store store, PaymentRows rows, Anomalies anomalies) {
         List<PaymentPart> parts = rows.parts(payment.position());
         List<Refund> refunds = parts.stream().filter(Refund.class::isInstance).map(Refund.class::cast).toList();
         Set<Long> undecided = undecidedAmounts(payment, state.attempts(), refunds);
-        Set<String> waiting = PaymentViews.of(binding, parts).lines().stream().filter(PaymentView.Line::isWaiting)
+        Set<String> waiting = PaymentViews.of(binding, parts, false).lines().stream()
+                .filter(PaymentView.Line::isWaiting)
                 .map(line -> line.fact().id()).collect(Collectors.toSet());
         Set<String> named = new HashSet<>();
         List<Long> unnamed = new ArrayList<>();

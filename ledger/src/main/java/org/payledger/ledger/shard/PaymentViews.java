@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.PaymentView.Line;
@@ -23,7 +24,8 @@ final class PaymentViews {
 
     private PaymentViews() {}
 
-    static PaymentView of(Binding binding, List<PaymentPart> parts) {
+    /** @param version6 whether the shard follows {@link RuleVersion#V0_6} */
+    static PaymentView of(Binding binding, List<PaymentPart> parts, boolean version6) {
         List<Line> lines = new ArrayList<>();
         List<Counted> refunds = new ArrayList<>();
         for (PaymentPart part : parts) {
@@ -36,7 +38,8 @@ final class PaymentViews {
                 if (effect.amount() > 0 && !failedTwice) refunds.add(new Counted(refund, reported, effect));
             }
         }
-        List<Counted> listed = withoutPaired(refunds);
+        Map<Long, Integer> presumed = new HashMap<>();
+        List<Counted> listed = withoutPaired(refunds, presumed);
         Set<String> ids = new HashSet<>();
         listed.forEach(counted -> ids.add(counted.refund.id()));
         Set<String> paidOut = new HashSet<>();
@@ -44,13 +47,21 @@ final class PaymentViews {
             if (part instanceof Refund refund && refund.tries().cancelled() && refund.noticed() > 0 && !refund.failed())
                 paidOut.add(refund.alias().id());
         }
-        listed.forEach(counted -> lines.add(line(counted, ids, paidOut)));
+        Set<String> standIns = version6 ? standIns(refunds, presumed) : Set.of();
+        for (Counted counted : listed) {
+            Line line = line(counted, ids, paidOut);
+            lines.add(standIns.contains(counted.refund.id()) ? line.asPresumed() : line);
+        }
         lines.sort(ORDER);
         return new PaymentView(binding.totals(), binding.charge(), lines);
     }
 
-    /** The requests that a notice names give way first. */
-    private static List<Counted> withoutPaired(List<Counted> refunds) {
+    /**
+     * The requests that a notice names give way first.
+     *
+     * @param presumed gets the number of the others that give way, by amount
+     */
+    private static List<Counted> withoutPaired(List<Counted> refunds, Map<Long, Integer> presumed) {
         Map<Long, Integer> free = new HashMap<>();
         refunds.forEach(counted -> free.merge(counted.effect.amount(), counted.effect.free(), Integer::sum));
         refunds.sort(Comparator.comparing((Counted counted) -> !counted.reported)
@@ -59,8 +70,24 @@ final class PaymentViews {
         for (Counted counted : refunds) {
             boolean paired = counted.effect.waiting() > 0 && free.merge(counted.effect.amount(), -1, Integer::sum) >= 0;
             if (!paired) listed.add(counted);
+            if (paired && !counted.reported) presumed.merge(counted.effect.amount(), 1, Integer::sum);
         }
         return listed;
+    }
+
+    /** The ids of a notice for each presumed pair. Those whose label is that of a request come last. */
+    private static Set<String> standIns(List<Counted> refunds, Map<Long, Integer> presumed) {
+        if (presumed.isEmpty()) return Set.of();
+        Set<String> requests = refunds.stream().filter(counted -> counted.effect.waiting() > 0)
+                .map(counted -> counted.refund.id()).collect(Collectors.toSet());
+        List<Counted> notices = refunds.stream().filter(counted -> counted.effect.free() > 0)
+                .sorted(Comparator.comparing((Counted counted) -> requests.contains(counted.refund.alias().id())))
+                .toList();
+        Set<String> standIns = new HashSet<>();
+        for (Counted notice : notices) {
+            if (presumed.merge(notice.effect.amount(), -1, Integer::sum) >= 0) standIns.add(notice.refund.id());
+        }
+        return standIns;
     }
 
     /**
@@ -77,7 +104,7 @@ final class PaymentViews {
             boolean failed = (refund.failed() || refund.noticed() == 0)
                     && !paidOut.contains(refund.id());
             return new Line(new Fact(failed ? Fact.Type.REFUND_FAILED : Fact.Type.REFUND_SUCCEEDED, refund.id(),
-                    counted.effect.amount()), "", false, 0, Line.Ended.WITH_ITS_CHARGE);
+                    counted.effect.amount()), "", false, 0, Line.Ended.WITH_ITS_CHARGE, null);
         }
         Fact.Type type = counted.reported ? refund.fact().type() : Fact.Type.REFUND_SUCCEEDED;
         return new Line(new Fact(type, renamed ? alias : refund.id(), counted.effect.amount()),

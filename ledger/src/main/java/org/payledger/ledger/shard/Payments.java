@@ -162,7 +162,7 @@ final class Payments {
         }
         return new Reply.Found(new Tracked(payment,
                 new Sequel.Viewed(PaymentViews.of(new Binding(state, PaymentTerms.of(payment).amount()),
-                        partsOf(payment.position(), state.parts(), recent)))));
+                        partsOf(payment.position(), state.parts(), recent), header.follows(RuleVersion.V0_6)))));
     }
 
     /** A payment's latest transactions nearly always name its few parts, which saves a scan. */

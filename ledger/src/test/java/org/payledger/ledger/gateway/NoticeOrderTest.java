@@ -21,7 +21,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
@@ -35,6 +34,7 @@ import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.testkit.KnownIssue;
 
 /** A payment's money and exceptions depend on its notices and refunds, and not on their order or repetition. */
 final class NoticeOrderTest {
@@ -70,10 +70,10 @@ final class NoticeOrderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "its notice is just like the request's own", withExceptions = AssertionError.class)
+    @KnownIssue(symptom = "balance after two refunds\\] expected: 400L but was: 700L")
     void aSeparateRefundIsNotTakenForARequestThatWaitsForItsNotice() {
         assertThat(after(RuleVersion.LATEST, "ask amount=300; refund id=separate amount=300").balance("shop"))
-                .isEqualTo(400);
+                .as("balance after two refunds").isEqualTo(400);
     }
 
     @ParameterizedTest

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.payledger.ledger.model.Fact.Type.REFUND_FAILED;
 import static org.payledger.ledger.model.Fact.Type.REFUND_SUCCEEDED;
 
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,6 +16,7 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.shard.RuleVersion;
 
 /** The merchant starts refunds without the processor's id. */
 final class RefundNoticesTest extends LedgerScript {
@@ -33,6 +35,28 @@ final class RefundNoticesTest extends LedgerScript {
                     30);
         });
         assertThat(balance(ann)).isEqualTo(refunded);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            V0_6 | ask amount=300 | ''
+            V0_6 | ask amount=300; refund id=a amount=300 | a
+            V0_6 | ask amount=300; unrefund id=a amount=300 | a
+            V0_6 | ask amount=300; refund id=a amount=200 | ''
+            V0_6 | ask amount=300; refund id=b amount=300; refund id=a amount=300 | a
+            V0_6 | ask amount=300; ask amount=300; refund id=b amount=300; refund id=a amount=300 | ab
+            V0_6 | ask id=a amount=300; refund id=a amount=300 | ''
+            V0_6 | ask id=x amount=300; refund id=a charge=c amount=300 for=x | ''
+            V0_6 | ask id=x amount=300; ask amount=300; refund id=a charge=c amount=300 for=x; refund id=b charge=c amount=300 | b
+            V0_5 | ask amount=300; refund id=a amount=300 | ''
+            """)
+    void onlyAPairByAmountIsShownAsPresumed(RuleVersion version, String story, String presumed) {
+        OneShard ledger = new OneShard();
+        ledger.version = version;
+        Recorded payment = ledger.pay("order", Story.AMOUNT);
+        Story.playAll(ledger, payment, story);
+        assertThat(ledger.view(payment).lines().stream().filter(line -> line.presumed() != null)
+                .map(line -> line.fact().id()).collect(Collectors.joining())).isEqualTo(presumed);
     }
 
     @Test

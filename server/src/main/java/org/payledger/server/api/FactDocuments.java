@@ -34,6 +34,7 @@ final class FactDocuments {
             optional(json, "processor_id", line.processorId());
             optional(json, "amount_reinstated", line.reinstated());
             if (!line.reported() && line.fact().type() != Fact.Type.REFUND_FAILED) json.field("reported", false);
+            if (line.presumed() != null) json.field("presumed", true);
             json.endObject();
         }
         json.endArray();

@@ -129,6 +129,22 @@ class StripeRefundsTest extends StripeScript {
         expect("succeeded 10000");
     }
 
+    @Test
+    void aRequestWithNoIdIsPresumedUntilALabelNamesItAndItsReplayNeverChanges() {
+        Sale sale = sale().pay();
+        String request = "{'payment':'" + id + "','amount':3000}";
+        var first = rig.node.keyed("/v1/refunds", "r", request);
+        Refund refund = sale.refund(3_000);
+        rig.push();
+        assertThat(rig.node.get("/v1/payments/" + id).json().at("/refunds/0/presumed").booleanValue(false)).isTrue();
+        assertThat(rig.node.keyed("/v1/refunds", "r", request).body()).isEqualTo(first.body());
+
+        sale.label(refund, first.text("id"));
+        rig.push();
+        assertThat(rig.node.get("/v1/payments/" + id).body()).doesNotContain("presumed");
+        expect("succeeded 7000");
+    }
+
     private void refundFailAndRetryInOneSecond() {
         Sale sale = sale().pay();
         var first = sale.refund(3_000);

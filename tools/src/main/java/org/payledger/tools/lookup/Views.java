@@ -131,6 +131,7 @@ public final class Views {
             if (reinstated != null) words.add(Money.format(reinstated, currency) + " reinstated");
             if (part.processorId() != null) words.add("reported as " + part.processorId());
             if (Objects.equals(part.reported(), false)) words.add("not reported by the processor");
+            if (Objects.equals(part.presumed(), true)) words.add("presumed to be a request with no id");
             text(kind + " " + part.id(), words.toString());
         }
 

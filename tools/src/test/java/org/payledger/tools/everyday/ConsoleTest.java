@@ -93,6 +93,21 @@ class ConsoleTest {
     }
 
     @Test
+    void theConsoleAndShowMarkARefundThatIsPairedOnlyByAmount() {
+        client.createAccount(NewAccount.customer("paired-buyer", "SEK", 900)).join().orThrow();
+        client.createAccount(NewAccount.merchant("paired-shop", "SEK")).join().orThrow();
+        String id = client.pay("paired", new NewPayment("paired-buyer", "paired-shop", 900, 0, "SEK", Map.of())).join()
+                .orThrow().id();
+        client.refund("paired-refund", new NewRefund(id, 300, null, Map.of())).join().orThrow();
+        client.report(new Notification("evt", "refund.succeeded", id, null, "re_1", null, 300L)).join().orThrow();
+
+        search(id);
+        await("//h2[.='Timeline']");
+        assertThat(text()).contains("re_1", "presumed to be a request with no id");
+        assertThat(cluster.run("show", id)).contains("succeeded, presumed to be a request with no id");
+    }
+
+    @Test
     void followsAPaymentToItsAccountAndKeepsUsersTextAsText() {
         client.createAccount(NewAccount.customer("web-buyer", "HUF", 900_000)).join().orThrow();
         client.createAccount(NewAccount.merchant("web-shop", "HUF")).join().orThrow();

@@ -126,9 +126,10 @@ record GatewayViews(Ids ids) {
     }
 
     private static List<Views.Part> parts(PaymentView view, boolean refunds) {
-        return view.lines().stream().map(PaymentView.Line::fact).filter(part -> part.type().isRefund() == refunds)
-                .map(part -> new Views.Part(part.id(), part.amount(),
-                        part.type().apiName().replaceFirst(".*\\.", "").replace("opened", "open")))
+        return view.lines().stream().filter(line -> line.fact().type().isRefund() == refunds)
+                .map(line -> new Views.Part(line.fact().id(), line.fact().amount(),
+                        line.fact().type().apiName().replaceFirst(".*\\.", "").replace("opened", "open"),
+                        line.presumed() != null))
                 .toList();
     }
 

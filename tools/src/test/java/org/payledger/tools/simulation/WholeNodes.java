@@ -44,7 +44,8 @@ record WholeNodes(Cluster cluster) implements SimulatedLedger {
 
     @Override
     public Rules rules() {
-        return BareShards.rulesOf(cluster.map().rules(), Rules.DEFAULTS.allowance(), hiddenStops());
+        Rules rules = BareShards.rulesOf(cluster.map().rules(), Rules.DEFAULTS.allowance(), hiddenStops());
+        return cluster.plan.faults().contains(Fault.UPGRADE) ? rules : rules.asFinalized();
     }
 
     /** A longer step back leaves the clocks earlier than before any stop, which the ledger must notice. */

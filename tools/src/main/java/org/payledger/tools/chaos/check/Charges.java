@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,8 @@ final class Charges {
     private final Terms terms;
     private final Map<String, Charge> charges = new TreeMap<>();
     private final List<Long> requests = new ArrayList<>();
+    /** The clients give a request with an id an amount that no other has. */
+    private final Set<Long> namedAmounts = new HashSet<>();
     private final Map<Operation, Window> sent = new HashMap<>();
 
     Charges(Terms terms) {
@@ -64,9 +67,10 @@ final class Charges {
         sent.merge(notify, window, Window::firstOf);
     }
 
-    /** A refund with no id that was accepted. */
+    /** A refund that was accepted. */
     void add(Refund request, Window window) {
         requests.add(request.amount());
+        if (request.refund() != null) namedAmounts.add(request.amount());
         sent.put(request, window);
     }
 
@@ -102,7 +106,7 @@ final class Charges {
     /** The oldest charge that collected the payment counts, and each of its refunds stands in for one request. */
     PaymentState state() {
         var state = new PaymentState();
-        List<Long> unpaired = new ArrayList<>(requests);
+        List<Long> unpaired = unpaired();
         Charge bound = bound();
         if (bound == null) {
             if (believed().anyMatch(Charge::failed)) state.join(Fact.FAILED);
@@ -113,13 +117,23 @@ final class Charges {
                 state.join(new Fact(fact.type(), fact.refund(), fact.dispute(),
                         fact.amount() - bound.reinstated.getOrDefault(fact.dispute(), 0L)));
             }
-            bound.facts.stream().filter(fact -> fact.refund() != null)
-                    .collect(Collectors.toMap(Fact::refund, Fact::amount, Math::max)).values()
-                    .forEach(unpaired::remove);
         }
         for (int i = 0; i < unpaired.size(); i++)
             state.join(Fact.ofRefund("requested", "request " + i, unpaired.get(i)));
         return state;
+    }
+
+    /** How many refunds stand in for requests with no id. */
+    long presumed() {
+        Predicate<Long> unnamed = amount -> !namedAmounts.contains(amount);
+        return requests.stream().filter(unnamed).count() - unpaired().stream().filter(unnamed).count();
+    }
+
+    private List<Long> unpaired() {
+        List<Long> unpaired = new ArrayList<>(requests);
+        Stream.ofNullable(bound()).flatMap(bound -> bound.facts.stream()).filter(fact -> fact.refund() != null)
+                .collect(Collectors.toMap(Fact::refund, Fact::amount, Math::max)).values().forEach(unpaired::remove);
+        return unpaired;
     }
 
     boolean isProcessing() {

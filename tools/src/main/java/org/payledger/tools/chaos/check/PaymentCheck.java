@@ -138,7 +138,11 @@ final class PaymentCheck {
         Payment shown = exchange.reply().as(Payment.class);
         Charges charges = payments.chargesOf(payment);
         if (charges != null) {
-            if (charges.isSettledBefore(window)) lookUp(exchange, shown, payment.terms(), charges.state());
+            if (!charges.isSettledBefore(window)) return;
+            lookUp(exchange, shown, payment.terms(), charges.state());
+            long presumed = shown.refunds().stream().filter(Part::presumed).count();
+            findings.expect(FACTS, presumed == charges.presumed() || (presumed == 0 && !payments.mustShowPresumed()),
+                    () -> "expected " + charges.presumed() + " presumed refunds for " + charges + ": " + exchange);
             return;
         }
         PaymentState state = PaymentState.of(shown, payments.names());
@@ -148,6 +152,11 @@ final class PaymentCheck {
         findings.expect(FACTS, shown.id().equals(payment.id()), exchange::toString);
         lookUp(exchange, shown, terms, state);
         for (Part refund : shown.refunds()) {
+            Window request = payments.names().requestBehind(shown.id(), refund.id());
+            findings.expect(FACTS, refund.presumed()
+                    ? (request != null && !window.before(request))
+                    : (request == null || !request.before(window) || !payments.mustShowPresumed()),
+                    () -> refund + " is presumed only if it stands in for a request with no id: " + exchange);
             String name = payments.names().of(shown.id(), refund.id());
             if (name.equals(refund.id())) continue;
             findings.expect(FACTS, shown.refunds().stream().noneMatch(other -> other.id().equals(name))

@@ -76,6 +76,11 @@ final class Payments {
         return names;
     }
 
+    /** Before cluster version 6, no refund is shown as presumed. */
+    boolean mustShowPresumed() {
+        return rules.finalized();
+    }
+
     Collection<Known> all() {
         return byId.values();
     }

@@ -27,9 +27,11 @@ final class RefundNames {
     private final Map<String, String> madeUpByKey = new HashMap<>();
     private final Map<Named, String> standIns = new HashMap<>();
     private final Map<Named, Window> notices = new HashMap<>();
+    private final Map<Named, Window> presumed = new HashMap<>();
 
     RefundNames(Collection<Exchange> exchanges, Outcomes outcomes) {
         Map<Sized, String> unnamed = new HashMap<>();
+        Map<String, Window> accepted = new HashMap<>();
         Set<Named> requested = new HashSet<>();
         for (Outcome outcome : outcomes.byTransaction().values()) {
             if (!(outcome.operation() instanceof Refund refund)) continue;
@@ -38,6 +40,7 @@ final class RefundNames {
             } else {
                 String madeUp = outcome.reply().as(Created.class).id();
                 madeUpByKey.put(refund.key(), madeUp);
+                accepted.put(madeUp, outcome.window());
                 unnamed.put(new Sized(refund.payment(), refund.amount()), madeUp);
             }
         }
@@ -46,8 +49,10 @@ final class RefundNames {
             var notice = new Named(notify.payment(), notify.fact().refund());
             notices.merge(notice, exchange.window(), Window::firstOf);
             String madeUp = unnamed.get(new Sized(notify.payment(), notify.fact().amount()));
-            if (madeUp != null && !requested.contains(notice))
+            if (madeUp != null && !requested.contains(notice)) {
                 standIns.put(new Named(notify.payment(), madeUp), notice.refund());
+                presumed.put(notice, accepted.get(madeUp));
+            }
         }
     }
 
@@ -61,6 +66,12 @@ final class RefundNames {
     /** Of the refund that a payment lists under this id. */
     String of(String payment, String listed) {
         return standIns.getOrDefault(new Named(payment, listed), listed);
+    }
+
+    /** When the request was accepted that a notice stands in for, or null if there is none. */
+    @Nullable
+    Window requestBehind(String payment, String notice) {
+        return presumed.get(new Named(payment, notice));
     }
 
     /** When the first notice of a refund arrived. */

@@ -9,11 +9,16 @@ import java.util.List;
  * @param window how long a key may wait for its first execution, and an early fact for its payment
  * @param pending how long a payment may have no fact before it is an exception
  * @param allowance how much later than that the ledger may act, as it counts no time in which it was down
+ * @param finalized whether it is known to have followed this release's rules from the start
  */
 public record Rules(Duration window, Duration retention, Duration pending, Duration allowance,
-        List<HiddenStop> hiddenStops) {
+        List<HiddenStop> hiddenStops, boolean finalized) {
     public static final Rules DEFAULTS = new Rules(Duration.ofDays(1), Duration.ofDays(30), Duration.ofDays(1),
-            Duration.ofHours(1), List.of());
+            Duration.ofHours(1), List.of(), false);
+
+    public Rules asFinalized() {
+        return new Rules(window, retention, pending, allowance, hiddenStops, true);
+    }
 
     /** Whether the window can have passed between two of the clients' times. */
     public boolean mayLapse(long from, long to) {

@@ -26,7 +26,11 @@ public final class Views {
     public record Entry(String account, long amount, String currency) {}
 
     /** A refund or a dispute. */
-    public record Part(String id, long amount, String status) {}
+    public record Part(String id, long amount, String status, boolean presumed) {
+        public Part(String id, long amount, String status) {
+            this(id, amount, status, false);
+        }
+    }
 
     public record Payment(String id, String status, String customer, String merchant, long amount, long fee,
             String currency, long amountRefunded, long amountDisputed, List<Part> refunds, List<Part> disputes,

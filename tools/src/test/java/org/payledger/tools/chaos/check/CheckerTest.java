@@ -183,10 +183,16 @@ class CheckerTest {
     void aRefundWithoutAnIdAndItsNoticeCountOnceInEitherOrder() {
         String money = "ann 100, shop -90, fees:USD -10";
         holds(paidOut(unnamedRefund(new Story(), money), "k3", 1).ask(NOTICE, accepted(200)).postFact(REFUND, "ann 0")
-                .ask(LOOK_UP, payment(true)));
+                .ask(LOOK_UP, payment(true, true)));
         breaks(FACTS, unnamedRefund(new Story(), money).ask(NOTICE, accepted(200)).postFact(REFUND, money));
-        holds(unnamedRefund(refunded(new Story()), "ann 0").ask(LOOK_UP, payment(true)));
+        holds(unnamedRefund(refunded(new Story()), "ann 0").ask(LOOK_UP, payment(true, true)));
         breaks(FACTS, unnamedRefund(refunded(new Story()), money));
+    }
+
+    @Test
+    void aRefundIsPresumedExactlyIfItStandsInForARequestWithNoId() {
+        breaks(FACTS, unnamedRefund(refunded(new Story()), "ann 0").ask(LOOK_UP, payment(true, false)));
+        breaks(FACTS, refunded(new Story()).ask(LOOK_UP, payment(true, true)));
     }
 
     @Test
@@ -367,10 +373,14 @@ class CheckerTest {
     }
 
     private static Reply payment(boolean refunded) {
+        return payment(refunded, false);
+    }
+
+    private static Reply payment(boolean refunded, boolean presumed) {
         return shown(200,
                 new Views.Payment("pay_1", refunded ? "succeeded" : "pending", "ann", "shop", 600, 60, "USD",
                         refunded ? 100 : 0, 0,
-                        refunded ? List.of(new Views.Part("re", 100, "succeeded")) : List.of(), List.of(),
+                        refunded ? List.of(new Views.Part("re", 100, "succeeded", presumed)) : List.of(), List.of(),
                         entries(refunded ? "ann -500, shop 450, fees:USD 50" : "ann -600, shop 540, fees:USD 60")));
     }
 

@@ -13,6 +13,7 @@ import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Pay;
 import org.payledger.tools.chaos.history.Reply;
+import org.payledger.tools.chaos.history.Rules;
 import org.payledger.tools.chaos.history.Views;
 import org.payledger.tools.chaos.history.Views.Entry;
 import org.payledger.tools.chaos.history.Views.Transaction;
@@ -95,7 +96,7 @@ final class Story {
 
     Findings check() {
         var findings = new Findings();
-        Checker.check(new History(exchanges, listings, feed), findings);
+        Checker.check(new History(exchanges, listings, feed, Rules.DEFAULTS.asFinalized()), findings);
         return findings;
     }
 
