@@ -28,7 +28,9 @@ record UnmatchedCheck(History history, Listing.Exceptions listing, Listed listed
         datedFacts(journal);
         Set<ListedException> explained = new HashSet<>();
         for (Exchange exchange : history.exchanges()) {
-            if (!(exchange.operation() instanceof Notify notify) || exchange.reply().status() == 200) continue;
+            if (!(exchange.operation() instanceof Notify notify)) continue;
+            explained.addAll(underItsCharge(exchange, notify));
+            if (exchange.reply().status() == 200) continue;
             String key = notify.paymentKey();
             Known payment = payments.namedBy(notify, exchange.sent());
             if (key == null && payment != null) continue;
@@ -46,6 +48,22 @@ record UnmatchedCheck(History history, Listing.Exceptions listing, Listed listed
             if (payments.withId(row.subject()) != null || row.kind().equals("unfollowed")) continue;
             findings.expect(EXCEPTIONS, explained.contains(row), () -> "nothing calls for " + row);
         }
+    }
+
+    /**
+     * A refund or a dispute is listed for good if its label names another payment. Any is listed while it waits for its charge,
+     * and then stays on record only if an operator has closed it.
+     */
+    private List<ListedException> underItsCharge(Exchange exchange, Notify notify) {
+        Operation.Channel channel = notify.channel();
+        boolean isAstray = channel instanceof Operation.Channel.Astray;
+        if (channel instanceof Operation.Channel.Astray astray) channel = astray.event();
+        if (!(channel instanceof Operation.Channel.Stripe event)) return List.of();
+        Matter mislabelled = Matter.about("contradiction", notify.fact());
+        findings.expect(EXCEPTIONS, !isAstray || exchange.reply().unknown() || listed.has(event.charge(), mislabelled),
+                () -> "never listed: " + exchange);
+        return listed.about(event.charge()).stream().filter(row -> (isAstray && mislabelled.is(row))
+                || (!row.isOpen() && Matter.about("unmatched", notify.fact()).is(row))).toList();
     }
 
     /** Once a key has been seen to expire, a fact from well before its key's payment is refused, and one from after it is not. */

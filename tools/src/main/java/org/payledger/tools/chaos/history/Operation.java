@@ -43,6 +43,9 @@ public sealed interface Operation {
             }
         }
 
+        /** Stripe's event about a refund or a dispute whose own label is the id of another payment than its charge's. */
+        record Astray(Stripe event, String other) implements Channel {}
+
         /** Never pushed: the ledger must find it in the processor's list. */
         record Listed() implements Channel {}
     }

@@ -100,6 +100,8 @@ public final class Clients implements AutoCloseable {
         HttpCaller first = callers.getFirst();
         processors = new Processors(first, people, recorder, seeds.split(), list);
         pace(first, PROCESSOR_STORIES_PER_SECOND, processors::next);
+        // Only our own cluster reads our list, and another may not have been finalized.
+        if (list != null) pace(first, 1, processors::mislabel);
         var onLoop = new Readers(first::ask, people, recorder);
         pace(first, TANGLES_PER_SECOND, new Tangles(first, people, onLoop, seeds.split())::next);
         // A revocation takes seconds, and must not hold up the payments that would share its connection.

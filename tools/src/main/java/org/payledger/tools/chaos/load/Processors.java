@@ -45,6 +45,24 @@ public final class Processors {
         if (list != null) whenPaid((pay, id) -> onlyListed(list, pay, id));
     }
 
+    /** A refund or dispute of one payment's charge is labelled with another, and races the charge's event. It needs the real adapter. */
+    void mislabel() {
+        whenPaid((pay, id) -> whenPaid((_, other) -> {
+            var stripe = chargeOf(pay, id);
+            Fact fact = random.nextBoolean()
+                    ? Fact.ofRefund("succeeded", "re_" + id, 5)
+                    : Fact.ofDispute("opened", "dp_" + id, 5);
+            for (Notify event : List.of(new Notify(newId(random), id, null, Fact.SUCCEEDED, stripe),
+                    new Notify(newId(random), id, null, fact, new Channel.Astray(stripe, other)))) {
+                caller.soon(random, () -> caller.send(event));
+            }
+        }));
+    }
+
+    private static Channel.Stripe chargeOf(Pay pay, String id) {
+        return new Channel.Stripe("ch_" + id, 0, pay.amount(), pay.amount(), 0, pay.currency());
+    }
+
     /** Looks again at each payment whose listed fact it has not seen yet. */
     void lookForHealing() {
         for (String id : unhealed) {
@@ -61,7 +79,7 @@ public final class Processors {
 
     /** Once the charge is known, the events of its refunds and its dispute race each other, and repeat, on any nodes. */
     private void throughStripe(Pay pay, String id) {
-        var stripe = new Channel.Stripe("ch_" + id, 0, pay.amount(), pay.amount(), 0, pay.currency());
+        var stripe = chargeOf(pay, id);
         long part = pay.amount() / 3;
         List<Fact> later = List.of(Fact.SUCCEEDED, Fact.ofRefund("succeeded", "re_1" + id, part),
                 Fact.ofRefund("succeeded", "re_2" + id, part), Fact.ofRefund("failed", "re_2" + id, part),

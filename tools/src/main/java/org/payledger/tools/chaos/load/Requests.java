@@ -38,9 +38,12 @@ record Requests(WebhookSigner signer, StripeWebhooks stripe) {
         return switch (operation) {
             case Keyed keyed -> ThreadLocalRandom.current().nextInt(8) == 0 ? respelled(keyed) : keyed(keyed);
             case OpenAccount open -> Request.post(path(open), JSON.writeValueAsBytes(body(open)));
-            case Notify notify -> notify.channel() instanceof Operation.Channel.Stripe charge
-                    ? stripe.of(notify, charge)
-                    : signed(notify);
+            case Notify notify -> switch (notify.channel()) {
+                case Operation.Channel.Stripe charge -> stripe.of(notify, charge);
+                case Operation.Channel.Astray(var charge, String other) ->
+                    stripe.of(new Notify(notify.event(), other, null, notify.fact()), charge);
+                default -> signed(notify);
+            };
             case Operation.CreateApiKey create -> Request.post("/v1/api_keys",
                     JSON.writeValueAsBytes(Map.of("name", "chaos", "role", create.role(), "secret", create.secret())));
             case Operation.RevokeApiKey revoke -> new Request("DELETE", "/v1/api_keys/" + revoke.id(), "", new byte[0]);
