@@ -12,6 +12,6 @@ that the key's owner lets pass, but for keys from before 0.4.0.
 **What failed.** The first fix went by the calendar for amounts too. After a jump of the date, a young ledger then listed a fact that was larger than its payment as `unmatched`. About one bare seed in 700 found
 that, such as 22005554. Going by the calendar only for charges failed the first seed again, which has a stale `timestamp`.
 
-**Test.** `ReusedKeysTest.norDoesOneOfItsChargeThoughThePaymentsShardHasBeenDown`, and the one after it.
+**Test.** `ReusedKeysTest.noChargeGoesToAReusedKeyThoughThePaymentsShardHasBeenDown`, and the one after it.
 
 **Cost.** A young ledger that has been stopped for long lists a stale fact as `unmatched` sooner, as any older ledger does. Version 4 keeps its rule, so that its entries replay.

@@ -11,6 +11,6 @@
 **What failed.** The first fix took the charge's age from the time of its refund or dispute. The tester of that fix, a model, showed on a real node that it did not hold: the charge's own notice has no such time,
 so it was applied, and the refund followed it when its event came again. That fix is undone.
 
-**Test.** `ReusedKeysTest.norDoesOneOfItsChargeThoughThePaymentsShardHasBeenDown`, with seven stops.
+**Test.** `ReusedKeysTest.noChargeGoesToAReusedKeyThoughThePaymentsShardHasBeenDown`, with seven stops.
 
 **Cost.** One or two more reads for a notice of an old charge that names a key. If a capture reuses a key, and its hold was charged over half a key's life earlier, that charge is `unmatched` until it names the payment by id.

@@ -8,7 +8,7 @@
 
 **Fix.** All that is new in the file is kept in one entry that 0.4.0 takes for a refund that has moved nothing, and so keeps (`Margin`).
 
-**Test.** `StripeBouncesTest.anExcessIsWithdrawnThoughTheEarlierReleaseHasRewrittenItsFile`.
+**Test.** None is left, since 0.6.0 never runs beside 0.4.0.
 
 **Cost.** That part is a third larger. If a node of 0.4.0 takes the event that settles an exception, it is withdrawn when healing or another event next brings a newer node to the charge.
 

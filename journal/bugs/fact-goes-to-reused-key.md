@@ -10,7 +10,7 @@ up were then the same as if the key had been used once, and in that case the not
 
 **Fix.** From cluster version 5, each first claim of a key leaves a lasting row on the key's shard (`KeyUses`). The rows move with
 their slots, and a mending writes those of the claims that it finds. A refund, dispute or failure that names a key with a use that has
-ended is listed and moves nothing, unless its charge has an age to judge by. A row starts with the period of its use, and two uses are
+ended is listed and moves nothing, unless its charge has an age to judge by. From version 6, [every notice is](../reused-keys.md). A row starts with the period of its use, and two uses are
 never in one period. So a payment writes its row without reading any, and the rows need no filter. Only such a notice reads them.
 
 Uses from before version 5 are filled in after `finalize` (`Backfill`). Each shard walks over its claims, and then over its journal, where a payment has borne its key's prefix since 0.4.0.
@@ -18,9 +18,9 @@ The janitor carries each page to the keys' owners, and only then is the step log
 A fence starts the walk again if the forced shard may have lost its rows.
 
 **Still open** for a use from before 0.4.0 whose claim had expired by `finalize`. No fix is possible: its record has no trace of the key, so ledgers that paid under different keys
-are byte for byte the same. Any key may be such a one, so the only safe rule would refuse every refund by key, for ever, on each ledger that began before 0.4.0. The fix also holds for a key only once the walk has passed it. Refusing meanwhile would stop every refund by key for hours on a large ledger.
+are byte for byte the same. Any key may be such a one, so the only safe rule would refuse every refund by key, for ever, on each ledger that began before 0.4.0. Until the walk has ended, a notice that names a key gets 503.
 
-**Test.** `ReusedKeysTest`, `BackfillTest`, of which `soIsOneThatExpiredUnderAnOlderRelease` is expected to fail, `MendingTest.soIsOneFromBeforeVersion5` and
+**Test.** `ReusedKeysTest`, `BackfillTest`, of which `aKeyThatPaidAndExpiredBeforeVersion4IsKnownToHaveBeenUsed` is expected to fail, `MendingTest.soIsOneFromBeforeVersion5` and
 `MendingTest.aUseOfAKeyThatWasLostIsRememberedAgain`. The model used to demand that such a refund go to the new payment, and now demands that it does not.
 
 **Cost.** A new table and rule. Each keyed request writes one more row, of about 12 bytes, which is kept for ever. A move copies all such rows of its

@@ -13,7 +13,7 @@ No source was found for whether Stripe's total falls when a refund fails, so bot
 or if a known refund was made in the second of its event.
 
 **Tests.** `StripeRefundsTest.aFailedRefundHidesNoSecondOneOfItsAmount`, and the three after it.
-With the fix taken out again they fail. No test held its part for thin events, so `norDoesItInThinEvents` now does.
+With the fix taken out again they fail. No test held its part for thin events, so `aFailedRefundHidesNoSecondOneInThinEvents` now does.
 
 **Cost.** A few bytes in the file. Without `api_key`, and if the total does not fall, an event that is dated later than its refund causes a needless exception.
 A failure in the very second of the total is [a case of its own](retry-in-failures-second.md).

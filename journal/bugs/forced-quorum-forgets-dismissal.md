@@ -10,6 +10,6 @@ With no fault, a dispute's third opening held money for good if its event came a
 **Fix.** If the ledger has more of a dismissed dispute than the file explains, the file takes the difference for a dismissal that it has lost. Every report then counts on top of that, so the net is right in any order.
 Such a file has a format that 0.4.0 refuses as retryable. All dismissals of a dispute have the time of the latest.
 
-**Test.** `StripeLossesTest.aFileThatHasLostADismissalFindsItInTheLedger`, `aReopeningThatComesAfterItsOwnDismissalHoldsNothing` and `theEarlierReleaseCannotReadAFileOnceItsDismissalHasGivenMoneyBack`.
+**Test.** `StripeLossesTest.aFileThatHasLostADismissalFindsItInTheLedger` and `aReopeningThatComesAfterItsOwnDismissalHoldsNothing`.
 
 **Cost.** An event of a charge with a dismissed dispute reads its payment once more. Nodes of 0.4.0 answer that charge's events with 503.

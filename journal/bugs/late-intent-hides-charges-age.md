@@ -1,4 +1,4 @@
-# An old charge goes to a reused key's payment if its intent's late success is the first news of it (open)
+# An old charge goes to a reused key's payment if its intent's late success is the first news of it
 
 **Found by** the tester of the last fixes, a model, on real nodes whose keys had a shortened life.
 
@@ -6,6 +6,6 @@
 
 **Cause.** An intent's event names its charge but not its age, so the event's own time stands in for that. The intent's age would not do, since an intent may be made long before a right payment.
 
-**Why it stays.** A fix would fetch the charge before it believes an old intent, which needs `api_key`. There was no time to try that.
+**Fix.** [A key that has been used before names no payment](../reused-keys.md), so the charge's age no longer matters.
 
-**Test.** `StripeBouncesTest.norDoesAnOldChargeThatOnlyItsIntentsLateSuccessTellsOfCollectOne`, which is expected to fail.
+**Test.** `StripeBouncesTest.anOldChargeThatOnlyItsIntentsLateSuccessTellsOfCollectsNoNewPayment`.

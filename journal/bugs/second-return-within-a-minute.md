@@ -10,6 +10,4 @@
 
 That alone missed a third return, as the tester of that fix, a model, showed on a real node. So each return that is counted now keeps its own date.
 
-**Test.** `StripeRefundsTest.andWithinAMinuteOnceThatSuccessComes`.
-
-**Cost.** None.
+**Replaced.** Release 0.6.0 [fetches the refund](../objects-describe-themselves.md), and counts no returns by their dates.

@@ -1,4 +1,4 @@
-# A thin and a full event counted one return of a refund twice (partly open)
+# A thin and a full event counted one return of a refund twice
 
 **Found by** a tester of the fixes, a model, as a lead.
 
@@ -6,11 +6,8 @@
 
 **Cause.** The fetched state bore the thin event's time. So the success, which was older than that state, seemed to end one return, and the next event to begin another.
 
-**Fix.** A refund's fetched state is ordered by [the earliest time](thin-fetch-hides-return.md) that the fetch can have had.
+**Fix.** An event about a returned refund [only causes a fetch](../objects-describe-themselves.md).
 
-**Test.** `StripeRefundsTest.aReturnThatALateThinEventShowedFirstIsNotListedAgainByTheFullEvents`.
+**What failed.** Dating a fetch by [its earliest possible time](thin-fetch-hides-return.md) still listed the return again for events under five minutes old. Two ways of dating it later each hid a real return.
 
-**What stays.** The node's clock may be five minutes ahead of Stripe's. So full events that are younger than that can still list the return again (`norIfTheyAreUnderFiveMinutesOld`, which is expected to fail).
-Two ways of dating the fetch later each hid a real return.
-
-**Cost.** None.
+**Tests.** `StripeRefundsTest.aReturnThatALateThinEventShowedFirstIsNotListedAgainByTheFullEvents`, and the one after it.

@@ -13,4 +13,4 @@ outlast its success. Cutting the fetch's time to whole seconds would have left t
 
 **Tests.** `StripeRefundsTest.aFetchedSuccessHidesNoReturnThatFollowsIt`, and the two after it.
 
-**Cost.** A recent return is listed until the event of its success comes, though a fetch has shown that success already.
+**Replaced.** That left a recent return listed though a fetch had shown its success. Release 0.6.0 [orders fetches without a clock](../objects-describe-themselves.md).

@@ -98,7 +98,8 @@ record Sequels(BareShards ledger, Callers callers, RandomGenerator random) {
                 ledger.diary().reached.add(Rare.KEY_EXPIRED);
                 callers.send(new Notify("late", null, again.key(), Fact.ofRefund("succeeded", "late", 8)));
                 callers.send(new Notify("charged", null, again.key(), Fact.SUCCEEDED, new Operation.Channel.Stripe(
-                        "ch_again", Machine.START.plus(Duration.ofHours(1)).getEpochSecond(), again.amount(), again.amount(), 0, again.currency())));
+                        "ch_again", Machine.START.plus(Duration.ofHours(1)).getEpochSecond(), again.amount(),
+                        again.amount(), 0, again.currency())));
                 sendFacts(again.key());
                 Pay fresh = pay("after " + again.key(), 7);
                 callers.whenApplied(fresh, _ -> sendFacts(fresh.key()));

@@ -100,11 +100,13 @@ final class ExceptionCheckTest {
         Fact refund = Fact.ofRefund("succeeded", "re", 100);
         var charge = new Operation.Channel.Stripe("ch", 0, 600, 600, 0, "USD");
         Supplier<Story> sent = () -> confirmed().ask(
-                new Notify("evt2", "pay_1", null, refund, new Operation.Channel.Astray(charge, "pay_2")), accepted(200));
+                new Notify("evt2", "pay_1", null, refund, new Operation.Channel.Astray(charge, "pay_2")),
+                accepted(200));
         ListedException mislabelled = open("contradiction", "ch", "the label of refund.succeeded re for 100 USD");
         holds(listing(sent.get(), mislabelled));
         breaks(EXCEPTIONS, listing(sent.get()));
-        breaks(EXCEPTIONS, listing(sent.get(), mislabelled, open("unmatched", "ch", "refund.succeeded re for 100 USD")));
+        breaks(EXCEPTIONS,
+                listing(sent.get(), mislabelled, open("unmatched", "ch", "refund.succeeded re for 100 USD")));
         breaks(Promise.ONCE, listing(sent.get().postFact(refund, "ann 100, shop -90, fees:USD -10"), mislabelled));
     }
 
