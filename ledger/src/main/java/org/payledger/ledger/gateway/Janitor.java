@@ -73,6 +73,7 @@ public final class Janitor {
         this.shard = shard;
         Reclaimer reclaimer = new Reclaimer(calls, shard);
         StrayLinks strayLinks = new StrayLinks(calls, shard, gateway.rules().idleMicros());
+        SharedHorizon horizon = new SharedHorizon(gateway);
         chores = List.of(new Chore(cursor -> calls.write(shard, new Command.Tick()).thenApply(_ -> cursor)),
                 new Chore(DEBT_PAGES_PER_RUN, cursor -> eachName(new Query.Debtors(cursor), this::repay)),
                 new Chore(cursor -> eachName(new Query.IdleParts(cursor), this::retire)),
@@ -82,9 +83,15 @@ public final class Janitor {
                 new Chore(cursor -> flagOverdue().thenApply(_ -> cursor)),
                 new Chore(BACKFILL_PAGES_PER_RUN,
                         _ -> new Backfiller(gateway, shard, charges).step().thenApply(more -> new byte[more ? 1 : 0])),
+                new Chore(cursor -> shard == 0 ? horizon.runIfDue().thenApply(_ -> cursor) : completedFuture(cursor)),
                 new Chore(cursor -> finishMove().thenApply(_ -> cursor)),
                 new Chore(cursor -> reclaimer.run(forcedQuorums, soundMicros).thenApply(_ -> cursor)),
                 new Chore(cursor -> mender == null ? completedFuture(cursor) : mender.run().thenApply(_ -> cursor)));
+    }
+
+    /** Has every shard forget its expired keys now, as shard 0's janitor does from time to time. */
+    public static CompletableFuture<?> forgetKeys(Gateway gateway) {
+        return new SharedHorizon(gateway).run();
     }
 
     /** Whether a shard has mended all that its forced quorums lost. */

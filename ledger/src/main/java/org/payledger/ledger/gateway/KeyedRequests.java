@@ -340,9 +340,11 @@ final class KeyedRequests {
     CompletableFuture<Optional<Outcome<Tracked>>> find(String text) {
         KeyHash key = KeyHash.of(sha256, text);
         return calls.atOwner(key.slot(), shard -> calls.read(shard, new Query.FindKey(key, 0)))
-                .thenCompose(reply -> reply instanceof Reply.Claimed claim
-                        ? calls.read(claim.shard(), new Query.FindKey(key, claim.time()))
-                        : completedFuture(reply))
+                .thenCompose(reply -> switch (reply) {
+                    case Reply.Claimed claim -> calls.read(claim.shard(), new Query.FindKey(key, claim.time()));
+                    case Reply.Forgotten _ -> throw expiring();
+                    default -> completedFuture(reply);
+                })
                 .thenApply(reply -> switch (reply) {
                     case Reply.Found(Tracked tracked) -> Optional.of(new Outcome.Applied<>(tracked, true));
                     case Reply.Refused refused -> Optional.of(new Outcome.Refused<>(refused.refusal(), true));

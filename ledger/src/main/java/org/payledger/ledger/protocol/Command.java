@@ -161,6 +161,11 @@ public sealed interface Command {
     @Since(6)
     record EndBackfill(int forcedQuorums) implements Command {}
 
+    /** Forgets the keys that were claimed before a time, which every shard's {@link Reply.Horizon} has reached. */
+    @Tag(220)
+    @Since(6)
+    record ForgetKeys(long before) implements Command {}
+
     @Tag(17)
     record CloseAnomaly(Digest digest, String note) implements Command {}
 

@@ -137,6 +137,7 @@ public final class FrameCheck {
             case Command.EndMove end -> move(end.move());
             case Command.Reclaim reclaim -> reclaim.claims().forEach(FrameCheck::parcel);
             case Command.Fence fence -> time(fence.doubt().after());
+            case Command.ForgetKeys forget -> time(forget.before());
             case Command.Pass pass -> time(pass.since());
             case Command.Restate restate -> key(restate.key());
             case Command.Adopt adopt -> parcel(adopt.claim());

@@ -175,6 +175,11 @@ public sealed interface Query {
     @Tag(19)
     record Leaving() implements Query {}
 
+    /** Which keys have had their life, by what this shard has seen. */
+    @Tag(220)
+    @Since(6)
+    record Horizon() implements Query {}
+
     /**
      * This shard's parts whose homes are elsewhere, and the parts that its own accounts have on another shard. If that is
      * this shard, it names one part of each account that has an opening balance.

@@ -292,6 +292,14 @@ public sealed interface Reply {
     @Tag(122)
     record Unswept(String account) implements Reply {}
 
+    /**
+     * @param own each claim that this shard made before this time has had its life
+     * @param shared it has forgotten the keys from before this time
+     */
+    @Tag(220)
+    @Since(6)
+    record Horizon(long own, long shared, int shardsKnown) implements Reply {}
+
     @Tag(123)
     record Totals(List<Total> totals, @Since(5) @Nullable Long countedAt) implements Reply {}
 

@@ -39,8 +39,11 @@ public final class Ageing {
     private long loose;
     private long gapMicros;
     private long floor;
+    /** Whether only {@link #forgetBefore} moves the horizon. */
+    private boolean shared;
 
-    Ageing(LedgerRules rules, Stored stored, long floor) {
+    Ageing(LedgerRules rules, Stored stored, long floor, RuleVersion version) {
+        shared = version.atLeast(RuleVersion.V0_6);
         this.floor = floor;
         lifeMicros = rules.keyLifeMicros();
         windowMicros = rules.windowMicros();
@@ -88,9 +91,24 @@ public final class Ageing {
         skip(time, time);
     }
 
-    /** Whatever is earlier than this has outlived a key. It goes back only by {@link #allowFor}. */
+    /** Whatever is earlier than this is forgotten. Once it is shared, it never goes back. */
     long horizon(long now) {
+        return shared ? floor : horizonAlone(now);
+    }
+
+    /** What the horizon is if no other shard holds it back, as before cluster version 6. Only {@link #allowFor} lowers it. */
+    long horizonAlone(long now) {
         return floor == 0 ? lifeAgo(now) : Math.max(floor, lifeAgo(now));
+    }
+
+    /** See {@link Horizons}. */
+    void share(long now) {
+        forgetBefore(horizon(now));
+        shared = true;
+    }
+
+    void forgetBefore(long time) {
+        floor = Math.max(floor, time);
     }
 
     /** Keeps the horizon from going back. It then stands still for as long as {@link #allowFor} would have taken it back. */
@@ -103,7 +121,8 @@ public final class Ageing {
         return floor;
     }
 
-    private long lifeAgo(long now) {
+    /** Whatever is earlier than this has outlived a key, by what this shard has seen. */
+    long lifeAgo(long now) {
         return now - loose - gapMicros - lifeMicros;
     }
 

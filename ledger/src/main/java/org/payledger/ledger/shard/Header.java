@@ -58,7 +58,7 @@ public final class Header {
         Stored stored = read(store);
         ruleVersion = rulesOf(store.get(Table.REGISTERS, RowKeys.HEADER));
         Tail tail = readTail(store);
-        ageing = new Ageing(rules, tail.ageing, tail.floor);
+        ageing = new Ageing(rules, tail.ageing, tail.floor, ruleVersion);
         written = tail.written;
         clock = stored.clock;
         chain = stored.chain;
@@ -91,7 +91,8 @@ public final class Header {
     /** A claim earlier than this time is forgotten, and may have left the store with its result. */
     public static long keyHorizon(StoreReader store, LedgerRules rules) {
         Tail tail = readTail(store);
-        return new Ageing(rules, tail.ageing, tail.floor).horizon(read(store).clock());
+        RuleVersion version = rulesOf(store.get(Table.REGISTERS, RowKeys.HEADER));
+        return new Ageing(rules, tail.ageing, tail.floor, version).horizon(read(store).clock());
     }
 
     /**

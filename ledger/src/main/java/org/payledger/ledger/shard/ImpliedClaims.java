@@ -44,7 +44,8 @@ final class ImpliedClaims {
         if (query.doubt().slots().ranges().stream().noneMatch(range -> range.shard() == query.doubt().shard())) {
             return new Reply.Parcels(List.of(), RowKeys.FIRST);
         }
-        long after = fences.searchAfter(query.doubt());
+        // A forgotten result may still be in the store, and its claim must not displace that of the key's next use.
+        long after = Math.max(fences.searchAfter(query.doubt()), keys.horizon() - 1);
         if (query.doubt().forcedQuorums() == Doubt.OWN_TAGS) return tagged(query.cursor());
         if (query.cursor().length > 0 && query.cursor().length != RowKeys.RESULT_BYTES) {
             return postedAtOnce(query, after);

@@ -7,6 +7,7 @@ import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.KeyedCommand;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
@@ -118,6 +119,12 @@ final class KeyBook {
     void adoptRebuilt(KeyHash key, Claim claim) {
         adopt(key, claim);
         adopt(REBUILT, new Claim(REBUILT.digest(), territory.shard, header.clock));
+    }
+
+    /** Whether the search for a doubt's claims has already brought that of the key's next use. The shard made none so late. */
+    boolean hasNextUse(Doubt doubt, KeyHash key, Claim claim) {
+        Claim known = header.follows(RuleVersion.V0_6) ? stored(RowKeys.key(key)) : null;
+        return known != null && known.time() > Math.max(doubt.after(), claim.time() + rules.keyLifeMicros());
     }
 
     /**

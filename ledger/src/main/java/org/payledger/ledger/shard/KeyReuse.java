@@ -105,7 +105,7 @@ final class KeyReuse {
 
     /** The horizon passes 0 once this shard has run for a key's life. The key's own shard may have run a window longer. */
     private boolean hasRunForAKeysLife() {
-        return header.follows(RuleVersion.V0_4) && header.ageing.horizon(header.clock) + rules.windowMicros() > 0;
+        return header.follows(RuleVersion.V0_4) && header.ageing.horizonAlone(header.clock) + rules.windowMicros() > 0;
     }
 
     /**

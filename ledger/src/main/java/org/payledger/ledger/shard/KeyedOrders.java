@@ -226,7 +226,10 @@ final class KeyedOrders {
             return claim == null ? Reply.ABSENT : new Reply.Claimed(claim.shard(), claim.time(), false);
         }
         boolean isDoubted = query.claimTime() == 0 && lost.inDoubt() && territory.owns(key.slot());
-        return isDoubted ? lost.doubts() : find(key, query.claimTime());
+        if (isDoubted) return lost.doubts();
+        boolean isPassed = query.claimTime() == 0 && territory.owns(key.slot()) && passed.mayInclude(key)
+                && keys.claim(RowKeys.key(key)) == null;
+        return isPassed ? new Reply.Forgotten() : find(key, query.claimTime());
     }
 
     /** With claim time 0, this is the key's shard, and the reply may name the shard to ask next. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.protocol.KeyedCommand;
 import org.payledger.ledger.protocol.Move;
@@ -15,6 +16,7 @@ import org.payledger.ledger.store.Table;
 /**
  * The slots that lack claims which are still in their retention, since they moved to a shard whose horizon had passed them.
  * Only its {@linkplain KeyUses use} is left of such a key, so no key that has one is new until that retention has ended.
+ * Only a horizon from before cluster version 6 can have done that.
  */
 final class PassedClaims {
     private record Range(int from, int to) {}
@@ -63,7 +65,11 @@ final class PassedClaims {
 
     /** Whether a key that has no claim may be one of these. */
     boolean mayInclude(KeyedCommand command) {
-        return slots.get(command.slot) && isRetained(before) && uses.hasEnded(command.key(), null);
+        return slots.get(command.slot) && mayInclude(command.key());
+    }
+
+    boolean mayInclude(KeyHash key) {
+        return slots.get(key.slot()) && isRetained(before) && uses.hasEnded(key, null);
     }
 
     /** The retention counts from the result, which may be a window later than the claim. */

@@ -55,6 +55,7 @@ public final class Shard {
     private final Spans spans;
     private final Mending mending;
     final KeyBook keys;
+    private final Horizons horizons;
     private final Leaps leaps;
     private final Holds holds;
     private final Anomalies anomalies;
@@ -107,6 +108,7 @@ public final class Shard {
         spans = new Spans(rules, header, territory, book, postings, holds);
         mending = new Mending(header, territory, book, postings, spans);
         keys = new KeyBook(store, rules, header, territory);
+        horizons = new Horizons(header, territory, number < genesis.shards());
         fences = new Fences(store, header, keys);
         lost = new LostClaims(store, header, territory, fences, new Registers(store));
         implied = new ImpliedClaims(territory, journal, keys, fences);
@@ -169,6 +171,7 @@ public final class Shard {
     public void begin(RuleVersion version, long leaderClockMicros, @Nullable Stopwatch stopwatch, int forcedQuorums) {
         backfill.enter(version);
         backfillWait.enter(version, backfill.hasBegun());
+        horizons.enter(version);
         header.enter(version);
         lost.milestones.beginEntry(leaderClockMicros, stopwatch);
         boolean justForced = forcedQuorums > lost.forcedQuorums();
@@ -439,13 +442,15 @@ public final class Shard {
                 book.save();
                 yield new Reply.Status(status());
             }
+            case Command.ForgetKeys(long before) -> horizons.forgetBefore(before);
             case Command.FlagOverdue flag -> overdue.flag(flag);
             case Command.Remember remember -> moves.remember(remember.uses());
             case Command.StepBackfill step -> backfill.step(step);
             case Command.EndBackfill end -> backfillWait.end(end);
             case Command.CloseAnomaly(Digest digest, String note) -> anomalies.close(digest, note);
             case Command.SetRegister set -> lost.setRegister(set);
-            case Command.Reclaim reclaim -> lost.reclaim(reclaim, moves::reclaim);
+            case Command.Reclaim reclaim -> lost.reclaim(reclaim,
+                    (key, claim) -> keys.hasNextUse(reclaim.doubt(), key, claim) || moves.reclaim(key, claim));
             case Command.Fence(Doubt doubt) -> {
                 backfill.allowFor(doubt);
                 yield fences.putUp(doubt);
@@ -512,6 +517,7 @@ public final class Shard {
             case Query.ParkedKeys(byte[] cursor) -> early.due(cursor);
             case Query.ParkedNotices parked -> early.read(parked);
             case Query.Referrals _ -> anomalies.referrals();
+            case Query.Horizon _ -> horizons.answer();
             case Query.Overdue _ -> overdue.find();
             case Query.Backfill _ -> backfillWait.after(backfill.page());
             case Query.Claims(Move move, byte[] cursor) -> moves.claims(move, cursor);

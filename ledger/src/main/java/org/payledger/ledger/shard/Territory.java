@@ -48,6 +48,11 @@ final class Territory {
         return tenure.owns(slot);
     }
 
+    /** Whether any slot has ever come or begun to leave. */
+    boolean hasChanged() {
+        return rows.get(RowKeys.TERRITORY) != null;
+    }
+
     Tenure tenure() {
         return tenure;
     }

@@ -51,6 +51,7 @@ final class ClockJumpsTest extends LedgerScript {
         Recorded first = value(submit(key, order));
         for (int jump = 1; jump < 50; jump++) {
             setDates(jump * 3L * DAY);
+            world.age(0);
             assertThat(value(submit(key, order))).isEqualTo(first);
         }
     }
@@ -60,8 +61,7 @@ final class ClockJumpsTest extends LedgerScript {
         value(submit(key, order));
         for (int step = 1; step < 140; step++) {
             setDates(step * DAY);
-            world.pass(DAY / 4);
-            world.await(gateway.calls.write(1, new Command.Tick()));
+            world.age(DAY / 4);
         }
         assertThat(submit(key, order).replayed()).isFalse();
     }
@@ -399,9 +399,10 @@ final class ClockJumpsTest extends LedgerScript {
         grown.pass(20 * DAY);
         grown.setDate(0, 6 * DAY);
         grown.await(caller.moveSlots(0, SlotMap.SLOTS, 1));
-        grown.pass(11 * DAY);
+        grown.adoptMove(0, SlotMap.SLOTS, 1);
+        grown.age(11 * DAY);
         assertThat(grown.await(caller.submit(key, topUp)).replayed()).isTrue();
-        grown.pass(2 * DAY);
+        grown.age(2 * DAY);
         assertThat(grown.await(caller.submit(key, topUp)).replayed()).isFalse();
     }
 

@@ -72,9 +72,9 @@ final class KeysTest extends LedgerScript {
     @Test
     void aKeyIsKeptForItsRetentionAndItsPaymentForEver() {
         Recorded first = value(submit("k", payment(ann, shop, 100, 0)));
-        world.pass(31 * DAY);
+        world.age(31 * DAY);
         assertThat(value(submit("k", payment(ann, shop, 100, 0)))).isEqualTo(first);
-        world.pass(2 * DAY);
+        world.age(2 * DAY);
         assertThat(submit("k", payment(bob, shop, 7, 0)).replayed()).isFalse();
         assertThat(notify(first, Fact.Type.REFUND_SUCCEEDED, "r", 40)).isEqualTo(Delivery.APPLIED);
         assertThat(List.of(balance(ann), balance(bob))).containsExactly(940L, 993L);

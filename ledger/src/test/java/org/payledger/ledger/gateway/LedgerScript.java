@@ -116,10 +116,12 @@ abstract class LedgerScript {
 
     /** Lets time pass, then runs every janitor often enough to go round. */
     void sweepAfter(long micros) {
+        if (micros > DAY) world.startShards();
         world.pass(micros);
         List<Janitor> janitors = IntStream.range(0, 4).mapToObj(shard -> new Janitor(gateway, shard)).toList();
         for (int round = 0; round < 6; round++) {
             janitors.forEach(Janitor::run);
+            if (round == 1) Janitor.forgetKeys(gateway);
             world.pass(1_000_000);
         }
     }

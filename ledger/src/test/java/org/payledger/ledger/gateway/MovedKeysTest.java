@@ -19,6 +19,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.Header;
+import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.simulation.World;
 
 /** A key lasts 32 days of its shard's running, also once it has moved. Shards 0 and 1 give all their slots to shard 2. */
@@ -33,7 +34,7 @@ final class MovedKeysTest {
     @CsvSource({"0, 0", "1, 0", "0, 30", "1, 30"})
     void aKeyKeepsItsShardsDowntime(int source, int daysBefore) {
         String key = paidOn(source);
-        run(daysBefore * DAY);
+        world.age(daysBefore * DAY);
         stop(source, 5 * DAY);
         move(0);
         world.restart(2);
@@ -101,7 +102,7 @@ final class MovedKeysTest {
     void anOldTargetBringsNoExpiredKeyBack() {
         move(0);
         String key = paidOn(0);
-        run(30 * DAY);
+        world.age(33 * DAY);
         stop(1, 5 * DAY);
         long horizon = Header.keyHorizon(world.store(2), LedgerRules.defaults(1));
         move(1);
@@ -112,90 +113,95 @@ final class MovedKeysTest {
     @Test
     void alsoOnAnOldTarget() {
         move(0);
-        run(40 * DAY);
+        world.age(40 * DAY);
         String key = paidOn(1);
-        run(20 * DAY);
+        world.age(20 * DAY);
         stop(1, 5 * DAY);
-        long horizon = Header.keyHorizon(world.store(2), LedgerRules.defaults(1));
         move(1);
         stop(2, 0);
-        run(4 * DAY);
-        assertThat(Header.keyHorizon(world.store(2), LedgerRules.defaults(1))).isBetween(horizon, horizon + DAY / 24);
-        assertLasts(key, 32 - 20 - 4);
+        assertLasts(key, 32 - 20);
     }
 
     @Test
-    @ExpectedToFail(value = "its horizon cannot go back, so the key gets 503", withExceptions = AssertionError.class)
     void alsoIfTheOldTargetsHorizonHasPassedTheKey() {
-        String key = passedByItsTarget();
-        assertThatNoException().isThrownBy(() -> isReplayed(key));
+        move(0);
+        String key = olderByTheCalendarThanItsLife();
+        move(1);
+        assertThat(world.await(world.newGateway().findByKey(key))).isPresent();
         assertLasts(key, 32 - 29);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKeyLastsThoughItsSourceIsDownForAKeysLifeDuringTheMove(boolean whileItsSlotIsPaused) {
+        String key = paidOn(1);
+        move(0);
+        moveWithAStop(40 * DAY, whileItsSlotIsPaused);
+        assertLasts(key, 32);
+    }
+
     @Test
-    void aKeyThatItsTargetHasPassedDoesNotPayAgain() {
-        String key = passedByItsTarget();
-        world.restart(2);
+    void aKeyThatItsTargetPassedAtVersion5DoesNotPayAgain() {
+        String key = passedByItsTargetAtVersion5();
+        world.restart(0);
         assertThat(isReplayed(key + "-2")).isFalse();
         assertIsRefusedFor(key, 31 - 29);
     }
 
     @Test
-    void norOnceItHasMovedOn() {
-        String key = passedByItsTarget();
-        world.await(world.newGateway().moveSlots(HALF, SlotMap.SLOTS, 3));
-        world.adoptMove(HALF, SlotMap.SLOTS, 3);
+    void aKeyThatWasPassedAtVersion5DoesNotPayAgainOnceItHasMovedOn() {
+        String key = passedByItsTargetAtVersion5();
+        move(1, 3);
         assertIsRefusedFor(key, 31 - 29);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void norIfItsSourceIsDownForAKeysLifeDuringTheMove(boolean whileItsSlotIsPaused) {
-        String key = paidOn(1);
-        move(0);
-        moveWithAStop(40 * DAY, whileItsSlotIsPaused);
-        assertIsRefusedFor(key, 31);
     }
 
     @Test
     void aStopOfUnderAWindowDelaysNoExpiredKey() {
         move(0);
         String key = paidOn(1);
-        run(33 * DAY);
+        world.age(33 * DAY);
         stop(1, DAY / 2);
         move(1);
         assertThat(isReplayed(key)).isFalse();
     }
 
-    private String passedByItsTarget() {
-        move(0);
+    private String olderByTheCalendarThanItsLife() {
         String key = paidOn(1);
-        run(29 * DAY);
+        world.age(29 * DAY);
         stop(1, 5 * DAY);
-        move(1);
+        return key;
+    }
+
+    private String passedByItsTargetAtVersion5() {
+        world.follow(RuleVersion.V0_5);
+        String key = olderByTheCalendarThanItsLife();
+        world.follow(RuleVersion.V0_6);
+        world.endBackfills();
+        move(1, 0);
         return key;
     }
 
     private void assertIsRefusedFor(String key, int days) {
         assertThatThrownBy(() -> isReplayed(key)).isInstanceOf(Unavailable.class);
-        run(days * DAY - DAY / 24);
+        assertThatThrownBy(() -> world.await(world.newGateway().findByKey(key))).isInstanceOf(Unavailable.class);
+        world.age(days * DAY - DAY / 24);
         assertThatThrownBy(() -> isReplayed(key)).isInstanceOf(Unavailable.class);
-        run(4 * DAY);
+        world.age(4 * DAY);
         assertThat(isReplayed(key)).isFalse();
         assertThat(isReplayed(key)).isTrue();
     }
 
     private void assertLasts(String key, int days) {
-        run((days - 1) * DAY);
+        world.age((days - 1) * DAY);
         assertThat(isReplayed(key)).isTrue();
-        run(2 * DAY);
+        world.age(2 * DAY);
         assertThat(isReplayed(key)).isFalse();
     }
 
     /** The claim and the result are both on that shard. */
     private String paidOn(int shard) {
         String customer = LedgerScript.on(2 * shard, "customer");
-        run(0);
+        world.age(0);
         world.await(
                 world.newGateway().createAccount(new AccountDefinition(customer, AccountKind.CUSTOMER, "USD", 0, 0)));
         String key = "{" + customer + "}top-up";
@@ -209,18 +215,17 @@ final class MovedKeysTest {
     }
 
     private void move(int source) {
-        world.await(world.newGateway().moveSlots(source * HALF, (source + 1) * HALF, 2));
-        world.adoptMove(source * HALF, (source + 1) * HALF, 2);
+        move(source, 2);
+    }
+
+    private void move(int half, int target) {
+        world.await(world.newGateway().moveSlots(half * HALF, (half + 1) * HALF, target));
+        world.adoptMove(half * HALF, (half + 1) * HALF, target);
     }
 
     private void stop(int shard, long micros) {
         world.pass(micros);
         world.restart(shard);
-        run(0);
-    }
-
-    private void run(long micros) {
-        world.pass(micros);
-        IntStream.range(0, world.map().shards()).forEach(shard -> world.await(world.newGateway().tick(shard)));
+        world.age(0);
     }
 }

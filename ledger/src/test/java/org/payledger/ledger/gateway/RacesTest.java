@@ -66,7 +66,7 @@ final class RacesTest extends LedgerScript {
         CompletableFuture<Outcome<Recorded>> late = slow.submit(keyOn(1), payment(two, shop, 100, 0));
         Runnable release = world.await(execute);
         value(submit(keyOn(1), payment(two, shop, 100, 0)));
-        world.pass(33 * DAY);
+        world.age(33 * DAY);
         release.run();
         assertThatThrownBy(() -> world.await(late)).isInstanceOf(Unavailable.class);
         assertThat(balance(two)).isEqualTo(900);

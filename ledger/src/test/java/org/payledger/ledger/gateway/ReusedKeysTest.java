@@ -78,7 +78,7 @@ final class ReusedKeysTest extends LedgerScript {
         assertThat(world.await(gateway.notify(second.id(), notice, Errands.ALWAYS))).isEqualTo(Delivery.APPLIED);
     }
 
-    /** The key's shard has run for a key's life, and the payment's has not. */
+    /** The key's shard has forgotten it, as it would before version 6, though the payment's has not run for so long. */
     @ParameterizedTest
     @ValueSource(ints = {1, 7})
     void noChargeGoesToAReusedKeyThoughThePaymentsShardHasBeenDown(int stops) {
@@ -92,6 +92,8 @@ final class ReusedKeysTest extends LedgerScript {
             sweepAfter(0);
         }
         sweepAfter((33 - 3 * stops) * DAY);
+        for (int shard = 0; shard < 3; shard++)
+            world.send(shard, new Command.ForgetKeys(daysAgo(32)));
         assertThat(submit(key, payment(cy, shop, 100, 0)).replayed()).isFalse();
         var charge = new Charge("", "ch", USD, 100, 100, created, true);
         assertIsOnlyListed(new Notice.Refund(charge, REFUND, "", daysAgo(0)));

@@ -33,8 +33,8 @@ class EmptyRestoredShardTest {
         Ageing old = header(source).ageing;
         Ageing heir = header(target).ageing;
         heir.inherit(old.bequest(now), now);
-        assertThat(heir.horizon(now)).isEqualTo(old.horizon(now));
-        assertThat(heir.horizon(now) < START).isEqualTo(mostlyOff);
+        assertThat(heir.lifeAgo(now)).isEqualTo(old.lifeAgo(now));
+        assertThat(heir.lifeAgo(now) < START).isEqualTo(mostlyOff);
     }
 
     private static void enter(int number, MemoryStore store, long date, long run) {

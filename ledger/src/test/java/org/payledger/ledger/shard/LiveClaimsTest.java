@@ -54,6 +54,7 @@ final class LiveClaimsTest {
         shard.end();
         long passed = TimeUnit.DAYS.toMicros(40);
         shard.begin(NOW + passed, new Stopwatch(1, passed));
+        shard.apply(frame(Frames.COMMANDS, new Command.ForgetKeys(NOW + 1)), false);
         byte[] begun = shard.apply(frame(Frames.COMMANDS, new Command.BeginMove(0, SlotMap.SLOTS / 2, 1)), true);
         shard.end();
         Move move = ((Reply.Moving) first(begun)).move();

@@ -47,7 +47,7 @@ final class AddedShardsKeysTest {
                     send((payer % 3 == 0 ? "{c" + payer + "}" : payer + "-") + born, "c" + payer, day);
             }
             world.await(gateway.snapshot());
-            world.pass(DAY_MICROS + DAY_MICROS / 1000);
+            world.age(DAY_MICROS + DAY_MICROS / 1000);
             world.await(gateway.snapshot());
         }
     }

@@ -106,7 +106,7 @@ final class GuessedTagTest extends ForcedLedger {
         TransactionId made = payUnderATagLikeAGuess();
         world.pass(20 * DAY);
         forceAllLater();
-        world.pass(13 * DAY);
+        world.age(13 * DAY);
         TransactionId next = applied(taggedWith(cy), ofCy);
         assertThat(next).isNotEqualTo(made);
         forceAllLater();

@@ -44,7 +44,7 @@ final class MendingTest extends ForcedLedger {
         TransactionId paid = applied(key, payment);
         loser.deposeAfter(surviving, SECOND, _ -> false);
         mend();
-        world.pass(33 * 86_400 * SECOND);
+        world.age(33 * 86_400 * SECOND);
         assertThat(applied(key, payment)).isNotEqualTo(paid);
         assertThat(world.await(gateway.notifyByKey(key, Fact.FAILED))).isEqualTo(Delivery.UNKNOWN_PAYMENT);
     }
@@ -53,7 +53,7 @@ final class MendingTest extends ForcedLedger {
     void soIsOneFromBeforeVersion5() {
         open(RuleVersion.V0_4);
         TransactionId paid = applied(key, payment);
-        world.pass(33 * 86_400 * SECOND);
+        world.age(33 * 86_400 * SECOND);
         world.send(LOSER, new Command.Tick());
         world.send(SURVIVOR, new Command.Tick());
         world.follow(RuleVersion.LATEST);
@@ -293,7 +293,7 @@ final class MendingTest extends ForcedLedger {
         assertThat(applied("{" + tag + "}order", payment).position()).isEqualTo(paid.position());
         assertThat(applied("{" + tag + "}another", payment).position()).isNotEqualTo(paid.position());
         assertThat(balance(shop)).isEqualTo(200);
-        world.pass(33 * 86_400 * SECOND);
+        world.age(33 * 86_400 * SECOND);
         applied("{" + tag + "}order", payment);
         assertThat(balance(shop)).isEqualTo(300);
     }

@@ -110,7 +110,7 @@ final class RestoreTest {
         TransactionId lost = send(PAYMENT);
         restore();
         applied("key-0", PAYMENT);
-        world.pass(TimeUnit.DAYS.toMicros(33));
+        world.age(TimeUnit.DAYS.toMicros(33));
         applied("key-0", new Order.Payment("ann", "shop", 500, 0, USD, NONE));
         assertThat(world.await(gateway.find(lost))).isEmpty();
         assertThat(world.await(gateway.notify(lost, FAILED))).isEqualTo(Delivery.UNKNOWN_PAYMENT);
@@ -188,7 +188,7 @@ final class RestoreTest {
         TransactionId lost = send(PAYMENT);
         restore();
         world.await(gateway.snapshot());
-        world.pass(TimeUnit.DAYS.toMicros(33));
+        world.age(TimeUnit.DAYS.toMicros(33));
         Recorded again = applied("key-0", PAYMENT);
         assertIdLost(refundOf(lost));
         applied("new", refundOf(again.id()));
@@ -201,7 +201,7 @@ final class RestoreTest {
         restore();
         applied("key-0", PAYMENT);
         world.await(gateway.snapshot());
-        world.pass(TimeUnit.DAYS.toMicros(33));
+        world.age(TimeUnit.DAYS.toMicros(33));
         world.await(gateway.snapshot());
         assertIdLost(refundOf(lost));
         assertThat(world.await(gateway.notify(lost, FAILED))).isEqualTo(Delivery.UNKNOWN_PAYMENT);
@@ -214,7 +214,7 @@ final class RestoreTest {
         Recorded earlier = applied("reused", PAYMENT);
         backup = world.shards.stream().map(SimulatedShard::entries).toList();
         world.await(gateway.snapshot());
-        world.pass(TimeUnit.DAYS.toMicros(33));
+        world.age(TimeUnit.DAYS.toMicros(33));
         TransactionId lost = applied("reused", new Order.Payment("ann", "shop", 500, 0, USD, NONE)).id();
         restore();
         world.follow(RuleVersion.LATEST);

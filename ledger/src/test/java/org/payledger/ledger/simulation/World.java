@@ -174,6 +174,22 @@ public final class World {
         scheduler.runUntil(() -> false, micros);
     }
 
+    /** Lets time pass that every shard sees, and has them forget the keys that have expired, as the janitors would. */
+    public void age(long micros) {
+        startShards();
+        pass(micros);
+        for (int shard = 0; shard < map.shards(); shard++)
+            await(newGateway().tick(shard));
+        await(Janitor.forgetKeys(newGateway()));
+    }
+
+    /** Gives each shard its first log entry. Until then it sees no time pass, and so no key expires. */
+    public void startShards() {
+        for (int shard = 0; shard < map.shards(); shard++) {
+            if (shard(shard).clock() == 0) await(newGateway().tick(shard));
+        }
+    }
+
     /** Sets the date on all of a shard's replicas, this far from the truth. */
     public void setDate(int shard, long offsetMicros) {
         shards.get(shard).jumpMicros = offsetMicros;

@@ -48,6 +48,7 @@ public class MemoryLedger {
     private volatile int clusterVersion = Gateway.ALL_SWITCHED_ON;
     private volatile int largestReply;
     private long aheadMicros;
+    private long seenMicros;
     private long run = 1;
     private RuleVersion version = RuleVersion.LATEST;
 
@@ -136,14 +137,19 @@ public class MemoryLedger {
         version = rules;
     }
 
-    /** Moves the clock forward. */
+    /** Moves the clock forward. No janitor need run, so it also has the shards forget the keys that have expired. */
     public synchronized void skip(Duration time) {
         aheadMicros += time.toNanos() / 1000;
+        seenMicros += time.toNanos() / 1000;
+        if (seenMicros < RULES.keyLifeMicros()) return;
+        long before = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) + seenMicros - RULES.keyLifeMicros();
+        for (int shard = 0; shard < shards.size(); shard++)
+            handle(shard, Access.FINISH, frameOf(new Command.ForgetKeys(before)));
     }
 
     /** Moves the clock forward while no replica runs. */
     public synchronized void stopFor(Duration time) {
-        skip(time);
+        aheadMicros += time.toNanos() / 1000;
         run++;
     }
 
@@ -219,10 +225,14 @@ public class MemoryLedger {
 
     /** No janitor runs here that would end it. */
     private static void skipTheWaitForBackfills(Shard replica) {
-        Encoder end = new Encoder(32);
-        Frames.start(end);
-        Frames.COMMANDS.write(end, new Command.EndBackfill(0));
-        replica.apply(Frames.finish(end, 0), false);
+        replica.apply(frameOf(new Command.EndBackfill(0)), false);
+    }
+
+    private static byte[] frameOf(Command command) {
+        Encoder frame = new Encoder(32);
+        Frames.start(frame);
+        Frames.COMMANDS.write(frame, command);
+        return Frames.finish(frame, 0);
     }
 
     synchronized byte[] handle(int number, ShardPort.Access access, byte[] frame) {

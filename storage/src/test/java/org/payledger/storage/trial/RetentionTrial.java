@@ -95,6 +95,7 @@ public final class RetentionTrial {
             driver.nowMicros += overMicros / nanos.length;
             driver.pay(firstNumber + (long) batch * ShardDriver.BATCH, !name.equals("load"));
             nanos[batch] = System.nanoTime() - start;
+            if (batch % 100 == 0) driver.forgetExpiredKeys();
             if (batch % 40_000 == 39_999) System.out.printf("  %d s, %s%n", (start - began) / 1_000_000_000, sizes());
         }
         driver.checkpoint().join();

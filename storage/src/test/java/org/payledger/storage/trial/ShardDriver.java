@@ -147,6 +147,11 @@ final class ShardDriver {
                 new Metadata.Label("order_id", new UUID(random.nextLong(), random.nextLong()).toString())));
     }
 
+    /** Does what the janitor would. */
+    void forgetExpiredKeys() {
+        apply(List.of(new Command.ForgetKeys(nowMicros - LedgerRules.defaults(1).keyLifeMicros())));
+    }
+
     private List<Reply> apply(List<Command> commands) {
         Frames.start(frame);
         commands.forEach(command -> Frames.COMMANDS.write(frame, command));
