@@ -315,7 +315,7 @@ public sealed interface Reply {
         public record Step(Move move, Stage stage) {}
     }
 
-    /** The date has jumped past a hold's expiry time, and may yet come back. */
+    /** A hold may have had its time, during a stop or a jump of the clocks. */
     @Tag(55)
     record Leapt() implements Reply {}
 

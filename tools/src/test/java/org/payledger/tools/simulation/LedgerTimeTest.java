@@ -29,7 +29,7 @@ import org.payledger.simulator.Simulation;
 
 /** What outages and wrong clocks do to the time of whole nodes' shards, and so to their holds. */
 final class LedgerTimeTest {
-    private static final String IN_DOUBT = "the clocks have jumped past the hold's expiry time";
+    private static final String IN_DOUBT = "the hold's expiry time may have passed during a stop or a jump of the clocks; the hold can still be voided";
     private static final int HOLD_SECONDS = 100;
     /** It outlasts the ten minutes for which nodes doubt a jump. */
     private static final int LONG_HOLD_SECONDS = 700;
