@@ -1,5 +1,7 @@
 # A key's age
 
+From 0.6.0, all shards [share one horizon](shared-horizon.md), and [two ages](hold-ages.md) replace the rules for holds below.
+
 **Problem.** Keys expired by ledger time, which follows the median clock of a shard. If a majority of one shard's clocks
 jumped past the retention, every shard followed, and a retry paid again. When the clocks came back, ledger time advanced
 1 µs an entry until they caught up: no hold expired, no seal was written and no part retired. `ClockJumpsTest` shows both.

@@ -103,3 +103,27 @@ and are also made with the third away in two new cases: after the copy has been 
 | `ForeignIdsTest`: the cases that announced version 4 | They store what that version stored, and expect the same replays | The same. Its keys outlive it |
 | `BackupTest.theReleaseBeforeCanRestoreThatBackupUntilTheUpgradeIsFinalized` | Deleted | It needed a growth before `finalize`, which `FinalizationTest` sees refused |
 | `GuessedTagTest` and `RestoreTest` | They end the backfill before they move slots | No slot moves until then. `BackfillTest` keeps the case in which version 5 had moved one |
+
+## 0.6.0: a hold's two ages
+
+[The rule](hold-ages.md) turns these answers into waits. `assertWaitsUntilVoided` demands that the capture gets 503, that a void then succeeds, and that the capture's retry gets `hold_ended`.
+
+| Test | Change |
+|---|---|
+| `ClockJumpsTest`: `aHoldThatAJumpHasCarriedPastItsTimeMustBePlacedAgain`, `anotherShardsJumpEndsNoHold`, `aRestartWithClocksTwoHoursAheadEndsNoHold` | The capture waits, where it succeeded |
+| `HiddenStopsTest`: the cases whose names say that holds wait, `aJumpThatHasBeenUndoneHidesNoLaterStop` and `clocksThatWereBehindBeforeAnUpgradeHideNoLaterStop` | The same. Each still demands that no late capture succeeds. Those with an upgrade go from version 5 to 6, where they went from 4 to 5 |
+| `ClockJumpsTest`: five cases of a replica's word about a stop | They are now three, in which the hold ends later by the stop. They check the held funds on both sides of that time |
+| `ClockJumpsTest.onceIgnoredClocksAreBackAHoldRefusesDebitsAgain` | The clocks jump a year, where they jumped a day. Ledger time follows a day, and the debit then waits |
+| `LedgerTimeTest`: the cases that use `assertHoldWaitsFrom` | After an outage that only a cut-off replica saw, the hold ended on time. Now its capture and a debit get 503, and the debit must succeed within 7 s for each outage |
+| `UnfinalizedJanitorTest` | It no longer checks that a replica has an outage to tell of, since none does |
+
+## 0.6.0: the shared horizon
+
+| Test | Change |
+|---|---|
+| Every test that lets a key expire at version 6 | It has the shards forget, as [the janitor](shared-horizon.md) would. No check changed |
+| `MovedKeysTest.anOldTargetBringsNoExpiredKeyBack` | The key has had 33 days before another shard's stop, where it had 30, since that stop now keeps it |
+| `MovedKeysTest.alsoOnAnOldTarget` | It no longer demands that the target's horizon stands still, since that is never ahead. The key must last just as long |
+| `MovedKeysTest`: three tests of a key that its target had passed | One now demands a replay, where it demanded 503. The other two have the key passed at version 5, and move it to a founding shard |
+| `ReusedKeysTest.noChargeGoesToAReusedKeyThoughThePaymentsShardHasBeenDown` | It tells the other shards to forget, as version 5 would have. No check changed |
+| `EmptyRestoredShardTest` | It compares the two shards' own counts, which used to be their horizons |

@@ -1,6 +1,6 @@
 # A hold was captured late if its shard stopped while the clocks were behind ledger time
 
-**Fixed, unless the clocks are set back during the stop or the stop looks like their return.** **Found by** the simulation of whole nodes, in seed 9104070 on 985bd03d.
+**Fixed by [two ages](../hold-ages.md), unless the clocks are set back during the stop by no more than its length. What follows is the partial fix of 0.5.0.** **Found by** the simulation of whole nodes, in seed 9104070 on 985bd03d.
 
 **How it showed.** All clocks were two days behind, and failing disks restarted a shard's replicas. A hold of one second was captured 1.3 s after `expires`. On real processes, with clocks an hour behind, a hold of 12 s was
 captured after a stop of 14 s. Right clocks did the same once a jump of two hours had been undone, since ledger time then stays ahead for five days. 0.4.0 does both.

@@ -1,6 +1,6 @@
 # A hold lasts longer if the only replica that saw an outage is out of reach
 
-**Fixed once the third replica is back, and no fix is possible while it is away.** **Found by** the fixer of hangs, a model, while tracing a tester's note that holds had expired 10 to 19 s late under overlapping faults.
+**0.6.0 removed this fix and rewrote its tests, and [the hold waits](../hold-ages.md).** **Found by** the fixer of hangs, a model, while tracing a tester's note that holds had expired 10 to 19 s late under overlapping faults.
 
 **How it showed.** The tester's load was run five times on real processes, with three faults at once, and its checker was given three more checks: that no read and no refusal counts a hold that
 expired over a second before. Expiry records came up to 39 s late, and they were of three kinds.

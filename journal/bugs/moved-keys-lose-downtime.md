@@ -1,6 +1,6 @@
 # A growth made keys forget their shard's downtime, so they paid again
 
-**No key pays again from cluster version 5, but one that an old target's horizon has passed gets 503. Partly fixed at version 4.** **Found by** the tester of the core, a model, on real nodes whose day was cut to 10 s.
+**Fixed at cluster version 6 by the [shared horizon](../shared-horizon.md). What follows is the partial fix of 0.5.0.** **Found by** the tester of the core, a model, on real nodes whose day was cut to 10 s.
 
 **How it showed.** One of two shards was down for longer than a key's life, and its keys still replayed afterwards. The cluster then grew, and 18 of 57 paid again, well inside their retention.
 With the usual settings it takes a shard that is down for over two days while another runs, and then a growth.
@@ -42,7 +42,7 @@ and would give 503 to expired keys for up to a key's life after every growth.
 
 ## Tests and cost
 
-**Tests.** `MovedKeysTest`, whose `alsoAStopDuringAGrowthAtVersion4` and `alsoIfTheOldTargetsHorizonHasPassedTheKey` are expected to fail.
+**Tests.** `MovedKeysTest`.
 
 **Cost.** One row for each new shard, up to 16 bytes in an old target's header, and one more parcel for each move. Any key of a target lasts longer, and may get 503 meanwhile, if one of the target's sources was down for longer than the key's own shard.
 At version 4 that holds for any shard's downtime, and each move costs one more read of every shard. A target that has passed retained claims has one more row, and no expired key of those slots can be used again meanwhile.

@@ -1,6 +1,6 @@
 # A replica's word was turned down if ledger time had run slow
 
-**Fixed for holds from before the replica went away.** **Found by** the fixer of [the bug before it](witness-tells-of-one-outage.md), a model, who left it open.
+**0.6.0 takes no such word, and [the hold waits](../hold-ages.md).** **Found by** the fixer of [the bug before it](witness-tells-of-one-outage.md), a model, who left it open.
 
 **How it showed.** Two replicas restarted while the third was cut off, and all clocks went back 2 s before it returned. A hold kept its funds for the length of the outage after both `expires` and its time.
 If the clocks were behind already, the outage made no leap and the third noticed nothing. The hold was then as late once the clocks had been put right.

@@ -358,7 +358,9 @@ final class KeyedRequests {
             case Reply.Refused(Refusal refusal, boolean replayed) -> new Outcome.Refused<>(refusal, replayed);
             case Reply.Lost _ -> throw Unavailable.ofLostId();
             case Reply.Lapsed _ -> throw new Unavailable("the ledger's clock is jumping", false);
-            case Reply.Leapt _ -> throw new Unavailable("the hold's expiry time may have passed during a stop or a jump of the clocks; the hold can still be voided", false);
+            case Reply.Leapt _ -> throw new Unavailable(
+                    "the hold's expiry time may have passed during a stop or a jump of the clocks; the hold can still be voided",
+                    false);
             default -> throw expiring();
         };
     }

@@ -49,7 +49,8 @@ final class SharedHorizon {
     private CompletableFuture<List<Reply>> share(List<Reply.Horizon> horizons) {
         long least = horizons.stream().mapToLong(Reply.Horizon::own).min().orElseThrow();
         return Futures.all(
-                IntStream.range(0, horizons.size()).filter(shard -> horizons.get(shard).shared() < least).boxed().toList(),
+                IntStream.range(0, horizons.size()).filter(shard -> horizons.get(shard).shared() < least).boxed()
+                        .toList(),
                 shard -> calls.write(shard, new Command.ForgetKeys(least)));
     }
 }
