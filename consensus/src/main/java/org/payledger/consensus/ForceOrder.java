@@ -27,6 +27,8 @@ public record ForceOrder(List<Integer> gone, boolean unused,
     /** How a replica's problem begins once it has declined an order, and while it waits for other groups. */
     public static final String DECLINED = "it declined to force a quorum: ";
     public static final String WAITS = "its order to force a quorum waits: ";
+    /** The answer to an order that was never weighed, so that a new one may fare better. */
+    public static final String VOID = DECLINED + "the order was given before it started";
 
     public ForceOrder {
         gone = List.copyOf(gone);

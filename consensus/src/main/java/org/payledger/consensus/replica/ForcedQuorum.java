@@ -118,6 +118,11 @@ final class ForcedQuorum {
         if (notice != null && given.map() != null) learn(notice, given.map());
     }
 
+    /** Tells the giver of an order that the replica was in no state to weigh it. */
+    void miss() {
+        if (!decided) news = ForceOrder.VOID;
+    }
+
     /** Forgets the order. It bound only the state in which the replica found it. */
     void decline(String why) {
         if (notice != null) {

@@ -422,17 +422,21 @@ final class LocalReplica<A> implements Replica<A> {
             if (found == null) return;
             board.noteSetAside(found.setAside.orElse(null));
             long then = clock.advance();
-            if (running == run) found.order.ifPresent(given -> take(given, then));
+            found.order.ifPresent(given -> take(given, running, then));
             lookedAtMicros = wallMicros;
         });
     }
 
     /** A replica with no files first needs an empty log, from which to put its claim to its peers. */
-    private void take(ForceOrder given, long now) {
+    private void take(ForceOrder given, @Nullable Run<A> finder, long now) {
         long ageMicros = clock.wallMicros() - lookedAtMicros;
-        if (run != null) order.order(given, ageMicros, now);
-        else if (repair.hasNoFiles() && given.unused() && ageMicros <= Witness.MAX_AGE_MICROS)
+        if (run != null && run == finder) {
+            order.order(given, ageMicros, now);
+        } else if (finder == null && repair.hasNoFiles() && given.unused() && ageMicros <= Witness.MAX_AGE_MICROS) {
             open(new Plan.Begin(given));
+        } else {
+            order.miss();
+        }
     }
 
     private void doubtMachine() {

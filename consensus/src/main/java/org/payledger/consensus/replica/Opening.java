@@ -92,7 +92,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
             if (directory.orders().drop()) {
                 // Its peers may have gone on since then, and be down now.
                 LOG.error("Group {} declines to force a quorum: the order was given before it started", site.group());
-                directory.orders().answer(ForceOrder.DECLINED + "the order was given before it started");
+                directory.orders().answer(ForceOrder.VOID);
             }
             return new Opened(files, sure, directory.origin().read(site.self()));
         } catch (IOException | RuntimeException e) {

@@ -34,6 +34,9 @@ import org.payledger.tools.cli.CommandFailure;
  * each node's ports, and leaves those that it cannot see to the operator's word.
  */
 final class ForcedQuorumOrders implements RepeatedOrders.Target {
+    /** @param start that of the process which was to take it */
+    private record Given(ForceOrder order, Instant start) {}
+
     /** An order that a restart has voided within this time is a sign that the node keeps crashing. */
     private static final Duration RECENT = Duration.ofMinutes(10);
 
@@ -45,6 +48,8 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
     private final List<Integer> named;
     /** How often each of the shards had been forced when the command began. */
     private final Map<Integer, Integer> forcedBefore = new TreeMap<>();
+    private final Map<Integer, Given> given = new TreeMap<>();
+    private final OrderAnswers answers;
 
     private ForcedQuorumOrders(NodeDirectory directory, int node, ClusterMap map, @Nullable String operatorsMap,
             List<Integer> shards, List<Integer> named) throws IOException {
@@ -56,6 +61,7 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
         this.named = named;
         for (int shard : shards)
             forcedBefore.put(shard, Consensus.forcedQuorums(directory.consensus(), shard));
+        answers = new OrderAnswers(directory, node, forcedBefore);
     }
 
     /**
@@ -102,7 +108,7 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
         if (noteOrder(directory)) RepeatedOrders.give(orders);
         else
             orders.order(gone, Duration.ZERO);
-        new OrderAnswers(directory, node, orders.forcedBefore).report(say);
+        orders.answers.report(say);
     }
 
     /** Notes which start of the node gets this order, and returns whether a recent order went to another. */
@@ -136,15 +142,19 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
 
     @Override
     public boolean order(List<Integer> gone, Duration watched) throws IOException {
-        boolean given = false;
-        for (Map.Entry<Integer, Integer> before : forcedBefore.entrySet()) {
-            int shard = before.getKey();
-            if (Consensus.forcedQuorums(directory.consensus(), shard) > before.getValue()) continue;
-            leave(directory, shard,
-                    new ForceOrder(gone, map.isNew(shard), watched.toMillis(), operatorsMap));
-            given = true;
+        Instant start = PidFile.claimedAt(directory);
+        boolean open = false;
+        for (Map.Entry<Integer, String> unobeyed : answers.unobeyed().entrySet()) {
+            int shard = unobeyed.getKey();
+            String answer = given.containsKey(shard) ? unobeyed.getValue() : ForceOrder.VOID;
+            boolean isVoid = answer.equals(ForceOrder.VOID);
+            if (answer.startsWith(ForceOrder.DECLINED) && !isVoid) continue;
+            // Each order takes away the answer to the last, so none is repeated without need.
+            var next = new Given(new ForceOrder(gone, map.isNew(shard), watched.toMillis(), operatorsMap), start);
+            if (!next.equals(given.put(shard, next)) || isVoid) leave(directory, shard, next.order);
+            open = true;
         }
-        return given;
+        return open;
     }
 
     static void leave(NodeDirectory directory, int shard, ForceOrder order) throws IOException {

@@ -18,6 +18,7 @@ final class OrderAnswers {
     private static final Duration LASTING_WAIT = Duration.ofSeconds(8);
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final Duration INTERVAL = Duration.ofMillis(100);
+    private static final String AGAIN = ". Give it again once the node runs, if the shard still has no leader";
 
     private final NodeDirectory directory;
     private final int node;
@@ -35,7 +36,7 @@ final class OrderAnswers {
         Map<Integer, String> open = await();
         List<Integer> forced = forcedBefore.keySet().stream().filter(shard -> !open.containsKey(shard)).toList();
         if (!forced.isEmpty()) {
-            say.accept("Node " + node + " now decides alone for the shards " + forced
+            say.accept("A quorum has been forced for the shards " + forced
                     + ". Replace the lost nodes, to restore their copies.");
         }
         List<String> failures = new ArrayList<>();
@@ -43,10 +44,9 @@ final class OrderAnswers {
         open.forEach((shard, answer) -> {
             String replica = "shard " + shard + " on node " + node + ": ";
             if (answer.startsWith(ForceOrder.DECLINED)) {
-                failures.add(replica + answer);
+                failures.add(replica + answer + (answer.equals(ForceOrder.VOID) ? AGAIN : ""));
             } else if (stopped) {
-                failures.add(
-                        replica + "the node has stopped, which voids the order. Start it, and give the order again");
+                failures.add(replica + "the node has stopped, which voids the order" + AGAIN);
             } else if (Consensus.hasOrder(directory.consensus(), shard)) {
                 failures.add(
                         replica + "it has not taken the order. It may be halted or paused, or run an older release");
@@ -73,7 +73,7 @@ final class OrderAnswers {
     }
 
     /** The shards that have not been forced, each with its replica's answer, which is empty until it has given one. */
-    private Map<Integer, String> unobeyed() throws IOException {
+    Map<Integer, String> unobeyed() throws IOException {
         Map<Integer, String> open = new TreeMap<>();
         for (Map.Entry<Integer, Integer> before : forcedBefore.entrySet()) {
             int shard = before.getKey();

@@ -16,7 +16,7 @@ final class RepeatedOrders {
         /** Looks at the other nodes afresh. */
         List<Integer> gone() throws InterruptedException;
 
-        /** Gives the order for the shards that have not been forced yet, and returns false if there are none. */
+        /** Gives the order to the replicas that have neither obeyed nor declined, and returns false if there are none. */
         boolean order(List<Integer> gone, Duration watched) throws IOException;
 
         /** Zero while it is down. */
@@ -34,7 +34,7 @@ final class RepeatedOrders {
 
     private RepeatedOrders() {}
 
-    /** Returns when the orders are obeyed, or the node has stopped crashing. */
+    /** Returns when the orders are obeyed or declined, or the node has stopped crashing. */
     static void give(Target target) throws IOException, InterruptedException {
         List<Integer> gone = target.gone();
         long start = target.nanoTime();
@@ -45,8 +45,9 @@ final class RepeatedOrders {
             if (!target.order(gone, watched ? ForceOrder.WATCH : Duration.ZERO) || steady) return;
             if (target.nanoTime() - start > PATIENCE.toNanos()) {
                 throw new CommandFailure(
-                        "the node keeps stopping, and has not obeyed in a minute. Its log says why. Move"
-                                + " its directory to a sound machine with the same address, or force another survivor");
+                        "the node keeps stopping, and has not decided in a minute. Its log says why. If `payledger status`"
+                                + " shows no leader for the shard, move the node's directory to a sound machine with the same"
+                                + " address, or force another survivor");
             }
             target.sleep(INTERVAL);
             List<Integer> before = gone;
