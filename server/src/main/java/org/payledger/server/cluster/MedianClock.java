@@ -80,12 +80,12 @@ public final class MedianClock {
      * nodes count too: with fewer voters than usual, one clock could drag the whole ledger ahead. Only a
      * quorum that an operator has forced may go by one clock, and only while no other is known.
      */
-    public OptionalLong microsFor(ClusterMap map, int shard, List<Integer> voters) {
+    public OptionalLong microsFor(ClusterMap map, int shard, List<Integer> voters, boolean forced) {
         if (shard >= map.placements().size()) return OptionalLong.empty();
         Placement placement = map.placements().get(shard);
         int majority = voters.size() / 2 + 1;
         if (voters.size() >= map.replicas()) return microsAmong(voters, majority);
-        boolean young = placement.members().size() < map.replicas();
+        boolean young = !forced && placement.members().size() < map.replicas();
         return microsAmong(Stream.concat(voters.stream(), placement.involved()).distinct().toList(),
                 young ? Math.max(2, majority) : majority);
     }

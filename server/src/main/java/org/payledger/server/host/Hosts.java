@@ -35,7 +35,7 @@ public final class Hosts implements Sightings {
     private final NodeDirectory directory;
     private final Consensus consensus;
     private final Storage storage;
-    private final ShardHost.Clock clock;
+    private final EntryClock clock;
     private final IntSupplier clusterVersion;
     private final Loops loops;
     private final MeterRegistry registry;
@@ -44,7 +44,7 @@ public final class Hosts implements Sightings {
     private volatile IntConsumer sightingAsker = _ -> {};
 
     /** Takes over the consensus, and closes it in the end. */
-    public Hosts(NodeDirectory directory, Consensus consensus, Storage storage, ShardHost.Clock clock,
+    public Hosts(NodeDirectory directory, Consensus consensus, Storage storage, EntryClock clock,
             IntSupplier clusterVersion, Loops loops, DigestPeers digests, MeterRegistry registry) {
         this.clusterVersion = clusterVersion;
         this.loops = loops;

@@ -32,6 +32,7 @@ import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.Caller.Refusal;
+import org.payledger.server.host.EntryClock.EntryDate;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.StoreUsage;
 import org.slf4j.Logger;
@@ -46,21 +47,11 @@ public final class ShardHost {
     private static final Duration MILESTONE_WAIT = Duration.ofMillis(250);
     private static final Logger LOG = LoggerFactory.getLogger(ShardHost.class);
 
-    /** The time for new entries, given the shard's voters. Empty if too little is known of the clocks. */
-    @FunctionalInterface
-    public interface Clock {
-        /** @param first whether the shard has applied no entry yet */
-        Optional<EntryDate> dateFor(int shard, List<Integer> voters, boolean first);
-    }
-
-    /** @param doubtedMicros how much further most clocks have jumped, which has not yet lasted long enough to be believed */
-    public record EntryDate(long micros, long doubtedMicros) {}
-
     private final int number;
     private final int self;
     private final Loop loop;
     private final ShardState state;
-    private final Clock clock;
+    private final EntryClock clock;
     private final IntSupplier clusterVersion;
     private final Timekeeper timekeeper;
     private final ReadAhead readAhead;
@@ -80,7 +71,7 @@ public final class ShardHost {
     private volatile long lagMicros;
     private volatile boolean suspect;
 
-    ShardHost(int number, Loop loop, ShardState state, Clock clock, IntSupplier clusterVersion,
+    ShardHost(int number, Loop loop, ShardState state, EntryClock clock, IntSupplier clusterVersion,
             DistributionSummary entryBytes, DigestPeers peers, Survivor.Examiner examiner,
             Function<StateMachine<List<Caller>>, Replica<List<Caller>>> opener) {
         this.number = number;
@@ -133,8 +124,15 @@ public final class ShardHost {
 
     /** What is wrong with this replica, as a sentence for an operator. */
     public @Nullable String problem() {
-        String problem = replica.status().problem();
-        if (problem == null) problem = merges.problem();
+        ReplicaStatus status = replica.status();
+        if (status.problem() == null) return problemOfState();
+        // A leader's problem is only a notice, and must not hide why it refuses requests.
+        String further = status.phase() == Phase.LEADING ? problemOfState() : null;
+        return further == null ? status.problem() : further + "; " + status.problem();
+    }
+
+    private @Nullable String problemOfState() {
+        String problem = merges.problem();
         if (problem == null && !crossCheck.inDispute()) problem = polls.problem();
         if (problem == null && state.isOutOfMemory())
             return "its node has no memory left for filters and indexes, so the shard refuses new requests";
@@ -359,7 +357,7 @@ public final class ShardHost {
 
     /** The entry with which this replica would go on alone after these, by the latest rules. */
     private Batch forcingAfter(List<Batch> kept, Frame frame) {
-        EntryDate now = clock.dateFor(number, List.of(self), false)
+        EntryDate now = clock.dateFor(number, List.of(self), true, false)
                 .orElseThrow(() -> new Unavailable("too few of its nodes have told their time", false));
         kept.forEach(this::follow);
         return new Batch(RuleVersion.LATEST, now.micros(), now.doubtedMicros(),
@@ -378,7 +376,7 @@ public final class ShardHost {
 
     private Optional<EntryDate> dateFor(ReplicaStatus status) {
         ShardState.Open open = state.ifOpen();
-        return clock.dateFor(number, status.members(), open != null && open.shard().clock() == 0);
+        return clock.dateFor(number, status.members(), status.forcedQuorums() > 0, open != null && open.shard().clock() == 0);
     }
 
     private void announce(ReplicaStatus status) {

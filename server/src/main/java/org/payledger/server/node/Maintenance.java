@@ -59,7 +59,8 @@ final class Maintenance implements AutoCloseable {
         for (ShardHost host : hosts.all()) {
             if (!clock.sawLastingJump(host.lagMicros())) continue;
             // This node's clock may be the only one that jumped. If the move fails, the next sweep tries again.
-            clock.microsFor(maps.current(), host.number(), host.replica().status().members())
+            ReplicaStatus status = host.replica().status();
+            clock.microsFor(maps.current(), host.number(), status.members(), status.forcedQuorums() > 0)
                     .ifPresent(median -> gateway.advanceTime(Math.min(median, clock.ownMicros())));
             return;
         }

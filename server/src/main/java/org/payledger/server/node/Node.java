@@ -42,6 +42,7 @@ import org.payledger.server.cluster.RollCall;
 import org.payledger.server.cluster.SlotSpreader;
 import org.payledger.server.cluster.StraySlots;
 import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.host.EntryClock;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.routing.BackgroundGateway;
@@ -270,15 +271,15 @@ public final class Node {
                 : 0;
     }
 
-    private Optional<ShardHost.EntryDate> dateOfEntry(int shard, List<Integer> voters, boolean first) {
+    private Optional<EntryClock.EntryDate> dateOfEntry(int shard, List<Integer> voters, boolean forced, boolean first) {
         ClusterMap map = maps.current();
-        OptionalLong date = clock.microsFor(map, shard, voters);
+        OptionalLong date = clock.microsFor(map, shard, voters, forced);
         // A shard that is added later ignores the date by itself, until another shard's time reaches it.
         boolean startsFromFirstShard = first && shard > 0 && shard < map.genesis().shards();
         if (date.isPresent() && startsFromFirstShard) date = firstTime.limit(date.getAsLong());
         return date.isEmpty()
                 ? Optional.empty()
-                : Optional.of(new ShardHost.EntryDate(date.getAsLong(), clock.doubtedMicros(voters, date.getAsLong())));
+                : Optional.of(new EntryClock.EntryDate(date.getAsLong(), clock.doubtedMicros(voters, date.getAsLong())));
     }
 
     private int switchedOn() {

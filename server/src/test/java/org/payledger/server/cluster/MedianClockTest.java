@@ -20,11 +20,11 @@ class MedianClockTest {
 
     @Test
     void givesNoTimeUntilAMajorityIsKnown() {
-        assertThat(clock.microsFor(MAP, 0, THREE)).isEmpty();
+        assertThat(clock.microsFor(MAP, 0, THREE, false)).isEmpty();
         clock.heard(2, NOW - 500, 0, 0);
-        assertThat(clock.microsFor(MAP, 0, THREE)).hasValue(NOW);
-        assertThat(clock.microsFor(MAP, 0, List.of(0, 1, 2, 3, 4))).isEmpty();
-        assertThat(clock.microsFor(Clusters.founded(1, 0, 1, 1), 0, List.of(0))).hasValue(NOW);
+        assertThat(clock.microsFor(MAP, 0, THREE, false)).hasValue(NOW);
+        assertThat(clock.microsFor(MAP, 0, List.of(0, 1, 2, 3, 4), false)).isEmpty();
+        assertThat(clock.microsFor(Clusters.founded(1, 0, 1, 1), 0, List.of(0), false)).hasValue(NOW);
     }
 
     @Test
@@ -69,23 +69,23 @@ class MedianClockTest {
     }
 
     private long doubted() {
-        return clock.doubtedMicros(THREE, clock.microsFor(MAP, 0, THREE).orElseThrow());
+        return clock.doubtedMicros(THREE, clock.microsFor(MAP, 0, THREE, false).orElseThrow());
     }
 
     @Test
     void aClockThatIsSlightlyAheadDatesNothing() {
         clock.heard(1, NOW - 80_000, 0, 400_000);
         clock.heard(2, NOW - 80_000, 0, 400_000);
-        assertThat(clock.microsFor(MAP, 0, THREE)).hasValue(NOW - 80_000);
+        assertThat(clock.microsFor(MAP, 0, THREE, false)).hasValue(NOW - 80_000);
     }
 
     @Test
     void answersThatWereHeldUpDoNotSetTheTimeBack() {
         clock.heard(1, NOW - 1_500_000, 0, 1_600_000_000);
         clock.heard(2, NOW - 1_500_000, 0, 1_600_000_000);
-        assertThat(clock.microsFor(MAP, 0, THREE)).hasValue(NOW);
+        assertThat(clock.microsFor(MAP, 0, THREE, false)).hasValue(NOW);
         wallMicros += 1_000_000;
-        assertThat(clock.microsFor(MAP, 0, THREE)).hasValue(NOW - 1_500_000);
+        assertThat(clock.microsFor(MAP, 0, THREE, false)).hasValue(NOW - 1_500_000);
     }
 
     @ParameterizedTest
@@ -95,7 +95,7 @@ class MedianClockTest {
         clock.heard(2, NOW, 0, 0);
         nanos += 400_000_000;
         wallMicros += direction * YEAR;
-        assertThat(clock.microsFor(MAP, 0, THREE)).hasValue(NOW + 400_000);
+        assertThat(clock.microsFor(MAP, 0, THREE, false)).hasValue(NOW + 400_000);
     }
 
     @ParameterizedTest
@@ -103,16 +103,16 @@ class MedianClockTest {
     void ignoresAPeersJumpOfAYear(int direction) {
         clock.heard(1, NOW + direction * YEAR, 0, 0);
         clock.heard(2, NOW, 0, 0);
-        assertThat(clock.microsFor(MAP, 0, THREE)).hasValue(NOW);
+        assertThat(clock.microsFor(MAP, 0, THREE, false)).hasValue(NOW);
     }
 
     @Test
     void neverRunsAheadWhenOnlyTwoClocksAreKnown() {
         clock.heard(1, NOW + YEAR, 0, 0);
-        assertThat(clock.microsFor(MAP, 0, THREE)).hasValue(NOW);
+        assertThat(clock.microsFor(MAP, 0, THREE, false)).hasValue(NOW);
         clock.heard(1, NOW, 0, 0);
         wallMicros += YEAR;
-        assertThat(clock.microsFor(MAP, 0, THREE)).hasValue(NOW);
+        assertThat(clock.microsFor(MAP, 0, THREE, false)).hasValue(NOW);
     }
 
     @Test
@@ -120,23 +120,24 @@ class MedianClockTest {
         clock.heard(1, NOW + YEAR, 0, 0);
         nanos += TimeUnit.MINUTES.toNanos(1);
         clock.heard(2, NOW + YEAR, 0, 0);
-        assertThat(clock.microsFor(MAP, 0, THREE)).hasValue(NOW);
+        assertThat(clock.microsFor(MAP, 0, THREE, false)).hasValue(NOW);
     }
 
     @Test
     void theFounderOfANewShardIsNotTrustedAlone() {
         ClusterMap young = MAP.with(0, new Placement(List.of(0), null, THREE));
         wallMicros += YEAR;
-        assertThat(clock.microsFor(young, 0, List.of(0))).isEmpty();
+        assertThat(clock.microsFor(young, 0, List.of(0), false)).isEmpty();
+        assertThat(clock.microsFor(young, 0, List.of(0), true)).isPresent();
         clock.heard(1, NOW, 0, 0);
-        assertThat(clock.microsFor(young, 0, List.of(0))).hasValue(NOW);
+        assertThat(clock.microsFor(young, 0, List.of(0), false)).hasValue(NOW);
     }
 
     @Test
     void aForcedQuorumServesAloneButHeedsAnyOtherClock() {
-        assertThat(clock.microsFor(MAP, 0, List.of(0))).hasValue(NOW);
+        assertThat(clock.microsFor(MAP, 0, List.of(0), false)).hasValue(NOW);
         wallMicros += YEAR;
         clock.heard(2, NOW, 0, 0);
-        assertThat(clock.microsFor(MAP, 0, List.of(0))).hasValue(NOW);
+        assertThat(clock.microsFor(MAP, 0, List.of(0), false)).hasValue(NOW);
     }
 }

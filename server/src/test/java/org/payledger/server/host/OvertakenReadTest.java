@@ -109,7 +109,7 @@ final class OvertakenReadTest {
                 store -> new Shard(0, LedgerRules.defaults(1), SlotMap.even(1), store));
         state.restore(null);
         states.add(state);
-        hosts.add(new ShardHost(0, loop, state, (_, _, _) -> Optional.of(new ShardHost.EntryDate(1, 0)),
+        hosts.add(new ShardHost(0, loop, state, (_, _, _, _) -> Optional.of(new EntryClock.EntryDate(1, 0)),
                 RuleVersion.LATEST::number, new SimpleMeterRegistry().summary("entries"), new Peers(node),
                 _ -> fail("no order was given"), machine -> {
                     machines.add(machine);

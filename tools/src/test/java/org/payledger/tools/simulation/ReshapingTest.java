@@ -162,6 +162,23 @@ final class ReshapingTest {
         }
     }
 
+    /** The others have been gone for so long that their clocks are forgotten. */
+    @Test
+    void aNewShardCanBeForcedOnItsLastFounder() {
+        try (var script = new Script(1)) {
+            script.addACell();
+            script.awaitWell();
+            script.change(0, map -> map.withShards(2));
+            script.cluster.demand("its first leader", () -> !script.cluster.leadersOf(1).isEmpty());
+            script.kill(4, 5);
+            script.runFor(40);
+            script.forceWithMap(3, 1);
+            script.start(4, 5);
+            script.awaitWell();
+            assertThat(script.cluster.map().slots().shards()).isEqualTo(2);
+        }
+    }
+
     private static void loseEveryFounderOnceStarted(Script script) {
         script.addACell();
         script.awaitWell();
