@@ -25,14 +25,17 @@ record Commands(Path log) {
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile())).start();
     }
 
-    /** The API keys that the commands have printed so far. */
-    List<String> printedKeys() {
+    /** What the commands have printed so far. */
+    String printed() {
         try {
-            return Pattern.compile("plk_[0-9a-f]{48}").matcher(Files.readString(log)).results().map(MatchResult::group)
-                    .toList();
+            return Files.readString(log);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    List<String> printedKeys() {
+        return Pattern.compile("plk_[0-9a-f]{48}").matcher(printed()).results().map(MatchResult::group).toList();
     }
 
     /** Runs a command that must succeed. */

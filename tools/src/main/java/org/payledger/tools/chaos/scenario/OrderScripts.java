@@ -17,16 +17,17 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * {@code force-quorum}, given twice, late, on two nodes and cut off. The command may refuse whatever it likes, so its exit
- * code is not judged. Each script makes sure that a survivor holds every acknowledged payment, so none may be lost.
+ * code is judged only where it must refuse. Each script makes sure that a survivor holds every acknowledged payment, so none may be lost.
  */
 record OrderScripts(Stage stage, Testbed bed) {
     private static final Duration TO_TAKE_EFFECT = Duration.ofSeconds(10);
     private static final int ROUNDS = 4;
+    private static final List<Integer> ALL_SHARDS = IntStream.range(0, Stage.SHARDS).boxed().toList();
 
     /** Two nodes are lost. The order is cut off by a crash, given again, and repeated once it has worked and after the repair. */
     void repeatedAndCutOff() throws IOException, InterruptedException, TimeoutException {
         loseAllBut(List.of(0));
-        Process cutOff = startOrder(0);
+        Process cutOff = startOrder(0, ALL_SHARDS);
         Thread.sleep(700);
         stage.kill(List.of(0));
         cutOff.destroyForcibly().waitFor();
@@ -85,7 +86,7 @@ record OrderScripts(Stage stage, Testbed bed) {
     void inOldCopy() throws IOException, InterruptedException, TimeoutException {
         loseAllBut(List.of(0));
         bed.freeze(0);
-        Process order = startOrder(0);
+        Process order = startOrder(0, ALL_SHARDS);
         Thread.sleep(3000);
         MachineImage image = MachineImage.take(bed, 0, "ordered");
         stage.commands().exitCode(order);
@@ -114,7 +115,7 @@ record OrderScripts(Stage stage, Testbed bed) {
             bed.machine(node).set(SYNC_DELAY_MILLIS, 300);
             bed.setPaused(node, true);
         }
-        List<Process> orders = List.of(startOrder(0), startOrder(1));
+        List<Process> orders = List.of(startOrder(0, ALL_SHARDS), startOrder(1, ALL_SHARDS));
         Thread.sleep(2000);
         for (int node : survivors)
             bed.setPaused(node, false);
@@ -149,12 +150,44 @@ record OrderScripts(Stage stage, Testbed bed) {
         stage.heal();
     }
 
+    /**
+     * Shard 1 is forced while one of its nodes is down, and then loses the survivor too. The node that was down gets an order,
+     * though shard 0 remembers the forced quorum that it missed.
+     */
+    void outdatedCopy() throws IOException, InterruptedException, TimeoutException {
+        List<Integer> holders = stage.status(0).path("shards").path(1).path("replicas").valueStream()
+                .map(JsonNode::asInt).toList();
+        int survivor = holders.getFirst();
+        int outdated = holders.getLast();
+        stage.kill(List.of(outdated));
+        stage.pay(List.of(survivor));
+        stage.kill(List.of(holders.get(1)));
+        force(List.of(survivor), List.of(1));
+        stage.pay(List.of(survivor));
+        stage.kill(List.of(survivor));
+        stage.start(List.of(outdated));
+        stage.await("node " + outdated + " to give its status", () -> !stage.status(outdated).isMissingNode());
+
+        String refusal = "the copy of shard 1 lacks an earlier forced quorum";
+        int exitCode = stage.commands().exitCode(startOrder(outdated, List.of(1)));
+        stage.findings().expect(ONE_HISTORY, exitCode != 0 && stage.commands().printed().contains(refusal),
+                () -> "force-quorum exited with " + exitCode + ", and was to fail because " + refusal);
+        stage.await("the status to say why", () -> stage.status(0).path("problems").toString().contains(refusal));
+        stage.offer(List.of(outdated), TO_TAKE_EFFECT);
+        stage.start(bed.nodes());
+    }
+
     /** Does as the runbook says: gives the order on one survivor, and on the next if a shard still has no leader. */
     void force(List<Integer> survivors) throws IOException, InterruptedException, TimeoutException {
+        force(survivors, ALL_SHARDS);
+    }
+
+    private void force(List<Integer> survivors, List<Integer> ordered)
+            throws IOException, InterruptedException, TimeoutException {
         for (int turn = 0; turn < ROUNDS * survivors.size(); turn++) {
             int node = survivors.get(turn % survivors.size());
             stage.await("node " + node + " to give its status", () -> !stage.status(node).isMissingNode());
-            order(node);
+            stage.commands().exitCode(startOrder(node, ordered));
             for (long end = System.nanoTime() + TO_TAKE_EFFECT.toNanos(); System.nanoTime() < end;) {
                 JsonNode shards = stage.status(node).path("shards");
                 if (!shards.isEmpty() && shards.valueStream().allMatch(shard -> shard.path("leader").isNumber())
@@ -177,14 +210,14 @@ record OrderScripts(Stage stage, Testbed bed) {
     }
 
     private void order(int node) throws IOException, InterruptedException, TimeoutException {
-        stage.commands().exitCode(startOrder(node));
+        stage.commands().exitCode(startOrder(node, ALL_SHARDS));
     }
 
-    private Process startOrder(int node) throws IOException {
+    private Process startOrder(int node, List<Integer> shards) throws IOException {
         stage.step("force a quorum on node " + node);
         List<String> line = new ArrayList<>(List.of("cluster", "force-quorum", "--accept-data-loss",
                 "--dir=" + bed.cluster().directory(node).root()));
-        IntStream.range(0, Stage.SHARDS).forEach(shard -> line.add(Integer.toString(shard)));
+        shards.forEach(shard -> line.add(Integer.toString(shard)));
         return stage.commands().start(line);
     }
 }

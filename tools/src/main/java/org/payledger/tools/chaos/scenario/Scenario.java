@@ -25,12 +25,17 @@ public enum Scenario {
     ORDER_IN_OLD_COPY,
     RIVAL_ORDERS,
     LOST_NODES_RETURN,
+    OUTDATED_COPY,
     CLOCKS_AHEAD_AT_RESTART,
     REVOKED_KEYS,
     RESTORED_BACKUP;
 
-    /** Each node has a replica of every shard. */
+    /** Each node has a replica of every shard, unless each shard has nodes of its own. */
     int nodes() {
+        return this == OUTDATED_COPY ? Stage.SHARDS * replicas() : replicas();
+    }
+
+    int replicas() {
         return this == RESTORED_MACHINES_OF_FIVE || this == RIVAL_ORDERS ? 5 : 3;
     }
 
@@ -65,6 +70,7 @@ public enum Scenario {
             case ORDER_IN_OLD_COPY -> orders.inOldCopy();
             case RIVAL_ORDERS -> orders.rivals();
             case LOST_NODES_RETURN -> orders.lostNodesReturn();
+            case OUTDATED_COPY -> orders.outdatedCopy();
             case CLOCKS_AHEAD_AT_RESTART -> new ClockScripts(stage, stage.bed()).aheadAtRestart();
             case REVOKED_KEYS -> new AccessScripts(stage, stage.bed()).revokedKeys();
             case RESTORED_BACKUP -> new RestoreScript(stage).play();

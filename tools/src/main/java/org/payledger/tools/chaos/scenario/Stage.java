@@ -65,14 +65,16 @@ public final class Stage implements AutoCloseable {
     private final Findings findings = new Findings();
     private final Teller teller;
     private final Health health;
+    private final int shardsPerNode;
 
-    private Stage(Path directory, int nodes) throws IOException, InterruptedException, TimeoutException {
+    private Stage(Path directory, int nodes, int replicas) throws IOException, InterruptedException, TimeoutException {
+        shardsPerNode = SHARDS * replicas / nodes;
         this.directory = Files.createDirectories(directory);
         commands = new Commands(directory.resolve("commands.log"));
         Path root = directory.resolve("cluster");
         int port = LocalCluster.freePorts(2 * nodes);
         List<String> init = new ArrayList<>(
-                List.of("init", "--dir=" + root, "--shards=" + SHARDS, "--replicas=" + nodes));
+                List.of("init", "--dir=" + root, "--shards=" + SHARDS, "--replicas=" + replicas));
         IntStream.range(0, nodes).forEach(node -> init.add("127.0.0.1:" + (port + 2 * node)));
         commands.run(init);
         bed = new Testbed(root, nodes, SHARDS, port);
@@ -83,7 +85,7 @@ public final class Stage implements AutoCloseable {
     /** Plays a scenario in a new directory, where it leaves the nodes' logs, and after a failure all the evidence. */
     public static Findings perform(Scenario scenario, Path directory)
             throws IOException, InterruptedException, TimeoutException {
-        try (var stage = new Stage(directory, scenario.nodes())) {
+        try (var stage = new Stage(directory, scenario.nodes(), scenario.replicas())) {
             stage.perform(scenario);
             return stage.findings;
         }
@@ -200,7 +202,7 @@ public final class Stage implements AutoCloseable {
         bed.heal(true);
     }
 
-    /** Waits until every node is healthy, and has caught up on every shard. */
+    /** Waits until every node is healthy, and has caught up on all its shards. */
     void awaitHealth() throws IOException, InterruptedException, TimeoutException {
         step("wait for every node");
         health.await(PATIENCE);
@@ -234,12 +236,12 @@ public final class Stage implements AutoCloseable {
             teller.unrecorded(node, Request.post("/v1/api_keys/" + root + "/enable", new byte[0]), rescue);
     }
 
-    /** The nodes that this one lists as caught up on every shard. */
+    /** The nodes that this one lists as caught up on all their shards. */
     List<Integer> caughtUp(int asked) {
         JsonNode shards = status(asked).path("shards");
         return bed.nodes().stream().filter(node -> shards.size() == SHARDS && shards.valueStream()
-                .allMatch(shard -> shard.path("caught_up").valueStream().anyMatch(each -> each.asInt() == node)))
-                .toList();
+                .filter(shard -> shard.path("caught_up").valueStream().anyMatch(each -> each.asInt() == node))
+                .count() == shardsPerNode).toList();
     }
 
     Reply attempt(int node, Operation operation) {
