@@ -90,6 +90,23 @@ Another reviewer that wrote none of them, a model, read each change to an existi
 | Three cases in which the other shards keep the keys on | They hand over a rescue, as every order since 0.5.0 does | Without one, the keys now go off |
 | `KeysAfterLossTest`: two cases of a lost or late review, and the one in which the operator shows the revoked key; `ForcedMapTest.theKeysAreMarkedForReviewBeforeShardZeroHasASecondCopy` | Deleted | The review no longer reads that register, the number of copies or the operator's key, so each had become the same as a case that stays |
 
+## 0.6.0: every shard answers an order
+
+[The rule](checking-an-order.md) declines some orders that tests expected to be obeyed. Where it does, the test now demands the refusal and its reason, brings the lost nodes back, and makes the same checks of money.
+
+| Test | Change |
+|---|---|
+| `ForcedMapTest`: the survivor that missed moves, and the drained node beside empty or old disks | Declined. They still demand that the survivor answers for no moved account |
+| `ForcedMapTest`: the cases in which the other shard is stopped | Declined until that shard runs, and then obeyed. The wait for the map is still shown, by stopping it again |
+| `ForcedMapTest.norIfTheOrdersMapIsOutOfDateToo` | Renamed, and pinned to its symptom. Three new cases show that one informed node is enough |
+| `GrowingPastATailTest` | Declined. It demands that the growth ends, where one case demanded that it waits |
+| `ReplacedSurvivorTest` | The two cases of a lost tail are declined. The three that keep a committed tail now grow first, and use a deposit. `ForcedTogetherTest` has the check of `set-aside/` |
+| `ForcedGrowthTest.movesThatBothTheirSidesHaveLostAreMadeAgain` | Its story is declined, since a third shard remembers. A story with two shards has taken the name |
+| `ForcedAtVersion4Test`, now `ForcedBeforeFinalizingTest` | Every order finalizes, so the case that stayed at the old version is reversed. The case of a missed move is gone, and `ReplacedSurvivorTest` checks that opening balance |
+| `UnknownSurvivorTest`, two cases | The orders are given together, and one case grows before the survivor stops |
+| `ReshapingTest` and `LostTargetTest`, one expected failure each | They pass, with an order from the operator. Nothing else can tell lost founders from ones that are cut off |
+| `ForcedTailTest` | Rewritten for the new check. Stories in which the payer had moved are declined |
+
 ## 0.6.0: a copy confirms nothing
 
 `DivergenceTest.aCopyAndItsSourceServeWhileTheThirdIsAway` is reversed, as `aCopyAndItsSourceWaitForTheThirdAndSaySo`, since a sound copy and a wrong one look alike. Its two checks of money now follow the third's return,

@@ -105,7 +105,8 @@ public final class Inquests implements Survivor.Examiner {
     CompletableFuture<byte[]> ask(Stance speaker, Access access, byte[] frame) {
         long order = speaker.candidacy == null ? 0 : speaker.candidacy.order();
         return call(speaker.node, new Answer(speaker.shard, order, access, frame), ANSWER_MILLIS).exceptionally(_ -> {
-            throw new Unavailable("node " + speaker.node + " has not answered for shard " + speaker.shard + ". Put right what `payledger status` says of that shard", false);
+            throw new Unavailable("node " + speaker.node + " has not answered for shard " + speaker.shard
+                    + ". Put right what `payledger status` says of that shard", false);
         });
     }
 

@@ -376,7 +376,8 @@ public final class ShardHost {
 
     private Optional<EntryDate> dateFor(ReplicaStatus status) {
         ShardState.Open open = state.ifOpen();
-        return clock.dateFor(number, status.members(), status.forcedQuorums() > 0, open != null && open.shard().clock() == 0);
+        return clock.dateFor(number, status.members(), status.forcedQuorums() > 0,
+                open != null && open.shard().clock() == 0);
     }
 
     private void announce(ReplicaStatus status) {

@@ -279,7 +279,8 @@ public final class Node {
         if (date.isPresent() && startsFromFirstShard) date = firstTime.limit(date.getAsLong());
         return date.isEmpty()
                 ? Optional.empty()
-                : Optional.of(new EntryClock.EntryDate(date.getAsLong(), clock.doubtedMicros(voters, date.getAsLong())));
+                : Optional
+                        .of(new EntryClock.EntryDate(date.getAsLong(), clock.doubtedMicros(voters, date.getAsLong())));
     }
 
     private int switchedOn() {
