@@ -23,21 +23,17 @@ final class AccountWalk {
     /** How many shards are walked at once. */
     private static final int LANES = 8;
 
-    /** What an {@link OldMending} adds. */
+    /** What the orders and moves of older releases add. */
     interface Extras {
         default boolean skips(String account) {
             return false;
         }
 
         /** @param since when the gateway began to read the home */
-        default CompletableFuture<Reply> check(HomeView home, long since) {
-            return completedFuture(Reply.OK);
-        }
+        CompletableFuture<Reply> check(HomeView home, long since);
 
         /** A shard that shows no part may take itself for the home. Gives {@link Reply#OK} if it has one now. */
-        default CompletableFuture<Reply> disown(Reply.Ties.Tie tie) {
-            return completedFuture(Reply.ABSENT);
-        }
+        CompletableFuture<Reply> disown(Reply.Ties.Tie tie);
     }
 
     private final Calls calls;

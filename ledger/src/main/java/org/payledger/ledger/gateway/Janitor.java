@@ -59,6 +59,7 @@ public final class Janitor {
     private final Calls calls;
     private final int shard;
     private final List<Chore> chores;
+    private final Reclaimer reclaimer;
     private @Nullable Mender mender;
     private int forcedQuorums;
     private long soundMicros;
@@ -71,7 +72,7 @@ public final class Janitor {
         this.gateway = gateway;
         calls = gateway.calls;
         this.shard = shard;
-        Reclaimer reclaimer = new Reclaimer(calls, shard);
+        reclaimer = new Reclaimer(calls, shard);
         StrayLinks strayLinks = new StrayLinks(calls, shard, gateway.rules().idleMicros());
         SharedHorizon horizon = new SharedHorizon(gateway);
         chores = List.of(new Chore(cursor -> calls.write(shard, new Command.Tick()).thenApply(_ -> cursor)),
@@ -117,6 +118,7 @@ public final class Janitor {
 
     /** Says that a mending is due. Slots from a shard that has yet to be mended bring one without any forced quorum. */
     public void noteUnsound() {
+        reclaimer.lookAgain();
         if (mender != null) mender.lookAgain();
     }
 

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.payledger.ledger.model.SlotMap;
@@ -53,14 +54,26 @@ final class Lacks {
         return all.stream().filter(other -> other.shard() != shard).flatMap(other -> Stream.concat(
                 OldMoves.stepsOf(other.shard(), shard, histories, lost).stream()
                         .filter(step -> step.stage() == Stage.RECEIVED && isMissed(step.move(), true))
-                        .map(_ -> "a handover of slots to shard " + other.shard()),
-                stranded.stream().filter(range -> other.moves().slots().shardOf(range.from()) == shard)
-                        .map(range -> arrival(new Move(range.from(), range.to(), other.shard(), shard, 0))))
-                .map(missing -> rememberedBy(other, missing))).findFirst();
+                        .map(_ -> rememberedBy(other, "a handover of slots to shard " + other.shard())),
+                stranded.stream().filter(range -> other.moves().slots().shardOf(range.from()) == shard
+                        && OldMoves.isInCircle(other.shard(), range.from(), histories))
+                        .map(range -> rememberedBy(other,
+                                arrival(new Move(range.from(), range.to(), other.shard(), shard, 0)))
+                                + otherSuspects(range.from(), all, histories))))
+                .findFirst();
+    }
+
+    /** Where shards name each other as a slot's owner, any of their copies may be the one that is behind. */
+    private String otherSuspects(int slot, List<Milestones> all, List<MoveHistory> histories) {
+        return all.stream().filter(other -> other.shard() != shard && other.isCopy() && !other.older().areAllHeld()
+                && OldMoves.isInCircle(other.shard(), slot, histories))
+                .map(other -> ", or else the copy of shard " + other.shard() + " is behind")
+                .collect(Collectors.joining());
     }
 
     private Stream<String> forcings(Milestones other) {
-        boolean lacksNamed = other.forcings().stream()
+        // A quorum may have come back after a copy had answered under an order.
+        boolean lacksNamed = other.forcings().stream().filter(forcing -> own.isCopy() || !forcing.isOrder())
                 .anyMatch(forcing -> forcing.shard() == shard && !own.forcings().contains(forcing));
         // The fence of an order counts no forced quorum.
         boolean lacksOlder = !own.older().areAllHeld() && other.older().fences().stream()

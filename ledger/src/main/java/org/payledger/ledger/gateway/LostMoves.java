@@ -21,6 +21,8 @@ import org.payledger.ledger.protocol.Reply.MoveHistory.Step;
 /**
  * A forced quorum may lose a shard's side of some moves. Their slots would then have two owners, who would each claim
  * the same key, or none. So the shard catches up with what the others remember, one {@link MoveGaps gap} at a time.
+ *
+ * <p>It is frozen, and serves only an {@link OldMending}.
  */
 final class LostMoves {
     private final Calls calls;

@@ -17,13 +17,15 @@ import org.payledger.ledger.protocol.Reply;
 /**
  * An account's definition moves with its home, while the transaction that paid its opening balance stays where it was made. If a
  * forced quorum has lost only that, this lets the account be opened again.
+ *
+ * <p>It is frozen, and serves only a ledger that has had an {@link OldMending}.
  */
 final class LostOpenings {
     private static final int ENTRIES_PER_PAGE = 100;
 
     private final Calls calls;
     private final int shard;
-    /** Accounts that are older than this lost no opening. */
+    /** Accounts that are older than this lost no opening here. The shard's own homes may have lost the word of another's loss. */
     private long after = Long.MAX_VALUE;
 
     LostOpenings(Calls calls, int shard) {
@@ -31,7 +33,7 @@ final class LostOpenings {
         this.shard = shard;
     }
 
-    /** Call it before a walk. */
+    /** Adds the accounts of the shard's lost time to the check. */
     CompletableFuture<?> prepare() {
         LostTime lostTime = new LostTime(calls, shard);
         return lostTime.exists()
@@ -42,7 +44,9 @@ final class LostOpenings {
     /** @param since when the gateway began to read the home */
     CompletableFuture<Reply> check(HomeView home, long since) {
         long created = home.home().created();
-        if (home.home().openingBalance() == 0 || home.home().opened() <= after) return completedFuture(Reply.OK);
+        if (home.home().openingBalance() == 0 || (home.home().opened() <= after && home.shard() != shard)) {
+            return completedFuture(Reply.OK);
+        }
         List<Integer> linked = Stream.concat(Stream.of(home.shard()), home.links().stream().map(Link::shard)).toList();
         // A home that is being mended may have yet to hear of some part.
         return isOnAny(home, linked)

@@ -3,28 +3,35 @@ package org.payledger.ledger.gateway;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Register;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.HomeView;
 import org.payledger.ledger.protocol.Mended;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 
 /** Mends the accounts after a shard's quorum has been forced, once all homes have settled, and then makes the shard sound. */
-final class Mender {
+final class Mender implements AccountWalk.Extras {
     private final Calls calls;
     private final AccountWalk walk;
     private final OldMending old;
+    private final LostOpenings openings;
     private final int shard;
     private final int forcedQuorums;
     private List<Reply.MoveHistory> movesWalked = List.of();
     private long versionWalked;
+    private @Nullable Long passwordWalked;
+    private boolean followsOldOrder;
     private boolean done;
 
     Mender(Gateway gateway, int shard, int forcedQuorums) {
         calls = gateway.calls;
-        walk = new AccountWalk(gateway, shard, new AccountWalk.Extras() {
-        });
+        walk = new AccountWalk(gateway, shard, this);
+        openings = new LostOpenings(calls, shard);
         old = new OldMending(gateway, shard);
         this.shard = shard;
         this.forcedQuorums = forcedQuorums;
@@ -49,6 +56,7 @@ final class Mender {
     /** Has a shard hold its accounts back and mend them, as if it had been forced. */
     static CompletableFuture<Reply> makeDue(Calls calls, int shard) {
         return register(calls, shard).thenCompose(mended -> calls.write(shard, Mended.set(mended, Mended.DUE)))
+                .thenApply(Unavailable::unlessOutdated)
                 .thenApply(reply -> {
                     if (reply instanceof Reply.Absent) throw Unavailable.whileMending(shard);
                     return reply;
@@ -67,26 +75,45 @@ final class Mender {
     CompletableFuture<Boolean> run() {
         if (done) return completedFuture(true);
         return register(calls, shard).thenCompose(mended -> {
-            if (mended.version() != versionWalked) startAgain();
-            versionWalked = mended.version();
             done = forcedQuorums == Mended.count(mended);
-            if (done) return completedFuture(true);
-            return OldMending.isDue(calls, shard).thenCompose(isOld -> isOld ? old.mendAccounts() : mendAccounts())
-                    .thenCompose(areMended -> areMended
-                            ? calls.write(shard, Mended.set(mended, forcedQuorums)).thenApply(_ -> true)
-                            : completedFuture(false));
+            return done ? completedFuture(true) : calls.doubts(shard).thenCompose(state -> mend(mended, state));
         });
+    }
+
+    /** A new password may follow a further loss, which the walk so far knows nothing of. */
+    private CompletableFuture<Boolean> mend(Register mended, Reply.Doubting state) {
+        if (mended.version() != versionWalked || !Objects.equals(state.password(), passwordWalked)) startAgain();
+        versionWalked = mended.version();
+        passwordWalked = state.password();
+        long since = calls.clock();
+        return OldMending.isDue(calls, shard).thenCompose(isOld -> isOld ? old.mendAccounts() : mendAccounts())
+                .thenCompose(areMended -> areMended
+                        ? calls.relay(shard, since, Mended.set(mended, state.forcedQuorums())).thenApply(_ -> true)
+                        : completedFuture(false));
     }
 
     /** A home that moved during the walk may have been missed on both sides, so the walk then starts again. */
     private CompletableFuture<Boolean> mendAccounts() {
-        return Survey.take(calls).thenCompose(before -> {
+        return Survey.take(calls, shard).thenCompose(before -> {
             if (!before.areHomesSettled()) return completedFuture(false);
             if (!before.moves().equals(movesWalked)) walk.startAgain();
             movesWalked = before.moves();
-            return walk.over(before.shards()).thenCompose(_ -> Survey.take(calls))
+            followsOldOrder = before.tellsOfOldOrder();
+            return walk.over(before.shards()).thenCompose(_ -> Survey.take(calls, shard))
                     .thenApply(after -> after.moves().equals(before.moves()));
         });
+    }
+
+    /** The shard may have lost what an {@link OldMending} found out about its homes. */
+    @Override
+    public CompletableFuture<Reply> check(HomeView home, long since) {
+        return followsOldOrder ? openings.check(home, since) : completedFuture(Reply.OK);
+    }
+
+    /** Release 0.3.0 kept no record of the homes that an unfinished move had brought, so no order could be declined for them. */
+    @Override
+    public CompletableFuture<Reply> disown(Reply.Ties.Tie tie) {
+        return calls.write(tie.shard(), new Command.Disown(tie.account(), 0));
     }
 
     private void startAgain() {

@@ -18,6 +18,8 @@ import org.payledger.ledger.protocol.Reply.MoveHistory.Step;
  *
  * <p>The shard must receive a slot that was sent to it after the last move that it knows. It must give up a slot that
  * another received after that move, whoever sent it, as both sides of the moves in between may have lost them.
+ *
+ * <p>It is frozen, and serves only an {@link OldMending}.
  */
 final class MoveGaps {
     /** What a shard has completed comes first, and then the oldest. */

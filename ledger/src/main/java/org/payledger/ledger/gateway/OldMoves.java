@@ -16,6 +16,8 @@ import org.payledger.ledger.protocol.Reply.MoveHistory.Step;
 /**
  * What can be told of the moves that 0.3.0 made, of which only the target kept a trace: the time. A survivor whose log
  * ends before the upgrade may have lost them.
+ *
+ * <p>It is frozen. It serves an {@link OldMending}, and the {@link Verdict} on such a survivor.
  */
 final class OldMoves {
     private OldMoves() {}
@@ -75,7 +77,7 @@ final class OldMoves {
     /** The slots from {@code from} up to but not including {@code to}. */
     record Range(int from, int to) {}
 
-    private static boolean isInCircle(int shard, int slot, List<MoveHistory> histories) {
+    static boolean isInCircle(int shard, int slot, List<MoveHistory> histories) {
         int at = shard;
         for (int hops = 0; hops < histories.size() && at < histories.size(); hops++) {
             int next = histories.get(at).slots().shardOf(slot);

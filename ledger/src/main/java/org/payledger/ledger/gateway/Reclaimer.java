@@ -1,6 +1,7 @@
 package org.payledger.ledger.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.BitSet;
 import java.util.HashMap;
@@ -42,6 +43,11 @@ final class Reclaimer {
         this.calls = calls;
         this.shard = shard;
         lostTime = new LostTime(calls, shard);
+    }
+
+    /** A restore sets the count of forced quorums back, and the shard may come into doubt after that. */
+    void lookAgain() {
+        neverForced = false;
     }
 
     /** Costs nothing on a shard that has never been forced. Any other may take over a doubt with slots. */
@@ -100,7 +106,8 @@ final class Reclaimer {
         /** The shard's own results come first, so that any which it never confirmed gives way to another shard's. */
         CompletableFuture<Reply> run() {
             long since = calls.clock();
-            return fetch(shard).thenCompose(_ -> spreadForcings())
+            return fetch(shard).thenCompose(_ -> calls.hasVersion6(shard))
+                    .thenCompose(has -> has ? spreadForcings() : completedFuture(calls.shards()))
                     .thenCompose(shards -> Futures.all(IntStream.range(0, shards).boxed().toList(), this::fetch))
                     .thenCompose(_ -> scope.isOld ? OldMending.afterSearch(calls, scope.wide) : completedFuture(true))
                     .thenCompose(_ -> end(since));
@@ -108,14 +115,16 @@ final class Reclaimer {
 
         /** Has every shard note the forced quorums that any knows of, and gives how many shards there are. */
         private CompletableFuture<Integer> spreadForcings() {
-            return calls.hasVersion6(shard).thenCompose(has -> has ? Survey.take(calls).thenCompose(survey -> {
+            long since = calls.clock();
+            return Survey.take(calls, shard).thenCompose(survey -> {
                 List<Forcing> all = Survey.forcingsIn(survey.answers());
-                return Futures
-                        .all(survey.answers().stream().filter(each -> each.forcings().size() < all.size()).toList(),
-                                each -> calls.write(each.shard(), new Command.NoteForcings(all))
-                                        .thenApply(this::requireTaken))
-                        .thenApply(_ -> survey.shards());
-            }) : completedFuture(calls.shards()));
+                var unaware = survey.answers().stream().filter(each -> each.forcings().size() < all.size()).toList();
+                if (unaware.isEmpty()) return completedFuture(survey.shards());
+                // A shard that has only now reached cluster version 6 may have named some more.
+                return Futures.all(unaware, each -> calls.relay(each.shard(), since, new Command.NoteForcings(all))
+                        .thenApply(this::requireTaken)).thenCompose(_ -> spreadForcings());
+            }).exceptionallyCompose(
+                    failure -> Unavailable.isOutdated(failure) ? spreadForcings() : failedFuture(failure));
         }
 
         private CompletableFuture<Reply> end(long since) {

@@ -13,6 +13,8 @@ import org.payledger.ledger.protocol.Reply;
 /**
  * A <b>rival</b> is another survivor of a shard, which was forced before this one. Before it serves, it puts up a fence on every shard
  * that there is. So there was none if all the others can show their fences, have lost none, and were there at the time.
+ *
+ * <p>It is frozen, and serves only an {@link OldMending}.
  */
 record Rivals(Calls calls, int shard) {
     CompletableFuture<Boolean> areRuledOut() {

@@ -87,10 +87,12 @@ final class SlotMover {
     private CompletableFuture<Boolean> announce(Move move) {
         next = null;
         return calls.hasVersion6(move.target()).thenCompose(counts -> counts
-                ? pages(_ -> deliver(move, new Command.Expect(move)).thenApply(reply -> {
-                    if (reply instanceof Reply.Expected(long attempt)) next = new Consignment(attempt, 0, null);
-                    return reply;
-                }))
+                ? pages(_ -> calls.read(move.target(), new Query.NextToDiscard(move))
+                        .thenCompose(page -> deliver(move, new Command.Expect(move, ((Reply.More) page).cursor())))
+                        .thenApply(reply -> {
+                            if (reply instanceof Reply.Expected(long attempt)) next = new Consignment(attempt, 0, null);
+                            return reply;
+                        }))
                 : completedFuture(true));
     }
 

@@ -35,6 +35,8 @@ import org.payledger.ledger.protocol.Reply.MoveHistory;
  * Ties a forced shard's own results to their keys on other shards, so that those do not pay again. A deposed leader's last entries
  * may claim and execute keys whose slots the lost replicas went on to give away. And while one of its {@link Rivals} served, any
  * result may have been missing, so that its claim was renewed or lost. After a failure that walk goes on from where it was.
+ *
+ * <p>It is frozen, and serves only an {@link OldMending}.
  */
 final class StrayResults {
     private static final int MOST_UNCLAIMED = 100_000;

@@ -12,8 +12,8 @@ import org.payledger.ledger.protocol.Reply.MoveHistory;
 
 /** The milestones of every shard that the gateway's map or any answer names, in order. They are not read at one instant. */
 record Survey(List<Milestones> answers) {
-    static CompletableFuture<Survey> take(Calls calls) {
-        return new Survey(List.of()).extendTo(calls.shards(), calls);
+    static CompletableFuture<Survey> take(Calls calls, int asker) {
+        return new Survey(List.of()).extendTo(Math.max(calls.shards(), asker + 1), calls);
     }
 
     static List<Forcing> forcingsIn(List<Milestones> answers) {
@@ -31,6 +31,10 @@ record Survey(List<Milestones> answers) {
     /** Whether no shard is in doubt or moving slots, so that each account has one home, and a walk over all shards meets it. */
     boolean areHomesSettled() {
         return answers.stream().noneMatch(answer -> answer.recovery().inDoubt() || answer.moves().leaving() != null);
+    }
+
+    boolean tellsOfOldOrder() {
+        return answers.stream().anyMatch(answer -> answer.older().hadOldOrder());
     }
 
     private CompletableFuture<Survey> extendTo(int shards, Calls calls) {

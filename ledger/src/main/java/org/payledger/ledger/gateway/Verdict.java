@@ -25,9 +25,17 @@ public sealed interface Verdict {
 
     /** @param answers every shard's, in order */
     record Obey(List<Milestones> answers) implements Verdict {
-        /** What a copy must log in the entry that raises its count of forced quorums. */
+        /**
+         * What a copy must log in the entry that raises its count of forced quorums. An older release's mending noted no other
+         * shard's forcings, so a copy of that time may have had a rival that none remembers. It is then mended as it would have been.
+         */
         public Command.Forced recordOf(int shard) {
-            return new Command.Forced(Survey.forcingsIn(answers), answers.get(shard).recovery());
+            Milestones own = answers.get(shard);
+            boolean mayHaveHadARival = !own.older().areAllHeld()
+                    && answers.stream().anyMatch(other -> other.shard() != shard && other.older().hadOldOrder());
+            return new Command.Forced(Survey.forcingsIn(answers), mayHaveHadARival
+                    ? new Recovery(Duty.OLD_MENDING, true, own.recovery().soundMicros())
+                    : own.recovery());
         }
 
         /** The shard whose rows have a slot's claims: its owner, or else the last to hand it over. */
@@ -60,7 +68,8 @@ public sealed interface Verdict {
      */
     static Verdict of(Collection<Milestones> answers, int shardsInMap) {
         List<Milestones> all = answers.stream().sorted(Comparator.comparingInt(Milestones::shard)).toList();
-        for (Milestones own : all) {
+        // The copies come first, since a later one may do.
+        for (Milestones own : all.stream().sorted(Comparator.comparing(answer -> !answer.isCopy())).toList()) {
             // Two leaders answer at different moments, and lose nothing.
             Optional<String> missing = new Lacks(own).first(all.stream()
                     .filter(other -> other.shard() != own.shard() && (own.isCopy() || other.isCopy())).toList());
@@ -80,6 +89,6 @@ public sealed interface Verdict {
                 ? "the copy of shard " + own.shard() + " lacks " + missing + ". Forcing it could pay twice, so force a"
                         + " later copy of shard " + own.shard() + ", or restore a backup"
                 : "shard " + own.shard() + " runs without " + missing + ". Forcing a quorum could pay twice, so"
-                        + " restore a backup");
+                        + " force another copy of that shard, or restore a backup");
     }
 }

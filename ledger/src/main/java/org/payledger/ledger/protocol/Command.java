@@ -180,10 +180,14 @@ public sealed interface Command {
     @Tag(20)
     record Pack(Move move, byte[] cursor) implements Command {}
 
-    /** To a target, before the first page, and again while it replies {@link Reply.More}: makes way for the slots' claims. */
+    /**
+     * To a target, before the first page, and again while it replies {@link Reply.More}: makes way for the slots' claims.
+     *
+     * @param upTo from {@link Query.NextToDiscard}
+     */
     @Tag(183)
     @Since(6)
-    record Expect(Move move) implements Command {}
+    record Expect(Move move, byte[] upTo) implements Command {}
 
     @Tag(21)
     record Unpack(Move move, List<Parcel> parcels, @Since(6) @Nullable Consignment consignment) implements Command {}

@@ -2,5 +2,8 @@ package org.payledger.ledger.protocol;
 
 import org.payledger.ledger.codec.Fixed;
 
-/** That a shard's quorum was forced. The id differs between any two such events, and one event may have several. */
-public record Forcing(int shard, @Fixed long id) {}
+/**
+ * That a shard's quorum was forced. It is named by its log entry, and by each order under which the copy had answered, since
+ * shards that are forced together cannot know each other's entries.
+ */
+public record Forcing(int shard, @Fixed long id, boolean isOrder) {}

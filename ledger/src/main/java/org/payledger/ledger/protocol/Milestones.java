@@ -36,11 +36,14 @@ public record Milestones(int shard, boolean isCopy, Recovery recovery, List<Forc
     /**
      * What tells of the milestones from before cluster version 6, which have no names.
      *
-     * @param areAllHeld whether the shard is known to have committed an entry of that version, and so all before it
+     * @param areAllHeld whether the shard is known to have committed an entry of that version, or to have been
+     *        forced at it, and so has all that came before
+     * @param hadOldOrder whether a release before 0.6.0 has ever forced it
      * @param forcedMicros when it was last forced or ended a doubt, or 0
      * @param unsure its handovers of that time which it does not know to be committed
      */
-    public record Older(boolean areAllHeld, int forcedQuorums, long forcedMicros, List<Fence> fences,
+    public record Older(boolean areAllHeld, boolean hadOldOrder, int forcedQuorums, long forcedMicros,
+            List<Fence> fences,
             List<Move> unsure) {}
 
     /** What a fence tells of the {@link Doubt} that it was put up for. Other shards may have dropped one that has expired. */
@@ -64,14 +67,23 @@ public record Milestones(int shard, boolean isCopy, Recovery recovery, List<Forc
      */
     public Milestones asCopy(Milestones committed, List<Long> orders, long replacedMicros) {
         boolean isOld = recovery.duty == Duty.OLD_MENDING || committed.recovery.duty == Duty.OLD_MENDING;
-        long sound = Math.min(Math.min(recovery.soundMicros, committed.recovery.soundMicros), replacedMicros - 1);
+        // Other orders read only the committed rows, which cannot vouch for any claim of slots that arrived after them.
+        boolean gainsSlots = moves.steps().stream()
+                .anyMatch(step -> step.stage() == Stage.RECEIVED && !committed.moves.steps().contains(step))
+                || !moves.oldArrivals().equals(committed.moves.oldArrivals());
+        long sound = gainsSlots
+                ? 0
+                : Math.min(Math.min(recovery.soundMicros, committed.recovery.soundMicros), replacedMicros - 1);
         List<Move> unsure = moves.steps().stream()
                 .filter(step -> step.stage() == Stage.SENT && !committed.moves.steps().contains(step)).map(Step::move)
                 .filter(move -> !names(move)).toList();
+        boolean wasJudged = forcings.stream().anyMatch(forcing -> forcing.shard() == shard && forcing.isOrder());
         return new Milestones(shard, true, new Recovery(isOld ? Duty.OLD_MENDING : Duty.KEYS_AND_ACCOUNTS, true, sound),
-                Stream.concat(forcings.stream(), orders.stream().map(id -> new Forcing(shard, id))).distinct().toList(),
+                Stream.concat(forcings.stream(), orders.stream().map(id -> new Forcing(shard, id, true))).distinct()
+                        .toList(),
                 handovers, moves, isEnding,
-                new Older(committed.older.areAllHeld, older.forcedQuorums, older.forcedMicros, older.fences, unsure));
+                new Older(committed.older.areAllHeld || wasJudged, older.hadOldOrder, older.forcedQuorums,
+                        older.forcedMicros, older.fences, unsure));
     }
 
     /** Whether it knows which entry handed a move's slots over. */

@@ -19,7 +19,7 @@ public sealed interface Query {
     /** Whether the reply can be long, so that the query should have a frame to itself. */
     default boolean bulky() {
         return switch (this) {
-            case Homes _,Entries _,Records _,Anomalies _,ParkedNotices _,Referrals _,Claims _,Packed _,FormerHomes _,ImpliedClaims _,MilestonesOf _,RivalResults _ ->
+            case Homes _,Entries _,Records _,Anomalies _,ParkedNotices _,Referrals _,Claims _,Packed _,FormerHomes _,ImpliedClaims _,MilestonesOf _,RivalResults _,NextToDiscard _ ->
                 true;
             default -> false;
         };
@@ -199,6 +199,11 @@ public sealed interface Query {
     @Tag(181)
     @Since(6)
     record MilestonesOf() implements Query {}
+
+    /** Asks a target where its next {@link Command.Expect} should stop. It replies with a {@link Reply.More}. */
+    @Tag(182)
+    @Since(6)
+    record NextToDiscard(Move move) implements Query {}
 
     /** Whether this shard may have lost claims. */
     @Tag(90)

@@ -1,6 +1,7 @@
 package org.payledger.ledger.shard;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -47,9 +48,16 @@ final class Intakes {
         this.milestones = milestones;
     }
 
-    Reply expect(Move move) {
+    /** Replicas may differ in their expired rows, so only a read may count those, and a log entry is told where to stop. */
+    Reply nextToDiscard(Move move) {
+        byte[] from = of(move).discardFrom;
+        byte[] next = from.length == 0 ? from : LiveClaims.page(keys, from, move::covers).next();
+        return new Reply.More(next.length == 0 ? RowKeys.slot(move.to()) : next);
+    }
+
+    Reply expect(Move move, byte[] upTo) {
         Intake intake = of(move);
-        byte[] next = intake.discardFrom.length == 0 ? intake.discardFrom : discardSome(move, intake.discardFrom);
+        byte[] next = intake.discardFrom.length == 0 ? intake.discardFrom : discardSome(move, intake.discardFrom, upTo);
         if (next.length > 0) {
             save(move, new Intake(move, next, List.of()));
             return new Reply.More(next);
@@ -91,10 +99,12 @@ final class Intakes {
      * A claim that has a result here is true whatever was lost, and stays. Each store drops expired rows in its own time, so
      * those do not count towards the step.
      */
-    private byte[] discardSome(Move move, byte[] from) {
+    private byte[] discardSome(Move move, byte[] from, byte[] upTo) {
+        if (Arrays.compareUnsigned(upTo, from) <= 0) return from;
         int live = 0;
         for (byte[] next = from; next.length > 0;) {
-            Rows.Page<ClaimRow> page = keys.claims.page(next, key -> move.covers(RowKeys.slotOf(key)), CLAIMS_PER_STEP);
+            Rows.Page<ClaimRow> page = keys.claims.page(next,
+                    key -> move.covers(RowKeys.slotOf(key)) && Arrays.compareUnsigned(key, upTo) < 0, CLAIMS_PER_STEP);
             for (Rows.Row<ClaimRow> row : page.rows()) {
                 Claim claim = row.value().claim();
                 if (keys.forgotten(claim.time())) continue;
@@ -105,7 +115,7 @@ final class Intakes {
             }
             next = page.next();
         }
-        return RowKeys.FIRST;
+        return Arrays.compareUnsigned(upTo, RowKeys.slot(move.to())) < 0 ? upTo : RowKeys.FIRST;
     }
 
     private Intake of(Move move) {

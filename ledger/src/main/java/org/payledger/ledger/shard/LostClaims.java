@@ -1,6 +1,5 @@
 package org.payledger.ledger.shard;
 
-import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
@@ -13,7 +12,6 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
-import org.payledger.ledger.protocol.Forcing;
 import org.payledger.ledger.protocol.Mended;
 import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Milestones.Duty;
@@ -32,7 +30,8 @@ import org.payledger.ledger.store.Table;
 public final class LostClaims {
     private record Stored(int forcedQuorums, @Nullable Doubt doubt) {}
 
-    private record Due(Duty duty) {}
+    /** @param followsOldOrder whether an older release had forced the shard before this duty arose */
+    private record Due(Duty duty, boolean followsOldOrder) {}
 
     /** The register with the time of the earliest backup that the shard's rows were restored from. */
     private static final String RESTORED = "restored";
@@ -58,9 +57,9 @@ public final class LostClaims {
         this.territory = territory;
         this.fences = fences;
         this.registers = registers;
-        milestones = new MilestoneBook(store, header);
+        milestones = new MilestoneBook(territory.shard, store, header);
         dues = new Rows<>(store, Table.REGISTERS, Due.class);
-        due = Objects.requireNonNullElse(dues.get(RowKeys.DUTY), new Due(Duty.OLD_MENDING)).duty;
+        due = Objects.requireNonNullElse(dues.get(RowKeys.DUTY), new Due(Duty.OLD_MENDING, false)).duty;
         state = read(rows);
         mended = Mended.count(registers.get(Mended.REGISTER));
     }
@@ -126,12 +125,14 @@ public final class LostClaims {
     }
 
     Reply setRegister(Command.SetRegister command) {
-        if (command.name().equals(Mended.SOUND_REGISTER) && fences.barsFrame()) return fences.refusal();
+        boolean needsPassword = command.name().equals(Mended.SOUND_REGISTER)
+                || (command.name().equals(Mended.REGISTER) && header.follows(RuleVersion.V0_6));
+        if (needsPassword && fences.barsFrame()) return fences.refusal();
         Reply reply = registers.set(command);
         if (reply instanceof Reply.Value(Register set) && command.name().equals(Mended.REGISTER)) {
             boolean wasSound = isSound();
             mended = Mended.count(set);
-            if (wasSound && !isSound()) setDue(Duty.ACCOUNTS);
+            if (wasSound && !isSound()) setDue(new Due(Duty.ACCOUNTS, hadOldOrder()));
         }
         return reply;
     }
@@ -140,13 +141,18 @@ public final class LostClaims {
      * The count falls only in the log of a cluster that a release before 0.5.0 restored.
      *
      * @param dateMicros the leader's, which sets this lineage apart from that of a rival with the same count
+     * @param reachesVersion6 whether this is the first entry of that version, which names the earlier forced quorums
      */
-    void noteForcedQuorums(int count, long dateMicros) {
+    void noteForcedQuorums(int count, long dateMicros, boolean reachesVersion6) {
+        if (reachesVersion6 && wasForced()) {
+            setDue(new Due(Duty.OLD_MENDING, true));
+            milestones.force();
+        }
         awaitsRecord = count == state.forcedQuorums + 1;
         if (count > state.forcedQuorums) {
+            setDue(new Due(Duty.OLD_MENDING, hadOldOrder()));
             beginDoubt(count, Hashes.mix(dateMicros) + count);
-            setDue(Duty.OLD_MENDING);
-            milestones.note(List.of(new Forcing(territory.shard, milestones.entry())));
+            milestones.force();
         } else if (count < state.forcedQuorums) {
             save(new Stored(count, state.doubt));
         }
@@ -173,7 +179,7 @@ public final class LostClaims {
     /** Takes the record of an order that every shard has answered. A forced quorum that has none is an older release's. */
     Reply record(Command.Forced order) {
         if (awaitsRecord && header.follows(RuleVersion.V0_6) && order.recovery().duty() != Duty.OLD_MENDING) {
-            setDue(Duty.KEYS_AND_ACCOUNTS);
+            setDue(new Due(Duty.KEYS_AND_ACCOUNTS, Objects.requireNonNull(dues.get(RowKeys.DUTY)).followsOldOrder));
             registers.set(Mended.setSound(registers.get(Mended.SOUND_REGISTER), order.recovery().soundMicros()));
         }
         awaitsRecord = false;
@@ -197,13 +203,24 @@ public final class LostClaims {
     }
 
     Milestones.Older olderMilestones() {
-        return fences.testimony(state.forcedQuorums, state.doubt);
+        return fences.testimony(hadOldOrder(), state.forcedQuorums, state.doubt);
     }
 
-    private void setDue(Duty duty) {
+    /** A restore sets the count back. */
+    private boolean wasForced() {
+        return state.forcedQuorums > 0 || fences.wasForcedAfter(1);
+    }
+
+    private boolean hadOldOrder() {
+        if (!header.follows(RuleVersion.V0_6)) return wasForced();
+        Due last = dues.get(RowKeys.DUTY);
+        return last != null && (last.followsOldOrder || last.duty == Duty.OLD_MENDING);
+    }
+
+    private void setDue(Due next) {
         if (!header.follows(RuleVersion.V0_6)) return;
-        due = duty;
-        dues.put(RowKeys.DUTY, new Due(duty));
+        due = next.duty;
+        dues.put(RowKeys.DUTY, next);
     }
 
     int forcedQuorums() {

@@ -21,10 +21,12 @@ final class MilestoneBook {
     private final Rows<Handover> handovers;
     private final Rows<Move> ending;
     private final Header header;
+    private final int shard;
     private long entry;
     private boolean passedOne;
 
-    MilestoneBook(Store store, Header header) {
+    MilestoneBook(int shard, Store store, Header header) {
+        this.shard = shard;
         forcings = new Rows<>(store, Table.REGISTERS, Forcings.class);
         handovers = new Rows<>(store, Table.REGISTERS, Handover.class);
         ending = new Rows<>(store, Table.REGISTERS, Move.class);
@@ -46,7 +48,20 @@ final class MilestoneBook {
         return Objects.requireNonNullElse(forcings.get(RowKeys.FORCINGS), new Forcings(List.of())).all;
     }
 
+    /** The present entry is the first of cluster version 6 after a forced quorum. */
+    void force() {
+        add(List.of(new Forcing(shard, entry, false)));
+    }
+
+    /**
+     * A copy may answer under an order and never be forced, so the shard takes such orders for its own. It never takes an entry
+     * that it did not log, or a deposed leader could pass for a later survivor.
+     */
     Reply note(List<Forcing> told) {
+        return add(told.stream().filter(forcing -> forcing.shard() != shard || forcing.isOrder()).toList());
+    }
+
+    private Reply add(List<Forcing> told) {
         if (!header.follows(RuleVersion.V0_6)) return Reply.LATER;
         List<Forcing> known = forcings();
         List<Forcing> all = Stream.concat(known.stream(), told.stream()).distinct().toList();

@@ -49,7 +49,7 @@ final class Moves {
     private final LostClaims lost;
     private final MoveLog log;
     private final MilestoneBook milestones;
-    private final Intakes intakes;
+    final Intakes intakes;
     private final InheritedGaps inherited;
     private final PassedClaims passed;
     /** When this replica was last asked for claims. It is not replicated, and only decides when a janitor steps in. */
@@ -299,8 +299,8 @@ final class Moves {
         return new Reply.Parcels(parcels, page.next());
     }
 
-    Reply expect(Move move) {
-        return header.follows(RuleVersion.V0_6) ? intakes.expect(move) : Reply.LATER;
+    Reply expect(Command.Expect command) {
+        return header.follows(RuleVersion.V0_6) ? intakes.expect(command.move(), command.upTo()) : Reply.LATER;
     }
 
     Reply unpack(Command.Unpack command) {

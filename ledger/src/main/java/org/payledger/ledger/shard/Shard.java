@@ -172,10 +172,11 @@ public final class Shard {
         backfill.enter(version);
         backfillWait.enter(version, backfill.hasBegun());
         horizons.enter(version);
+        boolean reachesVersion6 = version.atLeast(RuleVersion.V0_6) && !header.follows(RuleVersion.V0_6);
         header.enter(version);
         lost.milestones.beginEntry(leaderClockMicros, stopwatch);
         boolean justForced = forcedQuorums > lost.forcedQuorums();
-        if (header.follows(RuleVersion.V0_3)) lost.noteForcedQuorums(forcedQuorums, leaderClockMicros);
+        if (header.follows(RuleVersion.V0_3)) lost.noteForcedQuorums(forcedQuorums, leaderClockMicros, reachesVersion6);
         fences.beginEntry();
         long time = leaps.timeOfEntry(leaderClockMicros, stopwatch);
         leaveFor(time);
@@ -456,14 +457,15 @@ public final class Shard {
                 yield fences.putUp(doubt);
             }
             case Command.Forced forced -> lost.record(forced);
-            case Command.NoteForcings note -> lost.milestones.note(note.forcings());
+            case Command.NoteForcings note ->
+                fences.barsFrame() ? fences.refusal() : lost.milestones.note(note.forcings());
             case Command.Pass pass -> fences.pass(pass);
             case Command.Restate restate -> keyed.restate(restate);
             case Command.Adopt adopt -> keyed.adopt(adopt);
             case Command.ResumeMove resume -> moves.resume(resume);
             case Command.BeginMove begin -> lost.inDoubt() || lost.holdsBack() ? lost.doubts() : moves.begin(begin);
             case Command.Pack(Move move, byte[] cursor) -> moves.sending(move, () -> moves.pack(move, cursor));
-            case Command.Expect(Move move) -> moves.receiving(move, () -> moves.expect(move));
+            case Command.Expect expect -> moves.receiving(expect.move(), () -> moves.expect(expect));
             case Command.Unpack unpack -> moves.receiving(unpack.move(), () -> moves.unpack(unpack));
             case Command.Accept accept -> moves.receiving(accept.move(), () -> moves.accept(accept));
             case Command.Own(Move move) -> moves.receiving(move, () -> moves.own(move));
@@ -523,6 +525,7 @@ public final class Shard {
             case Query.Claims(Move move, byte[] cursor) -> moves.claims(move, cursor);
             case Query.FormerHomes(Move move, byte[] cursor) -> moves.formerHomes(move, cursor);
             case Query.Packed(Move move, byte[] cursor) -> moves.during(move, () -> moves.packed(move, cursor));
+            case Query.NextToDiscard(Move move) -> moves.intakes.nextToDiscard(move);
             case Query.Leaving _ -> moves.unattended();
             case Query.Moves _ -> moveLog.history();
             case Query.MilestonesOf _ -> new Reply.Testimony(milestones());

@@ -64,7 +64,7 @@ final class ClaimRowTest {
     @Test
     void theResultOutlastsALaterClaimOfItsKey() {
         Move move = new Move(100, 101, 1, 0, nowMicros);
-        long attempt = ((Reply.Expected) write(new Command.Expect(move))).attempt();
+        long attempt = ((Reply.Expected) write(new Command.Expect(move, RowKeys.slot(move.to())))).attempt();
         write(new Command.Unpack(move,
                 List.of(new Parcel.OfClaim(KEY, new Claim(FINGERPRINT, 1, paid.time() + 1))),
                 new Consignment(attempt, 0, null)));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -24,6 +25,7 @@ import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Consignment;
 import org.payledger.ledger.protocol.Move;
+import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.RuleVersion;
 
@@ -74,7 +76,8 @@ abstract class ForcedLedger {
         world.await(gateway.moveSlots(slot, slot + 1, THIRD));
         Move back = ((Reply.Moving) world.send(THIRD, new Command.BeginMove(slot, slot + 1, LOSER))).move();
         var page = (Reply.Parcels) world.send(THIRD, new Command.Pack(back, new byte[0]));
-        Consignment first = world.send(LOSER, new Command.Expect(back)) instanceof Reply.Expected(long attempt)
+        byte[] all = ((Reply.More) world.ask(LOSER, new Query.NextToDiscard(back))).cursor();
+        Consignment first = world.send(LOSER, new Command.Expect(back, all)) instanceof Reply.Expected(long attempt)
                 ? new Consignment(attempt, 0, page.handover())
                 : null;
         loser.loseAllBut(surviving);
@@ -114,13 +117,22 @@ abstract class ForcedLedger {
         assertThat(world.await(gateway.findByKey(key("unused")))).isEmpty();
     }
 
-    /** This release takes a ledger of version 4 to the latest before it does anything. Release 0.4.0 may have begun to mend it. */
+    /** Ends the time of older releases, which may have begun to mend the ledger. */
+    void upgrade() {
+        raise(RuleVersion.LATEST, RuleVersion.LATEST);
+    }
+
+    /** This release takes a ledger of version 4 to the latest before it does anything. */
     void leaveVersion4() {
+        raise(RuleVersion.V0_5, RuleVersion.LATEST);
+    }
+
+    void raise(RuleVersion below, RuleVersion to) {
         for (int shard = 0; shard < world.shards.size(); shard++) {
             SimulatedShard old = world.shards.get(shard);
-            if (old.version.atLeast(RuleVersion.V0_5)) continue;
+            if (old.version.atLeast(below)) continue;
             if (old.wasForced()) world.send(shard, new Command.Tick());
-            old.version = RuleVersion.LATEST;
+            old.version = to;
             world.send(shard, new Command.Tick());
         }
     }
@@ -144,6 +156,16 @@ abstract class ForcedLedger {
             janitors.forEach(Janitor::run);
             world.pass(SECOND);
         }
+    }
+
+    /** The order for a copy of the first shard is declined. That for one with its whole log is then obeyed, and mended. */
+    void assertDeclined(SimulatedShard.Copy copy, String reason) {
+        SimulatedShard.Copy whole = loser.copy(loser.entries());
+        copy.takeOver();
+        assertThat(world.order(Map.of(LOSER, copy.committed)).orElse("obeyed")).contains(reason);
+        whole.takeOver();
+        loser.force();
+        mend();
     }
 
     void assertUnavailable(CompletableFuture<?> answer) {

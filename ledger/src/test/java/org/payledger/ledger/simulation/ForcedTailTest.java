@@ -94,12 +94,12 @@ final class ForcedTailTest extends ForcedLedger {
     void aSecondStepIsCutIfAnotherForcedQuorumHasSinceLostItsClaim() {
         int known = warmUpThePayersShard();
         applied(key, payment);
-        Runnable returnToTheDeposedLeader = payersShard.keepRival();
+        SimulatedShard.Copy deposed = payersShard.copy(payersShard.entries());
         payersShard.goBackTo(known);
         loser.goBackTo(surviving);
         force(Map.of(LOSER, surviving));
 
-        returnToTheDeposedLeader.run();
+        deposed.takeOver();
         force(Map.of(SURVIVOR, known));
         applied(key, payment);
         assertThat(balance(shop)).isEqualTo(200);
@@ -157,12 +157,12 @@ final class ForcedTailTest extends ForcedLedger {
         applied(key("first"), deposit);
         surviving = loser.entries();
         logOnDeposedLeader(world.map);
-        Runnable returnToTheDeposedLeader = loser.keepRival();
+        SimulatedShard.Copy deposed = loser.copy(loser.entries());
         loser.goBackTo(surviving);
         move(SlotMap.slotOf(shop), THIRD);
         world.await(world.newGateway().submit(key, deposit));
         letKeysExpire();
-        returnToTheDeposedLeader.run();
+        deposed.takeOver();
         assertDeclinedForAHandover(surviving);
     }
 
@@ -266,7 +266,7 @@ final class ForcedTailTest extends ForcedLedger {
     }
 
     private void letKeysExpire() {
-        world.pass(world.rules.keyLifeMicros() + SECOND);
+        world.age(world.rules.keyLifeMicros() + SECOND);
         mend();
     }
 

@@ -37,7 +37,7 @@ final class GuessedTagTest extends ForcedLedger {
 
     @Test
     void aRefundThatARivalMadeAgainIsReplayed() {
-        assertRefundedOnce(RuleVersion.LATEST, false, false);
+        assertRefundedOnce(RuleVersion.V0_5, false, false);
     }
 
     @ParameterizedTest
@@ -145,7 +145,7 @@ final class GuessedTagTest extends ForcedLedger {
     }
 
     private void assertRenewedKeyIsReplayed(Kind kind, boolean isGuessed) {
-        open(RuleVersion.LATEST);
+        open(RuleVersion.V0_5);
         Order order = prepare(kind);
         TransactionId made = inTwoSteps(order);
         int unexecuted = loser.entries() - 1;
@@ -160,6 +160,7 @@ final class GuessedTagTest extends ForcedLedger {
         assertThat(applied(tagged, order)).isNotEqualTo(made);
         move(SlotMap.slotOf(basket), LOSER);
         forceTheRival.run();
+        upgrade();
         mend();
         mend();
         assertThat(applied(tagged, order)).isEqualTo(made);
@@ -188,7 +189,7 @@ final class GuessedTagTest extends ForcedLedger {
         String plain = plainKey("transfer");
         Order transfer = new Order.Transfer(cy, payee, 100, USD, Metadata.NONE);
         applied(plain, transfer);
-        world.follow(RuleVersion.LATEST);
+        world.follow(RuleVersion.V0_5);
         if (bringsAGuess) world.shards.get(THIRD).force();
         mend();
         move(SlotMap.slotOf(payee), LOSER);
@@ -197,6 +198,7 @@ final class GuessedTagTest extends ForcedLedger {
         world.shards.get(SURVIVOR).loseAllBut(unclaimed);
         mend();
         forceTheRival.run();
+        upgrade();
         mend();
         mend();
         applied(plain, transfer);
@@ -244,7 +246,7 @@ final class GuessedTagTest extends ForcedLedger {
     private void assertRefundedOnce(RuleVersion ofThePayment, boolean isInTheTail, boolean losesTheClaim) {
         open(ofThePayment);
         Order refund = prepare(Kind.REFUND);
-        world.follow(RuleVersion.LATEST);
+        world.follow(RuleVersion.V0_5);
         world.pass(SECOND);
         long committed = world.await(gateway.tick(LOSER));
         world.pass(SECOND);
@@ -258,6 +260,7 @@ final class GuessedTagTest extends ForcedLedger {
         mend();
         if (!losesTheClaim) applied(plain, refund);
         forceTheRival.run();
+        upgrade();
         List<Janitor> janitors = new ArrayList<>(janitors());
         if (isInTheTail) {
             janitors.set(LOSER, new Janitor(gateway, LOSER));

@@ -1,32 +1,25 @@
 package org.payledger.ledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.payledger.ledger.gateway.AccountView;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.Janitor;
-import org.payledger.ledger.gateway.Pause;
-import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Cause;
-import org.payledger.ledger.model.Fact;
-import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
@@ -34,14 +27,13 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Transaction;
-import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.RuleVersion;
 
-/** One seed's trade, losses and mendings, and the checks of what they leave. */
-final class LossStory {
+/** One seed's ledger, whose shards lose the ends of their logs, and the checks of what the mendings leave. */
+abstract class LossStory {
     static final long SECOND = 1_000_000;
     static final long DAY = 86_400 * SECOND;
     static final int SLOTS_PER_MOVE = SlotMap.SLOTS / 8;
@@ -49,122 +41,28 @@ final class LossStory {
 
     final World world;
     final int shards;
-    final boolean moving;
-    /** Whether moves are frequent and overlap, and more shards lose more. */
-    final boolean restless;
     final SplittableRandom random;
     final List<Recorded> payments = new ArrayList<>();
     final Map<String, Order> sent = new LinkedHashMap<>();
-    /** The accounts that were opened after the latest loss. */
-    final List<AccountDefinition> opened = new ArrayList<>();
+    /** What else was sent under some of those keys. */
+    final Map<String, Order> otherBodies = new TreeMap<>();
     World.Node node;
     Gateway gateway;
     List<Janitor> janitors;
-    int moves;
-    boolean deposing;
-    boolean checkingTails;
-    boolean clocksAhead;
-    boolean restoring;
-    boolean pausing;
-    boolean oldMoves;
+    /** Whether some requests are refunds, and some keys have a tag, which may be none of their accounts. */
     boolean refunding;
 
-    LossStory(long seed, boolean restless) {
-        this.restless = restless;
-        shards = restless ? 4 : 3;
-        world = new World(seed, new LedgerRules(seed, DAY, DAY, DAY, SECOND), shards, 0);
-        moving = restless || seed % 2 == 1;
+    LossStory(World world) {
+        this.world = world;
+        shards = world.shards.size();
         random = world.random;
         startNode();
     }
 
-    private void startNode() {
+    final void startNode() {
         node = world.new Node();
         gateway = node.gateway;
         janitors = IntStream.range(0, shards).mapToObj(shard -> new Janitor(gateway, shard)).toList();
-    }
-
-    LossStory withDeposedLeaders() {
-        deposing = true;
-        return this;
-    }
-
-    /** Each survivor is unsure of its last few entries, and asks the other shards about them. */
-    LossStory withCheckedTails() {
-        checkingTails = true;
-        return this;
-    }
-
-    /** Only the paused node hears of that before the loss. */
-    LossStory withClocksAhead() {
-        clocksAhead = true;
-        return this;
-    }
-
-    LossStory withRestores() {
-        restoring = true;
-        return this;
-    }
-
-    LossStory atVersion4() {
-
-        world.follow(RuleVersion.V0_4);
-        return this;
-    }
-
-    LossStory withPausedNode() {
-        pausing = true;
-        return this;
-    }
-
-    /** Some requests are refunds, and some keys have a tag, which may be none of their accounts. */
-    LossStory withRefundsAndTags() {
-        refunding = true;
-        return this;
-    }
-
-    LossStory withOldMoves() {
-        oldMoves = true;
-        world.follow(RuleVersion.V0_3);
-        return this;
-    }
-
-    void run() {
-        openAccounts();
-        if (oldMoves) moveAndUpgrade();
-        for (int forced = 1; forced <= 2; forced++) {
-            trade(30);
-            if (moving && random.nextBoolean()) {
-                // The loss comes in the middle of this one, whose driver goes on.
-                startMove();
-                world.pass(random.nextLong(15_000));
-            }
-            int[] losers = losers();
-            PausingPort paused = pausing ? pauseBusyNode(losers) : null;
-            lose(losers, forced == 1);
-            if (restless && random.nextInt(3) == 0) {
-                // Another loss comes in the middle of the mending.
-                janitors.forEach(Janitor::run);
-                world.pass(random.nextLong(80_000));
-                lose(losers(), forced == 1);
-            }
-            race();
-            if (restoring) restore();
-            sweep(moving ? 12 : 4);
-            if (oldMoves && refusesStrandedSlots()) return;
-            if (paused != null) wake(paused);
-            trade(5);
-            sweep(3);
-            check();
-        }
-        checkKeys();
-        world.follow(RuleVersion.LATEST);
-        openAccounts();
-        sweep(3);
-        check();
-        assertThat(transactions().filter(made -> made.cause() instanceof Cause.Opening)
-                .map(opening -> opening.entries().getLast().account())).doesNotHaveDuplicates()
-                .containsAll(BusyLedger.CUSTOMERS);
     }
 
     /** An account whose creation was lost is opened again, even if it has come back with its other entries. */
@@ -176,64 +74,68 @@ final class LossStory {
                         .isInstanceOf(Outcome.Applied.class));
     }
 
-    /** All is sent again after one loss, and then the replicas that lacked nothing before it are forced after all. */
-    void runWithRivals() {
-        openAccounts();
-        trade(30);
-        int[] losers = losers();
-        List<Runnable> rivals = IntStream.of(losers).mapToObj(shard -> world.shards.get(shard).keepRival()).toList();
-        for (Runnable loss : List.<Runnable>of(() -> lose(losers, true), () -> rivals.forEach(Runnable::run))) {
-            loss.run();
-            janitors = IntStream.range(0, shards).mapToObj(shard -> new Janitor(gateway, shard)).toList();
-            race();
-            sweep(6);
-            openAccounts();
-            checkKeys();
-            trade(10);
-            sweep(3);
-            check();
+    /** The backup is taken at any point of the mending, and nothing of the old cluster outlives it. */
+    void restore(RuleVersion by) {
+        for (int rounds = random.nextInt(3); rounds > 0; rounds--) {
+            janitors.forEach(Janitor::run);
+            world.pass(random.nextLong(60_000));
+        }
+        // A backup first writes to every shard, for its time.
+        IntStream.range(0, shards).forEach(shard -> world.send(shard, new Command.Tick()));
+        node.crashed = true;
+        world.pass(SECOND);
+        world.shards.forEach(SimulatedShard::restore);
+        world.follow(by);
+        startNode();
+    }
+
+    void sweep(int rounds) {
+        for (int round = 0; round < rounds; round++) {
+            IntStream.range(0, shards).forEach(shard -> world.shards.get(shard).inform(janitors.get(shard)));
+            janitors.forEach(Janitor::run);
+            world.pass(SECOND);
         }
     }
 
-    void moveAndUpgrade() {
-        for (int i = random.nextInt(1, 4); i > 0; i--) {
-            for (int paid = 0; paid < 12; paid++) {
-                submit(new Order.Payment(pick(BusyLedger.CUSTOMERS), pick(BusyLedger.MERCHANTS), 9, 3, USD,
-                        label()));
-            }
-            int first = random.nextInt(8) * SLOTS_PER_MOVE;
-            OldMover.move(world, first, first + SLOTS_PER_MOVE, random.nextInt(shards));
+    void check() {
+        for (int slot = 0; slot < SlotMap.SLOTS; slot += SLOTS_PER_MOVE / 2) {
+            assertThat(ownersOf(slot)).as("the owners of slot " + slot).isOne();
         }
-        world.follow(RuleVersion.LATEST);
+        Map<String, Long> balances = balances();
+        balances.forEach((id, balance) -> assertThat(account(id).balance().longValueExact()).as(id)
+                .isEqualTo(balance));
+        balances.keySet().stream().filter(id -> !id.contains(":"))
+                .forEach(id -> assertThat(account(id).owed().longValueExact()).as("the debt of " + id)
+                        .isEqualTo(-balances.getOrDefault("owed:" + id, 0L)));
+        balances.keySet().stream().filter(id -> !id.startsWith("funding:") && !id.startsWith("owed:"))
+                .forEach(id -> {
+                    assertThat(balances.get(id)).as(id).isGreaterThanOrEqualTo(-account(id).definition().creditLimit());
+                    long available = account(id).available().longValueExact();
+                    assertThat(payOut(id, Math.max(1, available + 1))).as(id).isInstanceOf(Outcome.Refused.class);
+                    if (available > 0 && !BusyLedger.CUSTOMERS.contains(id)) {
+                        assertThat(payOut(id, available)).as(id).isInstanceOf(Outcome.Applied.class);
+                    }
+                });
     }
 
-    /** Slots whose owner cannot be found must be named, and nothing may be answered for those that have none. */
-    boolean refusesStrandedSlots() {
-        sweep(8);
-        List<Integer> stranded = IntStream.range(0, SlotMap.SLOTS).filter(
-                slot -> slot % (SLOTS_PER_MOVE / 8) == 0 || world.genesis.endOfRange(Math.max(0, slot - 1)) == slot)
-                .filter(slot -> IntStream.range(0, shards).anyMatch(shard -> !leadsToOwner(shard, slot))).boxed()
-                .toList();
-        boolean named = isListed("STRANDED_SLOTS");
-        assertThat(named).as("named " + stranded).isEqualTo(!stranded.isEmpty());
-        assertThat(IntStream.range(0, 16).mapToLong(i -> ownersOf(i * SLOTS_PER_MOVE / 2))).doesNotContain(2L, 3L);
-        for (String id : BusyLedger.MERCHANTS) {
-            if (ownersOf(SlotMap.slotOf(id)) > 0) continue;
-            assertThatThrownBy(() -> account(id)).isInstanceOf(Unavailable.class);
-        }
-        if (named) checkWhatIsAnswered();
-        return named;
+    /** Once every request has been sent again, each payment and transfer is the result of a key of its own. */
+    void checkKeys() {
+        Set<Recorded> results = new HashSet<>();
+        sent.forEach((key, order) -> {
+            List<Recorded> made = Stream.concat(Stream.of(order), Stream.ofNullable(otherBodies.get(key)))
+                    .map(body -> world.await(gateway.submit(key, body))).filter(Outcome.Applied.class::isInstance)
+                    .map(applied -> ((Outcome.Applied<Recorded>) applied).value()).toList();
+            assertThat(made).as(key).hasSizeLessThan(2);
+            results.addAll(made);
+        });
+        assertThat(transactions().filter(LossStory::isKeyed).map(Transaction::cause))
+                .containsExactlyInAnyOrderElementsOf(results.stream().map(Recorded::cause).toList());
     }
 
-    /** A request may be refused for good, but no balance is wrong and no key pays twice. */
-    void checkWhatIsAnswered() {
-        balances().forEach((id, balance) -> unlessUnavailable(gateway.account(id))
-                .ifPresent(
-                        read -> assertThat(read.orElseThrow().balance().longValueExact()).as(id).isEqualTo(balance)));
-        sent.forEach((key, order) -> unlessUnavailable(gateway.submit(key, order)));
-        assertThat(transactions().filter(LossStory::isKeyed).map(made -> made.cause() instanceof Cause.Payment payment
-                ? payment.metadata()
-                : ((Cause.Transfer) made.cause()).metadata())).doesNotHaveDuplicates();
+    void checkOpenings(List<String> others) {
+        assertThat(transactions().filter(made -> made.cause() instanceof Cause.Opening)
+                .map(opening -> opening.entries().getLast().account())).doesNotHaveDuplicates()
+                .containsAll(Stream.concat(BusyLedger.CUSTOMERS.stream(), others.stream()).toList());
     }
 
     Stream<Transaction> transactions() {
@@ -250,211 +152,13 @@ final class LossStory {
 
     static boolean isKeyed(Transaction made) {
         return made.cause() instanceof Cause.Payment || made.cause() instanceof Cause.Transfer
-                || made.cause() instanceof Cause.Refund;
-    }
-
-    /** Sets the next order apart from all others. */
-    Metadata label() {
-        return new Metadata(List.of(new Metadata.Label("order", "" + sent.size())));
-    }
-
-    <T> Optional<T> unlessUnavailable(CompletableFuture<T> answer) {
-        try {
-            return Optional.of(world.await(answer));
-        } catch (Unavailable _) {
-            return Optional.empty();
-        }
+                || made.cause() instanceof Cause.Refund || made.cause() instanceof Cause.Legs
+                || made.cause() instanceof Cause.Hold;
     }
 
     boolean isListed(String text) {
         return IntStream.range(0, shards).anyMatch(shard -> world
                 .ask(shard, new Query.Anomalies(true, Anomaly.Rank.BEFORE_ALL, 1000)).toString().contains(text));
-    }
-
-    /** The backup is taken at any point of the mending, and nothing of the old cluster outlives it. */
-    void restore() {
-        for (int rounds = random.nextInt(3); rounds > 0; rounds--) {
-            janitors.forEach(Janitor::run);
-            world.pass(random.nextLong(60_000));
-        }
-        // A backup first writes to every shard, for its time.
-        IntStream.range(0, shards).forEach(shard -> world.send(shard, new Command.Tick()));
-        node.crashed = true;
-        world.pass(SECOND);
-        world.shards.forEach(SimulatedShard::restore);
-        startNode();
-    }
-
-    /** The node stops with openings, grants, yields and steps of retirements in hand. */
-    PausingPort pauseBusyNode(int[] losers) {
-        PausingPort port = new PausingPort(world);
-        Gateway busy = new Gateway(port, world.rules, world::map);
-        if (random.nextBoolean()) world.pass(2 * SECOND);
-        for (int shard = 0; shard < shards; shard++) {
-            world.scheduler.after(random.nextLong(12_000), new Janitor(busy, shard)::run);
-        }
-        for (int i = 0; i < 8; i++) {
-            String merchant = pick(BusyLedger.MERCHANTS);
-            long amount = random.nextLong(4, 60);
-            Order order = random.nextInt(3) == 0
-                    ? new Order.Transfer(merchant, "funding:USD", amount, USD, label())
-                    : new Order.Payment(pick(BusyLedger.CUSTOMERS), merchant, amount, 3, USD, label());
-            String key = remember(order);
-            Fact dispute = new Fact(Fact.Type.DISPUTE_LOST, "paused", amount);
-            world.scheduler.after(random.nextLong(12_000), () -> {
-                busy.submit(key, order);
-                if (!payments.isEmpty()) busy.notify(pick(payments).id(), dispute);
-            });
-        }
-        world.pass(random.nextLong(8_000, 20_000));
-        port.pause();
-        if (clocksAhead) {
-            IntStream.of(losers).forEach(shard -> world.setDate(shard, 3600 * SECOND));
-            world.pass(3000);
-            IntStream.of(losers).forEach(shard -> world.setDate(shard, 0));
-        }
-        return port;
-    }
-
-    /** The accounts may have moved again by then. */
-    void wake(PausingPort port) {
-        if (moving && random.nextBoolean()) move();
-        port.resume();
-        world.pass(SECOND);
-    }
-
-    int[] losers() {
-        return random.ints(random.nextInt(1, shards), 0, shards).toArray();
-    }
-
-    void lose(int[] losers, boolean deep) {
-        opened.clear();
-        Map<Integer, Integer> committed = new TreeMap<>();
-        for (int shard : losers) {
-            SimulatedShard loser = world.shards.get(shard);
-            int kept = Math.max(loser.restoredEntries(),
-                    random.nextInt(deep ? 0 : loser.entries() * 3 / 4, loser.entries() + 1));
-            if (deposing) loser.deposeAfter(kept, random.nextLong(-SECOND / 10, SECOND), _ -> random.nextInt(4) > 0);
-            else
-                loser.loseAllBut(kept);
-            committed.merge(shard, kept, Math::min);
-            loser.version = RuleVersion.LATEST;
-        }
-        if (checkingTails) order(committed);
-        committed.keySet().forEach(shard -> world.shards.get(shard).inform(janitors.get(shard)));
-        world.scheduler.after(SECOND / 2, () -> world.follow(RuleVersion.LATEST));
-    }
-
-    /** A committed entry must be kept. An order that is declined is obeyed as an older release would. */
-    void order(Map<Integer, Integer> committed) {
-        Map<Integer, Integer> known = new TreeMap<>();
-        committed.forEach((shard, entries) -> known.put(shard, Math.max(0, entries - random.nextInt(12))));
-        world.order(known);
-        committed.forEach((shard, entries) -> {
-            world.setReachable(shard, true);
-            assertThat(world.shards.get(shard).entries()).isGreaterThanOrEqualTo(entries);
-        });
-    }
-
-    void trade(int steps) {
-        for (int i = 0; i < steps; i++) {
-            String merchant = pick(BusyLedger.MERCHANTS);
-            long amount = random.nextLong(4, 60);
-            int kind = random.nextInt(10);
-            if (restless ? i % 4 == 3 : moving && i % 10 == 9) {
-                move();
-            } else if (kind == 0) {
-                sweep(2);
-            } else if (kind < 3) {
-                payOut(merchant, amount);
-            } else if (kind < 5 && !payments.isEmpty()) {
-                // A payment that was lost takes no fact until it has been sent again.
-                TransactionId id = pick(payments).id();
-                if (world.await(gateway.find(id)).isEmpty()) continue;
-                if (refunding) submit(new Order.Refund(id, "", 1, label()));
-                else
-                    world.await(gateway.notify(id, new Fact(Fact.Type.DISPUTE_LOST, "d", amount)));
-            } else if (submit(new Order.Payment(pick(BusyLedger.CUSTOMERS), merchant, amount, 3, USD,
-                    label())) instanceof Outcome.Applied<Recorded> paid) {
-                payments.add(paid.value());
-            }
-        }
-    }
-
-    void move() {
-        world.await(startMove());
-    }
-
-    /** Unless the story is restless, each slot moves once, as when a cluster grows. */
-    CompletableFuture<Pause> startMove() {
-        int first = restless ? random.nextInt(8) : moves++ % 8;
-        int end = restless ? random.nextInt(first + 1, 9) : first + 1;
-        return gateway.moveSlots(first * SLOTS_PER_MOVE, end * SLOTS_PER_MOVE, random.nextInt(shards));
-    }
-
-    /** Requests before and during the mending may be refused as retryable, but must do no lasting harm. */
-    void race() {
-        for (int i = random.nextInt(12); i > 0; i--) {
-            String merchant = pick(BusyLedger.MERCHANTS);
-            Order order = random.nextBoolean()
-                    ? new Order.Transfer(merchant, "funding:USD", random.nextLong(1, 60), USD, label())
-                    : new Order.Payment(pick(BusyLedger.CUSTOMERS), merchant, 9, 3, USD, label());
-            Fact fact = new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 5);
-            String key = remember(order);
-            world.scheduler.after(random.nextLong(30_000), () -> {
-                gateway.submit(key, order);
-                if (!payments.isEmpty()) gateway.notify(pick(payments).id(), fact);
-            });
-        }
-        for (int i = 0; restless && i < 4; i++) {
-            AccountDefinition late = new AccountDefinition("late-" + random.nextInt(), AccountKind.CUSTOMER, USD, 0,
-                    7);
-            gateway.createAccount(late).thenRun(() -> opened.add(late));
-        }
-        world.pass(random.nextLong(20_000));
-    }
-
-    void check() {
-        for (int slot = 0; slot < SlotMap.SLOTS; slot += SLOTS_PER_MOVE / 2) {
-            assertThat(ownersOf(slot)).as("the owners of slot " + slot).isOne();
-        }
-        opened.forEach(late -> assertThat(account(late.id()).available().longValueExact()).isEqualTo(7));
-        Map<String, Long> balances = balances();
-        balances.forEach((id, balance) -> assertThat(account(id).balance().longValueExact()).as(id)
-                .isEqualTo(balance));
-        balances.keySet().stream().filter(id -> !id.contains(":"))
-                .forEach(id -> assertThat(account(id).owed().longValueExact()).as("the debt of " + id)
-                        .isEqualTo(-balances.getOrDefault("owed:" + id, 0L)));
-        balances.keySet().stream().filter(id -> !id.startsWith("funding:") && !id.startsWith("owed:"))
-                .forEach(id -> {
-                    assertThat(account(id).balance().signum()).as(id).isNotNegative();
-                    long available = account(id).available().longValueExact();
-                    assertThat(payOut(id, Math.max(1, available + 1))).as(id).isInstanceOf(Outcome.Refused.class);
-                    if (available > 0 && !BusyLedger.CUSTOMERS.contains(id)) {
-                        assertThat(payOut(id, available)).as(id).isInstanceOf(Outcome.Applied.class);
-                    }
-                });
-    }
-
-    /** Once every request has been sent again, each payment and transfer is the result of a key of its own. */
-    void checkKeys() {
-        Set<Recorded> results = new HashSet<>();
-        sent.forEach((key, order) -> {
-            if (world.await(gateway.submit(key, order)) instanceof Outcome.Applied<Recorded> applied) {
-                results.add(applied.value());
-            }
-        });
-        assertThat(results).hasSize((int) transactions().filter(LossStory::isKeyed).count());
-    }
-
-    boolean leadsToOwner(int shard, int slot) {
-        int at = shard;
-        for (int hops = 0; hops < shards; hops++) {
-            if (!(world.ask(at, new Query.Homes(slot, "", slot + 1, 0, 1)) instanceof Reply.Moved moved))
-                return true;
-            at = moved.shard();
-        }
-        return false;
     }
 
     long ownersOf(int slot) {
@@ -483,12 +187,9 @@ final class LossStory {
         return key;
     }
 
-    void sweep(int rounds) {
-        for (int round = 0; round < rounds; round++) {
-            IntStream.range(0, shards).forEach(shard -> world.shards.get(shard).inform(janitors.get(shard)));
-            janitors.forEach(Janitor::run);
-            world.pass(SECOND);
-        }
+    /** Sets the next order apart from all others. */
+    Metadata label() {
+        return new Metadata(List.of(new Metadata.Label("order", "" + sent.size())));
     }
 
     <T> T pick(List<T> from) {

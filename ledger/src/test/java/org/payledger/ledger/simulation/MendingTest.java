@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.gateway.Delivery;
 import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
@@ -29,7 +28,7 @@ import org.payledger.ledger.shard.RuleVersion;
 /** One shard is forced in a way that misleads a clock or a count. */
 final class MendingTest extends ForcedLedger {
     @ParameterizedTest
-    @EnumSource(names = {"V0_4", "V0_5"})
+    @EnumSource(names = {"V0_4", "V0_5", "V0_6"})
     void aDeposedLeadersLastTickHidesNoClaim(RuleVersion version) {
         open(version);
         TransactionId paid = applied(key, payment);
@@ -68,7 +67,7 @@ final class MendingTest extends ForcedLedger {
 
     @Test
     void aLeaderThatKnowsOfNoCommittedTimeSearchesAllOfHistory() {
-        open(RuleVersion.LATEST);
+        open(RuleVersion.V0_5);
         TransactionId paid = applied(key, payment);
         loser.deposeAfter(surviving, SECOND, _ -> false);
         Janitor janitor = new Janitor(gateway, LOSER);
@@ -90,7 +89,7 @@ final class MendingTest extends ForcedLedger {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"V0_4", "V0_5"})
+    @EnumSource(names = {"V0_4", "V0_5", "V0_6"})
     void slotsThatADeposedLeaderHandedOverLeaveWithTheClaimsThatTheOthersMade(RuleVersion version) {
         open(version);
         Move move = ((Reply.Moving) world.send(LOSER, new Command.BeginMove(slot(), slot() + 1, THIRD))).move();
@@ -110,7 +109,7 @@ final class MendingTest extends ForcedLedger {
 
     @Test
     void aHeldBackPageOfALostMoveReplacesNoHome() {
-        holdBackAPageOfAMove(RuleVersion.LATEST);
+        holdBackAPageOfAMove(RuleVersion.V0_5);
     }
 
     @Test
@@ -125,7 +124,7 @@ final class MendingTest extends ForcedLedger {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"V0_4", "V0_5"})
+    @EnumSource(names = {"V0_4", "V0_5", "V0_6"})
     void aRefundThatNamedALostIdIsReplayed(RuleVersion version) {
         open(version);
         TransactionId lost = payAgainAfterARestore();
@@ -157,7 +156,7 @@ final class MendingTest extends ForcedLedger {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"V0_4", "V0_5"})
+    @EnumSource(names = {"V0_4", "V0_5", "V0_6"})
     void aHomeShowsNoBalanceUntilItHasBeenMended(RuleVersion version) {
         open(version);
         applied(key, payment);
@@ -174,7 +173,7 @@ final class MendingTest extends ForcedLedger {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"V0_4", "V0_5"})
+    @EnumSource(names = {"V0_4", "V0_5", "V0_6"})
     void aHomeThatMovesBeforeItIsMendedShowsNoBalanceEither(RuleVersion version) {
         open(version);
         int slot = SlotMap.slotOf(shop);
@@ -211,7 +210,7 @@ final class MendingTest extends ForcedLedger {
 
     @Test
     void anAccountThatMovedBeforeItsOpeningWasLostCanBeOpenedAgain() {
-        open(RuleVersion.LATEST);
+        open(RuleVersion.V0_5);
         var kept = new AccountDefinition(account("cy", LOSER), AccountKind.CUSTOMER, USD, 30, 0);
         world.await(gateway.createAccount(kept));
         surviving = loser.entries();
@@ -236,7 +235,7 @@ final class MendingTest extends ForcedLedger {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void andOnceMoreIfThatOpeningIsLostToo(boolean isLost) {
-        open(RuleVersion.LATEST);
+        open(RuleVersion.V0_5);
         world.await(gateway.createAccount(bob));
         applied(key, new Order.Transfer(ann, bob.id(), 7, USD, Metadata.NONE));
         loser.loseAllBut(surviving);
@@ -247,17 +246,15 @@ final class MendingTest extends ForcedLedger {
         surviving = isLost ? known : loser.entries();
         move(SlotMap.slotOf(bob.id()), THIRD);
         loser.loseAllBut(surviving);
-        world.checkTail(LOSER, known);
         // With no committed time known, an opening that survives is looked for too.
         mendWithNoCommittedTime(2);
         assertThat(world.await(gateway.createAccount(bob))).isEqualTo(new Outcome.Applied<>(bob, !isLost));
         assertThat(balance(bob.id())).isEqualTo(58);
     }
 
-    /** The account is then older than all that its home has lost. */
+    /** No opening is lost, so its new home has no mending to lose. */
     @Test
-    @ExpectedToFail(value = "the walk looks only at accounts of the lost time", withExceptions = AssertionError.class)
-    void orIfItsNewHomeThenLosesThatMending() {
+    void aCopyThatLacksTheOpeningOfAMovedAccountIsDeclined() {
         open(RuleVersion.LATEST);
         world.await(gateway.createAccount(bob));
         move(SlotMap.slotOf(bob.id()), THIRD);
@@ -265,11 +262,10 @@ final class MendingTest extends ForcedLedger {
                 new Order.Transfer(ann, bob.id(), 7, USD, Metadata.NONE)));
         mend();
         int unmended = world.shards.get(THIRD).entries();
-        loser.loseAllBut(surviving);
-        mend();
+        assertDeclined(loser.copy(surviving), "lacks the handover");
         world.shards.get(THIRD).loseAllBut(unmended);
         mend();
-        assertThat(world.await(gateway.createAccount(bob))).isEqualTo(new Outcome.Applied<>(bob, false));
+        assertThat(world.await(gateway.createAccount(bob))).isEqualTo(new Outcome.Applied<>(bob, true));
         assertThat(balance(bob.id())).isEqualTo(57);
     }
 
@@ -310,7 +306,7 @@ final class MendingTest extends ForcedLedger {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"V0_4", "V0_5"})
+    @EnumSource(names = {"V0_4", "V0_5", "V0_6"})
     void aPayoutIsNotRefusedForLackOfWhatTheHomeHasForgotten(RuleVersion version) {
         open(version);
         applied(key, payment);
@@ -324,7 +320,7 @@ final class MendingTest extends ForcedLedger {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"V0_4", "V0_5"})
+    @EnumSource(names = {"V0_4", "V0_5", "V0_6"})
     void aRestoredLedgerFinishesTheMending(RuleVersion version) {
         open(version);
         applied(key, payment);
@@ -337,14 +333,15 @@ final class MendingTest extends ForcedLedger {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"V0_4", "V0_5"})
+    @EnumSource(names = {"V0_4", "V0_5", "V0_6"})
     void aRestoredLedgerMovesSlotsAndMendsItsOwnFirstLoss(RuleVersion version) {
         open(version);
         loser.loseAllBut(surviving);
         mend();
         restore();
-        surviving = loser.entries();
+        world.endBackfills();
         world.await(gateway.moveSlots(0, 1, THIRD));
+        surviving = loser.entries();
         TransactionId paid = applied(key, payment);
         loser.loseAllBut(surviving);
         mend();

@@ -13,7 +13,7 @@ import org.payledger.ledger.shard.RuleVersion;
 final class ReturningHomeTest extends ForcedLedger {
     @Test
     void itCanBeOpenedAgainThoughItsOnlyOtherPartIsLostToo() {
-        open(RuleVersion.LATEST);
+        open(RuleVersion.V0_5);
         var bob = new AccountDefinition(account("bob", LOSER), AccountKind.CUSTOMER, USD, 50, 0);
         world.await(gateway.createAccount(bob));
         SimulatedShard third = world.shards.get(THIRD);

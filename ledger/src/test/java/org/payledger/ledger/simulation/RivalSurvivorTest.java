@@ -5,273 +5,68 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.payledger.ledger.gateway.Janitor;
-import org.payledger.ledger.model.AccountDefinition;
-import org.payledger.ledger.model.AccountKind;
-import org.payledger.ledger.model.Hashes;
-import org.payledger.ledger.model.KeyHash;
-import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
-import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
-import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.shard.RuleVersion;
 
-/** A survivor that lacks a deposit is forced, and the deposit is sent again. Then that one is lost too, and one that has it is forced. */
+/** A survivor is forced and serves. Then it is lost too, and a copy turns up that has what it lacked. */
 final class RivalSurvivorTest extends ForcedLedger {
-    private final String foreignKey = name("order",
-            text -> world.genesis.shardOf(KeyHash.of(Hashes.sha256(), text).slot()) == SURVIVOR);
+    private static final String REASON = "lacks an earlier forced quorum";
 
     @Test
-    void aKeyThatWasRenewedLeadsToItsFirstResultAgain() {
-        TransactionId paid = loseTwice(RuleVersion.LATEST);
-        mend();
-        assertPaidOnce(paid);
-    }
-
-    @Test
-    void alsoIfAFurtherLossTakesThatMending() {
-        TransactionId paid = loseTwice(RuleVersion.LATEST);
-        int unmended = loser.entries();
-        world.send(LOSER, new Command.Tick());
-        mend();
-        loser.loseAllBut(unmended + 1);
-        mend();
-        assertPaidOnce(paid);
-    }
-
-    @Test
-    void aRefundWithNoIdStillReplaysIfItsKeysShardThenLosesThatClaim() {
-        open(RuleVersion.LATEST);
-        world.await(gateway.createAccount(bob));
-        TransactionId paid = applied(key, new Order.Payment(bob.id(), shop, 50, 0, USD, Metadata.NONE));
-        surviving = loser.entries();
-        Order refund = new Order.Refund(paid, "", 20, Metadata.NONE);
-        TransactionId refunded = applied(foreignKey, refund);
-        Runnable forceTheRival = loseAndMend();
-        applied(foreignKey, refund);
-        int unmended = world.shards.get(SURVIVOR).entries();
-        forceTheRival.run();
-        mend();
-        world.shards.get(SURVIVOR).loseAllBut(unmended);
-        mend();
-        assertThat(applied(foreignKey, refund)).isEqualTo(refunded);
-        assertThat(balance(shop)).isEqualTo(30);
-    }
-
-    @Test
-    void aKeyOfVersion4ThatWasRenewedLeadsToItsFirstResultAgain() {
-        TransactionId paid = loseTwice(RuleVersion.V0_4);
-        mend();
-        assertPaidOnce(paid);
-    }
-
-    /** The key's shard loses the rival's fence, and takes the renewed claim back from the rival's result. */
-    @Test
-    void alsoIfTheKeysShardHasBeenForcedSince() {
-        open(RuleVersion.LATEST);
-        TransactionId paid = applied(foreignKey, deposit);
-        List<Integer> unfenced = world.shards.stream().map(SimulatedShard::entries).toList();
-        Runnable forceTheRival = loseAndMend();
-        applied(foreignKey, deposit);
-        IntStream.of(SURVIVOR, THIRD).forEach(shard -> world.shards.get(shard).loseAllBut(unfenced.get(shard)));
-        mend();
-        forceTheRival.run();
-        mend();
-        assertPaidOnce(paid);
-    }
-
-    @ParameterizedTest
-    @EnumSource(names = {"V0_4", "V0_5"})
-    void orLostTheClaimTogetherWithTheFirstSurvivor(RuleVersion version) {
-        open(version);
-        int unclaimed = world.shards.get(SURVIVOR).entries();
-        TransactionId paid = applied(foreignKey, deposit);
-        world.shards.get(SURVIVOR).loseAllBut(unclaimed);
-        loseAndMend().run();
-        mend();
-        assertPaidOnce(paid);
-    }
-
-    /** The new shard has never seen a fence. A key that takes two steps keeps its tag only in its claim. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void orTheLedgerHasGrownSince(boolean takesTwoSteps) {
-        World grown = new World(1, world.rules, 1, 1);
-        World.Node first = grown.new Node();
-        first.takesTwoSteps = takesTwoSteps;
-        String tagged = "{basket}order";
-        int slot = KeyHash.of(Hashes.sha256(), tagged).slot();
-        SimulatedShard only = grown.shards.getFirst();
-        grown.await(first.gateway.createAccount(new AccountDefinition(shop, AccountKind.MERCHANT, USD, 0, 0)));
-        int unpaid = only.entries();
-        grown.await(first.gateway.submit(tagged, deposit));
-        grown.send(0, new Command.Tick());
-        Runnable forceTheRival = only.keepRival();
-        only.loseAllBut(unpaid);
-        mend(grown);
-        grown.await(grown.newGateway().moveSlots(slot, slot + 1, 1));
-        grown.adoptMove(slot, slot + 1, 1);
-        forceTheRival.run();
-        mend(grown);
-        grown.await(grown.newGateway().submit(tagged, deposit));
-        assertThat(grown.await(grown.newGateway().account(shop)).orElseThrow().balance().longValueExact()).isEqualTo(5);
-    }
-
-    /** No other shard is forced and no slot moves, so it does not walk its results, and misses a claim that the test has taken. */
-    @Test
-    void aSingleLossHasNoRival() {
-        open(RuleVersion.LATEST);
-        applied(foreignKey, deposit);
-        int unclaimed = world.shards.get(SURVIVOR).entries();
-        applied("{" + ann + "}next", deposit);
-        world.shards.get(SURVIVOR).goBackTo(unclaimed);
-        loser.loseAllBut(loser.entries());
-        mend();
-        assertThat(loser.commands()).noneMatch(Command.Restate.class::isInstance);
-    }
-
-    @ParameterizedTest
-    @EnumSource(names = {"V0_4", "V0_5"})
-    void theWalkLeavesTaggedAndExpiredKeysAsTheyAre(RuleVersion version) {
-        open(RuleVersion.V0_3);
-        applied(foreignKey, deposit);
-        world.pass(world.rules.keyLifeMicros());
-        applied("{" + shop + "}old", deposit);
-        world.follow(version);
-        node.takesTwoSteps = true;
-        applied("{" + account("basket", LOSER) + "}new", deposit);
-        world.shards.forEach(SimulatedShard::force);
-        mend();
-        assertThat(loser.commands()).noneMatch(Command.Restate.class::isInstance);
-        applied(foreignKey, deposit);
-        assertThat(balance(shop)).isEqualTo(20);
-    }
-
-    @Test
-    @ExpectedToFail(value = "both were acknowledged, and both survive", withExceptions = AssertionError.class)
     void whatWasMadeAgainOnAnotherShardPaysOnce() {
-        payAgainOnAnotherShard();
+        open(RuleVersion.LATEST);
+        applied(key, deposit);
+        SimulatedShard.Copy rival = loseAndMend();
+        move(SlotMap.slotOf(shop), THIRD);
+        world.await(world.newGateway().submit(key, deposit));
+        assertDeclined(rival, REASON);
         assertThat(balance(shop)).isEqualTo(5);
     }
 
     @Test
-    void itIsListedAtLeast() {
-        payAgainOnAnotherShard();
-        assertThat(world.await(gateway.anomalies(true, null, 10)).toString())
-                .containsOnlyOnce("its key had paid again");
-    }
-
-    /** Each exception is kept by the shard of its subject's slot. */
-    @Test
-    @ExpectedToFail(value = "only the rival's mending lists them", withExceptions = AssertionError.class)
-    void allStayListedIfTheOtherShardsThenLoseThatMending() {
+    void aRivalIsDeclinedThoughTheOtherShardsHaveLostTheFirstMending() {
         open(RuleVersion.LATEST);
         List<String> keys = IntStream.range(0, 8).mapToObj(i -> key("order" + i)).toList();
         keys.forEach(each -> applied(each, deposit));
-        Runnable forceTheRival = loseAndMend();
-        move(SlotMap.slotOf(shop), THIRD);
-        keys.forEach(each -> world.await(world.newGateway().submit(each, deposit)));
         List<Integer> unmended = world.shards.stream().map(SimulatedShard::entries).toList();
-        forceTheRival.run();
-        mend();
-        var listed = world.await(gateway.anomalies(true, null, 100)).data();
+        SimulatedShard.Copy rival = loseAndMend();
         IntStream.of(SURVIVOR, THIRD).forEach(shard -> world.shards.get(shard).loseAllBut(unmended.get(shard)));
         mend();
-        assertThat(world.await(gateway.anomalies(true, null, 100)).data()).hasSameSizeAs(listed);
+        keys.forEach(each -> applied(each, deposit));
+        assertDeclined(rival, REASON);
+        keys.forEach(each -> applied(each, deposit));
+        assertThat(balance(shop)).isEqualTo(40);
+        assertThat(world.await(gateway.anomalies(true, null, 100)).data()).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(value = "nothing gives the account its definition back", withExceptions = AssertionError.class)
     void aMovedAccountWhoseOpeningComesBackIsNotPaidAgain() {
         open(RuleVersion.LATEST);
         world.await(gateway.createAccount(bob));
         move(SlotMap.slotOf(bob.id()), THIRD);
-        loseAndMend().run();
-        mend();
+        assertDeclined(loser.copy(surviving), "lacks the handover");
         world.await(gateway.createAccount(bob));
         assertThat(balance(bob.id())).isEqualTo(bob.openingBalance());
     }
 
-    /** Its caller was told that nothing had moved. */
     @Test
-    void soIsWhatWasRefusedOnAnotherShard() {
+    void aRivalIsObeyedIfTheFirstSurvivorNeverServed() {
         open(RuleVersion.LATEST);
-        applied(key, deposit);
-        Order payout = new Order.Transfer(shop, "funding:USD", 5, USD, Metadata.NONE);
-        applied(key("payout"), payout);
-        Runnable forceTheRival = loseAndMend();
-        move(SlotMap.slotOf(shop), THIRD);
-        assertThat(world.await(world.newGateway().submit(key("payout"), payout))).isInstanceOf(Outcome.Refused.class);
-        forceTheRival.run();
-        mend();
-        assertThat(world.await(gateway.anomalies(true, null, 10)).toString())
-                .containsOnlyOnce("its key had been refused");
-    }
-
-    /** Downtime does not age a key. It may come before the rival renews the claim, or after the key's shard has lost it. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aKeyThatDowntimeKeptAliveLeadsToItsFirstResultToo(boolean losesTheClaim) {
-        open(RuleVersion.LATEST);
-        int unclaimed = world.shards.get(SURVIVOR).entries();
-        TransactionId paid = applied(foreignKey, deposit);
-        if (losesTheClaim) world.shards.get(SURVIVOR).loseAllBut(unclaimed);
-        Runnable forceTheRival = loseAndMend();
-        for (int stop = 0; stop < 6; stop++) {
-            world.pass(6 * LossStory.DAY);
-            world.shards.forEach(shard -> shard.changeLeader(0));
-            mend();
-        }
-        if (!losesTheClaim) assertThat(applied(foreignKey, deposit)).isNotEqualTo(paid);
-        forceTheRival.run();
-        mend();
-        assertPaidOnce(paid);
-    }
-
-    private void payAgainOnAnotherShard() {
-        open(RuleVersion.LATEST);
-        applied(key, deposit);
-        Runnable forceTheRival = loseAndMend();
-        move(SlotMap.slotOf(shop), THIRD);
-        world.await(world.newGateway().submit(key, deposit));
-        forceTheRival.run();
-        mend();
-    }
-
-    private TransactionId loseTwice(RuleVersion version) {
-        open(version);
-        TransactionId paid = applied(foreignKey, deposit);
-        Runnable forceTheRival = loseAndMend();
-        assertThat(applied(foreignKey, deposit)).isNotEqualTo(paid);
-        forceTheRival.run();
-        return paid;
-    }
-
-    private Runnable loseAndMend() {
+        TransactionId paid = applied(key, deposit);
         Runnable forceTheRival = loser.keepRival();
         loser.loseAllBut(surviving);
+        assertUnavailable(gateway.submit(key, deposit));
+        forceTheRival.run();
         mend();
-        return forceTheRival;
-    }
-
-    private static void mend(World ledger) {
-        Janitor janitor = new Janitor(ledger.newGateway(), 0);
-        for (int round = 0; round < 8; round++) {
-            ledger.shards.getFirst().inform(janitor);
-            janitor.run();
-            ledger.pass(SECOND);
-        }
-    }
-
-    private void assertPaidOnce(TransactionId paid) {
-        assertThat(applied(foreignKey, deposit)).isEqualTo(paid);
+        assertThat(applied(key, deposit)).isEqualTo(paid);
         assertThat(balance(shop)).isEqualTo(5);
-        assertThat(world.await(gateway.anomalies(true, null, 10)).toString()).doesNotContain("paid again");
+    }
+
+    private SimulatedShard.Copy loseAndMend() {
+        SimulatedShard.Copy rival = loser.copy(loser.entries());
+        loser.loseAllBut(surviving);
+        mend();
+        return rival;
     }
 }

@@ -1,11 +1,15 @@
 package org.payledger.ledger.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.Inquest;
@@ -21,31 +25,55 @@ final class SimulatedOrder {
     private final Map<Integer, Integer> committed;
     private final Map<Integer, Shard> committedStates = new TreeMap<>();
     private final Map<Integer, Inquest> inquests = new TreeMap<>();
+    private final Map<Integer, List<Long>> orders = new TreeMap<>();
 
     /** @param committed for each shard whose log is now that of its copy, how many entries that knows to be committed */
     SimulatedOrder(World world, Map<Integer, Integer> committed) {
         this.world = world;
         this.committed = new TreeMap<>(committed);
-        this.committed.forEach((shard, entries) -> {
-            SimulatedShard copy = world.shards.get(shard);
-            copy.reachable = false;
-            committedStates.put(shard, copy.stateAfter(entries));
-            inquests.put(shard, new Inquest(new Gateway(new Port(), world.rules, world::map),
-                    copy.tailAfter(entries, world.random.nextLong(1, Long.MAX_VALUE))));
-        });
+        this.committed.keySet().forEach(this::examine);
+    }
+
+    /** Gives a copy an order. It remembers those that it has had before. */
+    private void examine(int shard) {
+        int entries = Objects.requireNonNull(committed.get(shard));
+        List<Long> ids = orders.computeIfAbsent(shard, _ -> new ArrayList<>());
+        ids.add(world.random.nextLong(1, Long.MAX_VALUE));
+        SimulatedShard copy = world.shards.get(shard);
+        copy.reachable = false;
+        committedStates.put(shard, copy.stateAfter(entries));
+        inquests.put(shard, new Inquest(new Gateway(new Port(), world.rules, world::map),
+                copy.tailAfter(entries, List.copyOf(ids))));
     }
 
     /** Returns why they were declined, in which case the copies stay out of reach. It throws if a leader does not answer. */
     Optional<String> give() {
+        return give(() -> false, () -> {});
+    }
+
+    /**
+     * The same, but a copy may restart just before it would obey, and is then ordered again.
+     *
+     * @param meanwhile what happens before each hearing
+     */
+    Optional<String> give(BooleanSupplier restarts, Runnable meanwhile) {
         Map<Integer, Inquest.Finding> findings = new TreeMap<>();
         for (int round = 0; round < MOST_ROUNDS; round++) {
             for (int shard : inquests.keySet()) {
+                meanwhile.run();
                 Inquest.Finding finding = hear(shard);
                 if (finding instanceof Inquest.Decline(String reason)) return Optional.of(reason);
                 findings.put(shard, finding);
             }
             if (findings.values().stream().allMatch(Inquest.Obey.class::isInstance)) {
-                findings.forEach((shard, finding) -> obey(shard, (Inquest.Obey) finding));
+                findings.forEach((shard, finding) -> {
+                    if (restarts.getAsBoolean()) {
+                        examine(shard);
+                    } else {
+                        obey(shard, (Inquest.Obey) finding);
+                    }
+                });
+                if (!inquests.isEmpty()) assertThat(give(restarts, meanwhile)).as("a repeated order").isEmpty();
                 return Optional.empty();
             }
         }
@@ -64,6 +92,8 @@ final class SimulatedOrder {
 
     private void obey(int shard, Inquest.Obey finding) {
         world.shards.get(shard).obey(Objects.requireNonNull(committed.get(shard)) + finding.kept(), finding.record());
+        inquests.remove(shard);
+        committedStates.remove(shard);
     }
 
     /** Only an order's questions reach a copy. */

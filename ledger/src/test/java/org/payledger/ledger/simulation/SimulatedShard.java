@@ -5,12 +5,14 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.gateway.ShardPort;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.FrameCheck;
 import org.payledger.ledger.protocol.Frames;
@@ -40,18 +42,63 @@ final class SimulatedShard {
     /** What else an entry of the log was applied with, the shard's clock when it began and ended, and whether a majority then had a sound shard. */
     private record Circumstances(RuleVersion version, int forcedQuorums, long began, long ended, boolean sound) {}
 
+    /** The log of one replica, of which the first so many entries were committed. */
+    final class Copy {
+        final int committed;
+        private final List<LogEntry> itsLog;
+        private final List<Circumstances> itsCircumstances;
+
+        private Copy(int entries) {
+            committed = entries;
+            itsLog = new ArrayList<>(log.subList(0, entries));
+            itsCircumstances = new ArrayList<>(circumstances.subList(0, entries));
+        }
+
+        /** Adds an entry that no other replica gets. */
+        void logAlone(List<byte[]> frames, long date) {
+            if (itsLog.isEmpty() || itsLog.size() == restoredEntries()) return;
+            Stopwatch watch = itsLog.getLast().stopwatch;
+            Circumstances last = itsCircumstances.getLast();
+            itsLog.add(new LogEntry(date, new Stopwatch(watch.run(), watch.micros() + 1), frames));
+            itsCircumstances.add(new Circumstances(last.version, last.forcedQuorums, last.ended, last.ended, false));
+        }
+
+        /** Whether all that it had committed still is, and no later entry forced the quorum or changed the shard's slots. */
+        boolean lacksNoMilestone() {
+            return committed <= log.size() && itsLog.subList(0, committed).equals(log.subList(0, committed))
+                    && committed >= lastMilestone(RuleVersion.LATEST);
+        }
+
+        boolean hasLoggedAlone() {
+            return itsLog.size() > committed;
+        }
+
+        /** Puts it in place of the shard. */
+        void takeOver() {
+            log.clear();
+            log.addAll(itsLog);
+            circumstances.clear();
+            circumstances.addAll(itsCircumstances);
+            goBackTo(log.size());
+        }
+    }
+
     final List<LogEntry> log = new ArrayList<>();
     MemoryStore store = new MemoryStore();
     boolean reachable = true;
+    /** Without one, even the frames that have reached it are not committed. */
+    boolean hasQuorum = true;
     /** How far the date is wrong on all of its replicas. */
     long jumpMicros;
     /** The rules of the entries that it writes from now on. */
     RuleVersion version = RuleVersion.LATEST;
 
     private final Function<Store, Shard> open;
+    private final IntConsumer order;
     private final Scheduler scheduler;
     private final SplittableRandom random;
     private List<Pending> pending = new ArrayList<>();
+    private Consumer<byte[]> unanswered = _ -> {};
     private Shard shard;
     private long skewMicros;
     private long leaders;
@@ -59,9 +106,12 @@ final class SimulatedShard {
     /** How many entries the log had at each restore. */
     private final List<Integer> restores = new ArrayList<>();
     private int forcedQuorums;
+    private int wentBackTo;
     private long soundMicros;
 
-    SimulatedShard(Function<Store, Shard> open, Scheduler scheduler, SplittableRandom random) {
+    /** @param order has the log forced, of which so many entries are known to be committed */
+    SimulatedShard(Function<Store, Shard> open, IntConsumer order, Scheduler scheduler, SplittableRandom random) {
+        this.order = order;
         this.open = open;
         this.scheduler = scheduler;
         this.random = random;
@@ -69,7 +119,10 @@ final class SimulatedShard {
     }
 
     void receive(ShardPort.Access access, byte[] frame, Consumer<byte[]> reply) {
-        if (!reachable) return;
+        if (!reachable) {
+            if (access != ShardPort.Access.READ) unanswered.accept(frame);
+            return;
+        }
         if (access == ShardPort.Access.READ) {
             // As a host does.
             if (shard.forcedQuorums() < forcedQuorums) append(List.of(), date(), version, forcedQuorums);
@@ -137,34 +190,78 @@ final class SimulatedShard {
         }
         Circumstances next = circumstances.get(entries);
         LogEntry replaced = log.get(entries);
-        // A frame with an earlier stamp owes nothing to the entries that are lost.
-        List<Pending> frames = log.stream().skip(entries).flatMap(entry -> entry.frames.stream())
-                .filter(frame -> isStampedWithin(frame, next.began - ON_ITS_WAY_MICROS, next.began)).filter(reached)
+        List<Pending> frames = onTheirWayAfter(entries).filter(reached)
                 .map(frame -> new Pending(frame, _ -> {})).toList();
         goBackTo(entries);
         append(frames, replaced.clock + laterMicros, next.version, next.forcedQuorums);
         Circumstances tail = circumstances.removeLast();
         circumstances.add(new Circumstances(tail.version, tail.forcedQuorums, tail.began, tail.ended, false));
-        force();
+        force(entries);
+    }
+
+    /** The frames that were sent before the entry after these began, and so owe nothing to it. */
+    Stream<byte[]> onTheirWayAfter(int entries) {
+        if (entries == log.size()) return Stream.empty();
+        long began = circumstances.get(entries).began;
+        return log.stream().skip(entries).flatMap(entry -> entry.frames.stream())
+                .filter(frame -> isStampedWithin(frame, Math.max(1, began - ON_ITS_WAY_MICROS), began));
+    }
+
+    /** A replica that has the first entries of the log. */
+    Copy copy(int entries) {
+        return new Copy(entries);
+    }
+
+    /** Cuts the leader off while something happens. It logs all that it is sent, and then another takes over without that. */
+    Copy cutOff(Runnable meanwhile) {
+        changeLeader(skewMicros);
+        pending.clear();
+        Copy deposed = copy(log.size());
+        reachable = false;
+        unanswered = frame -> deposed.logAlone(List.of(frame), date());
+        meanwhile.run();
+        unanswered = _ -> {};
+        reachable = true;
+        return deposed;
+    }
+
+    /** How many entries a copy needs, to have every forced quorum and every change of slots up to a version. */
+    int lastMilestone(RuleVersion upTo) {
+        int last = restoredEntries();
+        Shard follower = stateAfter(last);
+        for (int i = restoredEntries(); i < log.size() && upTo.atLeast(circumstances.get(i).version); i++) {
+            SlotMap slots = follower.slots();
+            int forced = follower.forcedQuorums();
+            begin(i, follower);
+            log.get(i).finishOn(follower);
+            boolean namesOldOrder = forced > 0 && circumstances.get(i).version != circumstances.get(i - 1).version;
+            if (namesOldOrder || forced != follower.forcedQuorums() || !slots.equals(follower.slots())) last = i + 1;
+        }
+        return last;
     }
 
     /** A forced quorum that commits whatever was logged since the shard last {@linkplain #goBackTo went back}. */
     void force() {
-        forcedQuorums++;
+        force(wentBackTo);
+    }
+
+    /** Only an older release obeys an order that has not been judged. */
+    private void force(int committed) {
+        if (version.atLeast(RuleVersion.V0_6)) {
+            order.accept(committed);
+        } else {
+            forcedQuorums++;
+        }
     }
 
     /** Keeps a replica out of all that follows. The result forces the quorum on that one. */
     Runnable keepRival() {
-        List<LogEntry> itsLog = List.copyOf(log);
-        List<Circumstances> itsCircumstances = List.copyOf(circumstances);
+        Copy rival = copy(log.size());
         int itsForcedQuorums = forcedQuorums;
         return () -> {
-            log.clear();
-            log.addAll(itsLog);
-            circumstances.clear();
-            circumstances.addAll(itsCircumstances);
+            rival.takeOver();
             forcedQuorums = itsForcedQuorums;
-            loseAllBut(log.size());
+            force();
         };
     }
 
@@ -195,6 +292,7 @@ final class SimulatedShard {
 
     /** Keeps only the first entries of the log, as a restore does. */
     void goBackTo(int entries) {
+        wentBackTo = entries;
         log.subList(entries, log.size()).clear();
         circumstances.subList(entries, circumstances.size()).clear();
         soundMicros = circumstances.stream().filter(Circumstances::sound).mapToLong(Circumstances::ended).max()
@@ -209,12 +307,12 @@ final class SimulatedShard {
     }
 
     /** What the entries beyond these would do, to a replica that has yet to apply them. */
-    Tail tailAfter(int committed, long order) {
+    Tail tailAfter(int committed, List<Long> orders) {
         MemoryStore rows = storeAfter(committed);
         return TailRehearsal.of(open.apply(rows), IntStream.range(committed, log.size())
                 .mapToObj(i -> new TailRehearsal.Entry(copy -> begin(i, copy),
                         log.get(i).frames.stream().map(Decoder::new).toList()))
-                .toList(), List.of(order)).apply(rows);
+                .toList(), orders).apply(rows);
     }
 
     Shard stateAfter(int entries) {
@@ -224,10 +322,12 @@ final class SimulatedShard {
     /** Obeys an order: keeps the first entries of the log, and logs the record of its forcing after them. */
     void obey(int kept, Command record) {
         goBackTo(kept);
+        pending.clear();
         forcedQuorums = shard.forcedQuorums() + 1;
         version = RuleVersion.LATEST;
         append(List.of(new Pending(Frames.of(record), _ -> {})), date(), version, forcedQuorums);
         reachable = true;
+        hasQuorum = true;
     }
 
     private MemoryStore storeAfter(int entries) {
@@ -259,6 +359,7 @@ final class SimulatedShard {
     private void commit() {
         List<Pending> batch = pending;
         pending = new ArrayList<>();
+        if (!hasQuorum) return;
         append(batch, date(), version, forcedQuorums);
     }
 

@@ -39,7 +39,7 @@ import org.payledger.ledger.store.Store;
 /** A ledger's shards, and the network between them and any number of gateways. */
 public final class World {
     private static final long TIMEOUT_MICROS = 150_000;
-    private static final long LATEST_MICROS = 4_000_000;
+    static final long LATEST_MICROS = 4_000_000;
     /** The real network refuses a larger reply. */
     private static final int MAX_MESSAGE_BYTES = 32 << 20;
 
@@ -114,7 +114,8 @@ public final class World {
         map = genesis;
         for (int i = 0; i < shardCount + spare; i++) {
             int number = i;
-            shards.add(new SimulatedShard(store -> new Shard(number, rules, genesis, store), scheduler, random));
+            shards.add(new SimulatedShard(store -> new Shard(number, rules, genesis, store),
+                    committed -> assertThat(order(Map.of(number, committed))).isEmpty(), scheduler, random));
         }
     }
 
@@ -246,12 +247,6 @@ public final class World {
     /** Gives a {@link SimulatedOrder}, and returns why it was declined. */
     Optional<String> order(Map<Integer, Integer> committed) {
         return new SimulatedOrder(this, committed).give();
-    }
-
-    /** The same for one shard, which goes on even if the order is declined, as it would under an older release. */
-    void checkTail(int shard, int committed) {
-        order(Map.of(shard, committed));
-        setReachable(shard, true);
     }
 
     private static byte[] withoutOrders(byte[] frame) {
