@@ -55,6 +55,8 @@ its test. Those that are still open say so.
 | [A payment's totals](payment-totals.md) | A row for each refund and dispute, totals for each charge, and exceptions that follow the facts |
 | [Parked notices](parked-notices.md) | One shard decides about each |
 | [Stripe](stripe.md) | Follow the money that Stripe says it moved |
+| [Stripe's objects](objects-describe-themselves.md) | Each is described only by itself, and events are told apart by id |
+| [Reused keys](reused-keys.md) | A key that has been used before names no payment, and what the search costs |
 | [Lost ids](lost-ids.md) | An id that a restore lost finds its replacement through its key |
 | [Snapshot totals](snapshot-totals.md) | Recounting stored balances while they change |
 | [Checks that can fail](checks-that-can-fail.md) | Replicas compare their rows, and files are read afresh |
