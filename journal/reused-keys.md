@@ -22,6 +22,8 @@ The uses are stored by period, of a key's life each, and have no filter. So a se
 `EarlierUsesTest` counts the rows that are read: none on a young ledger, none for an id, and one search for all of a payment's notices.
 A finding is not carried with a slot, and is outdated when a move or a backfill brings uses from before version 5. The next notice then searches again.
 
+The bare simulation sends a success, refunds and a fitting charge under each reused key. With version 5's rule for charges put back, 3 of 20 seeds failed.
+
 ## What it costs
 
 [`KeySearch.java`](trials/key-search/KeySearch.java) drives one real shard, store and gateway on one thread, with no consensus or network, and checks every answer and the final balance.

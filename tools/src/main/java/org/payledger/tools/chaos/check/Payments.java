@@ -148,7 +148,7 @@ final class Payments {
     private void learn(Exchange exchange, Notify notify, Listed listed) {
         Known payment = namedBy(notify, exchange.sent());
         if (payment == null || exchange.reply().status() == 404) return;
-        if (notify.channel() instanceof Operation.Channel.Astray) return;
+        if (notify.channel() instanceof Operation.Channel.Astray || isAmbiguous(notify, exchange.sent())) return;
         Window window = exchange.window();
         if (notify.channel() instanceof Operation.Channel.Dated(Instant time))
             times.merge(List.of(payment.id(), notify.fact()), time, BinaryOperator.maxBy(Instant::compareTo));
