@@ -2,23 +2,44 @@
 # Runs seeds of the whole-node simulation on every core. Build with `./mvnw -DskipTests package` first.
 # Usage: simulate.sh FIRST COUNT, where a count of 1 prints that seed's log, or simulate.sh syncs MOST_SEEDS [PATTERN].
 # JAVA_OPTS goes to each JVM, CORES is how many run at once, and STEP is the distance between seeds.
-set -eu
+# A JVM stops after MOST_FAILURES.
+set -euo pipefail
 root=$(cd "$(dirname "$0")/../.." && pwd)
 classes=$root/tools/target/test-classes:$root/tools/target/classes:$root/simulator/target/classes
 step=${STEP:-1}
+# With less inlining a JVM spends less of its first minutes compiling.
 # shellcheck disable=SC2206
 java=("${JAVA_HOME:+$JAVA_HOME/bin/}java" -XX:ActiveProcessorCount=1 -XX:+UseSerialGC -Xmn300m -Xmx1800m
+  -XX:+UseCompactObjectHeaders -XX:FreqInlineSize=100 -XX:MaxInlineLevel=6 -XX:InlineSmallCode=1000
   --enable-native-access=ALL-UNNAMED "-Dsimulation.step=$step" ${JAVA_OPTS:-} -cp "$classes:$root/tools/target/lib/*")
 [[ $1 != syncs ]] || exec "${java[@]}" org.payledger.tools.simulation.RemovedSyncs "${@:2}"
 
 # Each core has its own JVM, since freeing memory outside the heap stops all of a JVM's threads. Killed stores leave some of
-# that memory behind, so a JVM runs at most 600 seeds.
+# that memory behind, so a JVM runs at most 2,500 seeds.
 cores=${CORES:-$(getconf _NPROCESSORS_ONLN)}
 chunk=$((($2 + cores - 1) / cores))
-chunk=$((chunk > 600 ? 600 : chunk < 20 ? 20 : chunk))
+chunk=$((chunk > 2500 ? 2500 : chunk < 20 ? 20 : chunk))
 for ((at = 0; at < $2; at += chunk)); do
   left=$(($2 - at))
   # A count of 1 would print the seed's log, so a lone last seed joins the chunk before it.
   ((left > chunk + 1)) || chunk=$left
-  echo "$(($1 + at * step)) $chunk"
-done | xargs -n 2 -P "$cores" "${java[@]}" org.payledger.tools.simulation.Seeds
+  echo "$(($1 + at * step)) $chunk ${MOST_FAILURES:-20}"
+done | xargs -n 3 -P "$cores" "${java[@]}" org.payledger.tools.simulation.Seeds | awk '
+  # Adds up the counts that each JVM ends with.
+  !/^[0-9]+ seeds passed and/ { print; fflush(); next }
+  {
+    print $1, "seeds passed and", $5, "failed"; fflush()
+    passed += $1; failed += $5; ofOrders = 0
+    for (i = 6; i <= NF; i++) {
+      if ($i == "Orders") ofOrders = 1
+      word = $i; gsub(/[{},.]/, "", word)
+      if (split(word, pair, "=") != 2) continue
+      if (ofOrders) { orders[pair[1]] += pair[2]; given += pair[2] } else reached[pair[1]] += pair[2]
+    }
+  }
+  END {
+    for (name in reached) printf "seeds  %-42s %7d %5.1f%%\n", name, reached[name], 100 * reached[name] / passed | "sort"
+    for (name in orders) printf "orders %-42s %7d %5.1f%%\n", name, orders[name], 100 * orders[name] / given | "sort"
+    close("sort")
+    if (passed + failed) print "In all,", passed, "seeds passed and", failed, "failed"
+  }'

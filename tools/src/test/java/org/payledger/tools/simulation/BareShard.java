@@ -153,7 +153,7 @@ final class BareShard {
 
     private static long bytesFor(Command command) {
         return switch (command) {
-            case Command.Pack _,Command.EndMove _ -> BYTES_FOR_PAGE;
+            case Command.Pack _,Command.EndMove _,Command.Expect _ -> BYTES_FOR_PAGE;
             case Command.FlagOverdue flag -> BYTES_FOR_COMMAND + flag.positions().size() * 2L * BYTES_FOR_CHANGE;
             default -> BYTES_FOR_COMMAND;
         };

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,6 +29,7 @@ import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.host.ClusterVersions;
+import org.payledger.server.host.ShardHost;
 import org.payledger.server.http.Lane;
 import org.payledger.server.http.SimulatedLane;
 import org.payledger.simulator.Machine;
@@ -47,6 +49,7 @@ final class Cluster {
     final Diary diary;
     final Invariants invariants;
     final Windows windows;
+    final Lineages lineages = new Lineages(this);
     /** Whether an operator has given up acknowledged writes. */
     boolean lostWrites;
 
@@ -149,6 +152,7 @@ final class Cluster {
                 .max(Comparator.comparingLong(ClusterMap::version))
                 .filter(map -> shard < map.placements().size() && map.isNew(shard)).isPresent();
         var order = new ForceOrder(gone, unused, null, operators == null ? null : Maps.text(operators));
+        if (plan.losesWrites() && !invariants.mayBeRotten(id)) lineages.noteOrder(new Holder(id, shard));
         try {
             Consensus.forceQuorum(NodeProcess.directoryOn(machine(id).disk()).consensus(), shard, order);
         } catch (NoSuchFileException _) {
@@ -160,6 +164,20 @@ final class Cluster {
 
     List<Integer> ids() {
         return List.copyOf(installed.keySet());
+    }
+
+    List<Integer> stopped() {
+        return ids().stream().filter(id -> machine(id).process() == null).toList();
+    }
+
+    /** Those, and the nodes that have been added but not yet set up. */
+    List<Integer> gone() {
+        return IntStream.range(0, Math.max(map().members().size(), installed.lastKey() + 1))
+                .filter(id -> machine(id).process() == null).boxed().toList();
+    }
+
+    void isolate(int id) {
+        ids().stream().filter(other -> other != id).forEach(other -> simulation.network().cut(id, other));
     }
 
     Machine machine(int id) {
@@ -246,6 +264,21 @@ final class Cluster {
                         && Optional.ofNullable(up(member.id()))
                                 .filter(node -> node.isHealthy() && node.map().equals(map)).isPresent())
                 && IntStream.range(0, map.placements().size()).allMatch(shard -> isWell(shard, map.holdersOf(shard)));
+    }
+
+    /** Whether every shard has a leader, and none has a mending due. */
+    boolean isMended() {
+        return everyShardHasALeader(host -> !host.isUnsound());
+    }
+
+    /** Whether every shard has a leader that does without a node. */
+    boolean isNeededNowhere(int id) {
+        return everyShardHasALeader(host -> !host.replica().status().members().contains(id));
+    }
+
+    private boolean everyShardHasALeader(Predicate<ShardHost> such) {
+        return running().stream().flatMap(node -> node.hosts().stream()).filter(ShardHost::leads).filter(such)
+                .map(ShardHost::number).distinct().count() == map().placements().size();
     }
 
     /** Runs until something holds, looking every few milliseconds. Returns false if the time ran out first. */

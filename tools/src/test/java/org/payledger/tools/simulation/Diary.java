@@ -6,7 +6,9 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
 import java.util.ConcurrentModificationException;
+import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -42,6 +44,8 @@ final class Diary implements AutoCloseable {
     }
 
     final Set<Rare> reached = EnumSet.noneOf(Rare.class);
+    /** What came of the orders that followed a loss. */
+    final Map<Fate, Integer> orders = new EnumMap<>(Fate.class);
 
     private final Scheduler scheduler;
     private final Consumer<String> out;

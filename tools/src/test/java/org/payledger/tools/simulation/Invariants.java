@@ -41,8 +41,6 @@ final class Invariants {
 
     private record Place(int shard, int forcedQuorums, long index) {}
 
-    private record Holder(int node, int shard) {}
-
     private record State(int node, Map<String, Long> checksums) {}
 
     /** A loop still reads a row from disk where fetching ahead has missed it. That costs only time. */
@@ -80,6 +78,15 @@ final class Invariants {
             long held = Math.min(host.replica().status().appliedIndex(), survivingIndex(node.id, host.number()));
             forgotten.merge(new Holder(node.id, host.number()), held, Math::max);
         }
+    }
+
+    boolean hasForgotten(int node) {
+        return amnesiacs.contains(node);
+    }
+
+    /** A rival of an earlier survivor has been forced, and its log has other entries under the same numbers. */
+    void forgetStates(int shard, int fromForcedQuorums) {
+        states.keySet().removeIf(place -> place.shard == shard && place.forcedQuorums >= fromForcedQuorums);
     }
 
     boolean mayBeRotten(int node) {
@@ -129,6 +136,7 @@ final class Invariants {
 
     private void changed(NodeProcess node, ShardHost host, ReplicaStatus before, ReplicaStatus status) {
         Supplier<String> what = () -> "node " + node.id + " shard " + host.number() + " " + status;
+        if (cluster.plan.losesWrites()) cluster.lineages.changed(node, host, before, status);
         if (status.phase() != before.phase() || !Objects.equals(status.problem(), before.problem())) {
             diary.note(what.get());
             judgeProblem(node, status, what);

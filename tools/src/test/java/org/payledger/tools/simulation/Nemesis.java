@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +16,6 @@ import org.payledger.simulator.Machine;
 import org.payledger.simulator.Scheduler;
 import org.payledger.simulator.SimulatedNetwork;
 import org.payledger.simulator.SimulatedProcess;
-import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.simulation.Invariants.Excuse;
 
 /** Inflicts a plan's faults. Each ends by itself after a while, so they overlap in every way. */
@@ -36,7 +34,6 @@ final class Nemesis {
     private final Operator operator;
     private final Backups backups;
     private final ForcedQuorums quorums;
-    private Predicate<Exchange> mustSurvive = _ -> true;
     private final DiskAccidents disks;
     private final Set<Runnable> endings = new LinkedHashSet<>();
     private int slowAccidentsLeft = 2;
@@ -62,17 +59,11 @@ final class Nemesis {
         if (random.nextBoolean()) older.forEach(this::end);
     }
 
-    /** Forces a quorum that loses writes, if the plan has that. */
+    /** Forces quorums that lose writes, if the plan has that. */
     void strikeLast() {
-        if (cluster.plan.faults().contains(Fault.FORCED_QUORUM_WITH_LOSS)) {
-            slowAccidentsLeft = 1;
-            whenWell(() -> mustSurvive = quorums.forceWithLoss(backups));
-        }
-    }
-
-    /** Whether a success is one that no forced quorum of this run can have lost. */
-    boolean mustSurvive(Exchange success) {
-        return mustSurvive.test(success);
+        if (!cluster.plan.losesWrites()) return;
+        slowAccidentsLeft = 1;
+        whenWell(new Losses(cluster, traffic, operator, backups, random)::inflict);
     }
 
     private void strikeOnce() {

@@ -19,6 +19,7 @@ import org.payledger.simulator.Scheduler;
 final class Operator {
     private static final int MOST_ADDED = 3;
     private static final int MOST_CUT_OFFS = 3;
+    private static final int NEWEST = ClusterVersions.THIS_RELEASE.newest();
 
     private final Cluster cluster;
     private final Scheduler scheduler;
@@ -54,15 +55,27 @@ final class Operator {
     }
 
     void addShards() {
-        shards = Math.min(shards + random.nextInt(1, 3), cluster.plan.shards() + MOST_ADDED);
-        int count = shards;
-        command(map -> map.withShards(count), _ -> {});
+        growBy(random.nextInt(1, 3));
         perhapsAwait(map -> map.moving() != null);
+    }
+
+    void addOneShard() {
+        growBy(1);
+    }
+
+    /** A cluster grows only once its upgrade is finalized. */
+    private void growBy(int more) {
+        shards = Math.min(shards + more, cluster.plan.shards() + MOST_ADDED);
+        int count = shards;
+        Runnable grow = () -> command(map -> map.withShards(count), _ -> {});
+        if (cluster.map().clusterVersion() < NEWEST) give(node -> node.finalizeUpgrade(NEWEST), _ -> grow.run());
+        else
+            grow.run();
     }
 
     /** It is refused while a node is down, and then given again. */
     void finalizeUpgrade() {
-        give(node -> node.finalizeUpgrade(ClusterVersions.THIS_RELEASE.newest()), _ -> {});
+        give(node -> node.finalizeUpgrade(NEWEST), _ -> {});
     }
 
     void finish() {

@@ -46,6 +46,20 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
                 random.nextInt(4, 17), random.nextInt(3, 16), 4 << random.nextInt(4), random.nextBoolean());
     }
 
+    /** A small cluster that goes almost straight to its {@link Losses}, so that many such seeds can be run. */
+    static Plan ofLosses(RandomGenerator random) {
+        int nodes = List.of(3, 3, 3, 3, 4, 4, 5, 6).get(random.nextInt(8));
+        Set<Fault> faults = EnumSet.of(Fault.FORCED_QUORUM_WITH_LOSS);
+        if (random.nextInt(8) == 0) faults.add(Fault.UPGRADE);
+        return new Plan(nodes, nodes >= 5 && random.nextInt(6) == 0 ? 5 : 3,
+                List.of(1, 1, 2, 2, 2, 3).get(random.nextInt(6)),
+                random.nextBoolean() ? 0 : 3, random.nextInt(4) == 0 ? 2 : 1, random.nextBoolean(),
+                1L << random.nextInt(16, 20),
+                1L << random.nextInt(20, 23), Duration.ofSeconds(random.nextInt(4) != 0 ? 600 : random.nextInt(1, 6)),
+                Duration.ofMillis(random.nextInt(4) != 0 ? 600_000 : random.nextInt(1, 3000)), false,
+                new Population(3, 2, 1, 1, 2), faults, 0, random.nextInt(1, 5), 256, random.nextBoolean());
+    }
+
     /** Three nodes with one shard and no faults, for a test that has its own script. */
     static Plan calm() {
         return calm(Set.of());
@@ -69,6 +83,14 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
         return new Plan(nodes, replicas, shards, 0, 1, thrifty, 1 << 20, 1 << 20, Duration.ofMinutes(10),
                 Duration.ofMinutes(10), false,
                 new Population(3, 2, 1, 1, 2), faults, 0, 0, 32, false);
+    }
+
+    boolean isOfLosses() {
+        return rounds == 0 && losesWrites();
+    }
+
+    boolean losesWrites() {
+        return faults.contains(Fault.FORCED_QUORUM_WITH_LOSS);
     }
 
     Plan withoutFaults() {

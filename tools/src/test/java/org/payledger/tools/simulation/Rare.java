@@ -1,5 +1,6 @@
 package org.payledger.tools.simulation;
 
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +35,11 @@ enum Rare {
     PART_OPENED_ALONE,
     PART_RETIRED, CLAIM_RENEWED, CLAIM_REDIRECTED, NOTICES_HANDED_OVER, EXCEPTION_REFERRED, MENDED,
     // Whole nodes reach these in a forced quorum that loses an acknowledged write.
-    WRITES_LOST, LOSS_ON_A_DEPOSED_LEADER, LOSS_WITH_CLOCKS_AHEAD, LOSS_WITH_AN_OLD_MAP, LOSS_DURING_GROWTH,
-    LOSS_BESIDE_A_PAUSED_NODE, RESTORED_WHILE_MENDING,
+    WRITES_LOST, LOSS_ON_A_DEPOSED_LEADER, LOSS_WITH_AN_OLD_MAP, LOSS_BESIDE_A_PAUSED_NODE,
+    LOSS_DURING_A_MENDING, LOSS_AFTER_A_MENDING, FORCED_AGAIN, FORCED_ON_A_RIVAL, ANOTHER_SHARD_FORCED_LATER,
+    LOSS_AFTER_GROWTH, LOSS_DURING_GROWTH, GROWTH_AFTER_A_LOSS, LOSS_WITH_CLOCKS_AHEAD, LOSS_WITH_CLOCKS_BEHIND,
+    SECOND_LOSS, LOSS_WITH_GROWTH, LOSS_WITH_WRONG_CLOCKS, SECOND_LOSS_WITH_GROWTH_AND_WRONG_CLOCKS,
+    RESTORED_WHILE_MENDING,
     // Few seeds should reach this.
     READ_ON_A_LOOP;
 
@@ -48,6 +52,10 @@ enum Rare {
             .concat(EnumSet.range(HALT, STATES_COMPARED).stream(), EnumSet.range(LOAN, REPLAY_OF_AN_UNKNOWN).stream())
             .toList();
 
+    private static final Map<Rare, Set<Rare>> CROSSINGS = Map.of(
+            SECOND_LOSS, EnumSet.range(LOSS_DURING_A_MENDING, ANOTHER_SHARD_FORCED_LATER),
+            LOSS_WITH_GROWTH, EnumSet.range(LOSS_AFTER_GROWTH, GROWTH_AFTER_A_LOSS),
+            LOSS_WITH_WRONG_CLOCKS, EnumSet.of(LOSS_WITH_CLOCKS_AHEAD, LOSS_WITH_CLOCKS_BEHIND));
     private static final Map<Class<? extends Command>, Rare> BY_COMMAND = Map.of(Command.Join.class, PART_JOINED,
             Command.Invite.class, PART_INVITED, Command.Open.class, PART_OPENED_ALONE, Command.Rest.class, PART_RETIRED,
             Command.Renew.class, CLAIM_RENEWED, Command.Redirect.class, CLAIM_REDIRECTED, Command.Park.class,
@@ -57,6 +65,15 @@ enum Rare {
         log.map(command -> command instanceof Command.Dated dated ? dated.command() : command)
                 .map(command -> BY_COMMAND.get(command.getClass())).filter(Objects::nonNull)
                 .forEach(diary.reached::add);
+    }
+
+    /** What a forced quorum met counts only if an acknowledged write was lost. */
+    static void sumUpLosses(Set<Rare> reached) {
+        if (!reached.contains(WRITES_LOST)) reached.removeAll(OF_LOSSES);
+        CROSSINGS.forEach((crossing, ways) -> {
+            if (!Collections.disjoint(ways, reached)) reached.add(crossing);
+        });
+        if (reached.containsAll(CROSSINGS.keySet())) reached.add(SECOND_LOSS_WITH_GROWTH_AND_WRONG_CLOCKS);
     }
 
     static void findIn(Cluster cluster) {

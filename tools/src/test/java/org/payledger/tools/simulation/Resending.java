@@ -1,6 +1,7 @@
 package org.payledger.tools.simulation;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,10 +12,11 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Operation;
+import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Reply;
 import org.payledger.tools.chaos.history.Views;
 
-/** After a loss, sends every keyed request again, and judges the answers by the transactions that there then are. */
+/** After a loss, sends every opening and keyed request again, and judges the answers by the transactions that there then are. */
 record Resending(Cluster cluster, Traffic traffic, List<Exchange> earlier) {
     private static final Set<String> KEYED_TYPES = Set.of("payment", "transfer", "transaction", "hold", "refund",
             "reversal");
@@ -24,6 +26,7 @@ record Resending(Cluster cluster, Traffic traffic, List<Exchange> earlier) {
      * @return the feed
      */
     List<List<Views.Transaction>> check(Predicate<Exchange> mustSurvive) {
+        List<OpenAccount> opened = openAgain();
         List<Exchange> keyed = earlier.stream().filter(exchange -> exchange.operation() instanceof Operation.Keyed)
                 .toList();
         Map<Operation, Reply> answers = new HashMap<>();
@@ -56,7 +59,32 @@ record Resending(Cluster cluster, Traffic traffic, List<Exchange> earlier) {
         answers.values().stream().filter(Reply::succeeded).forEach(reply -> results.add(idOf(reply)));
         feed.stream().flatMap(List::stream).filter(row -> KEYED_TYPES.contains(row.type()))
                 .forEach(row -> Aftermath.require(results.contains(row.id()), row + " is its key's only transaction"));
+        Map<String, String> byKey = new HashMap<>();
+        answers.forEach((request, reply) -> Aftermath.require(
+                !reply.succeeded() || idOf(reply)
+                        .equals(byKey.computeIfAbsent(((Operation.Keyed) request).key(), _ -> idOf(reply))),
+                request + " is the only body that its key has paid"));
+        opened.forEach(account -> checkOpening(account, feed));
         return feed;
+    }
+
+    /** Returns the definitions that stand. */
+    private List<OpenAccount> openAgain() {
+        List<OpenAccount> opened = new ArrayList<>();
+        earlier.stream().map(Exchange::operation).filter(OpenAccount.class::isInstance).map(OpenAccount.class::cast)
+                .distinct().forEach(account -> traffic.callers.send(account, reply -> {
+                    if (reply.succeeded()) opened.add(account);
+                }));
+        traffic.settle();
+        return opened;
+    }
+
+    private static void checkOpening(OpenAccount account, List<List<Views.Transaction>> feed) {
+        List<Long> paid = feed.stream().flatMap(List::stream).filter(row -> row.type().equals("opening"))
+                .flatMap(row -> row.entries().stream()).filter(entry -> entry.account().equals(account.id()))
+                .map(entry -> entry.amount()).toList();
+        Aftermath.require(paid.equals(account.openingBalance() == 0 ? List.of() : List.of(account.openingBalance())),
+                account + " has its opening balance once, not " + paid);
     }
 
     /**

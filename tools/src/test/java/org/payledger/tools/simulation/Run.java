@@ -2,8 +2,10 @@ package org.payledger.tools.simulation;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.Scheduler;
@@ -18,7 +20,7 @@ final class Run {
     /**
      * @param trace a hash of all that happened
      */
-    record Result(long trace, Set<Rare> reached, int attempts, Duration simulated) {}
+    record Result(long trace, Set<Rare> reached, Map<Fate, Integer> orders, int attempts, Duration simulated) {}
 
     private final Cluster cluster;
     private final Traffic traffic;
@@ -27,9 +29,9 @@ final class Run {
     private final Nemesis nemesis;
     private final RandomGenerator random;
 
-    private Run(long seed, Simulation simulation, Diary diary) {
+    private Run(Function<RandomGenerator, Plan> planner, Simulation simulation, Diary diary) {
         random = simulation.scheduler().random().split();
-        Plan plan = Plan.draw(seed, random);
+        Plan plan = planner.apply(random);
         diary.note(plan.toString());
         cluster = new Cluster(simulation, plan, diary);
         traffic = new Traffic(cluster);
@@ -40,9 +42,19 @@ final class Run {
 
     /** Throws an {@link AssertionError} that names the seed if anything is wrong. */
     static Result of(long seed, Consumer<String> log, Consumer<History> evidence) {
+        return of(seed, random -> Plan.draw(seed, random), log, evidence);
+    }
+
+    /** The same for a seed that has little but {@link Losses}. */
+    static Result ofLosses(long seed, Consumer<String> log, Consumer<History> evidence) {
+        return of(seed, Plan::ofLosses, log, evidence);
+    }
+
+    private static Result of(long seed, Function<RandomGenerator, Plan> planner, Consumer<String> log,
+            Consumer<History> evidence) {
         var simulation = new Simulation(seed);
         return Diary.keep(seed, simulation.scheduler(), log,
-                diary -> new Run(seed, simulation, diary).play(log, evidence));
+                diary -> new Run(planner, simulation, diary).play(log, evidence));
     }
 
     static Result of(long seed) {
@@ -68,9 +80,9 @@ final class Run {
         if (!cluster.lostWrites) judge(history);
         if (cluster.plan.shortKeys() && !cluster.lostWrites) new KeyExpiry(cluster, traffic.callers, random).check();
         backups.restore(history, log);
-        if (!cluster.diary.reached.contains(Rare.WRITES_LOST)) cluster.diary.reached.removeAll(Rare.OF_LOSSES);
+        Rare.sumUpLosses(cluster.diary.reached);
         Scheduler scheduler = cluster.scheduler;
-        return new Result(scheduler.trace(), cluster.diary.reached, history.exchanges().size(),
+        return new Result(scheduler.trace(), cluster.diary.reached, cluster.diary.orders, history.exchanges().size(),
                 Duration.ofNanos(scheduler.nowNanos()));
     }
 
@@ -79,7 +91,8 @@ final class Run {
         List<Exchange> earlier = List.copyOf(traffic.history(List.of()).exchanges());
         var feed = cluster.plan.shortKeys()
                 ? traffic.readEverything().feed()
-                : new Resending(cluster, traffic, earlier).check(nemesis::mustSurvive);
+                : new Resending(cluster, traffic, earlier).check(
+                        success -> !cluster.lineages.mayHaveLost(Resending.shardOf(success.reply()), success.window()));
         new Aftermath(cluster, traffic.callers).check(feed);
         audits.startAfresh();
         // Without the payouts that have just emptied the accounts.
@@ -113,9 +126,12 @@ final class Run {
         nemesis.relent();
         traffic.settle();
         cluster.demand("a cluster that is well", cluster::isWell);
-        // Long enough for the last short hold to expire, and for debt to be repaid or a loss to be mended.
-        runFor(cluster.lostWrites ? 15_000 : 3000);
-        if (cluster.lostWrites) new Owners(cluster).awaitAgreement();
+        if (cluster.lostWrites) {
+            cluster.demand("the mending", cluster::isMended);
+            new Owners(cluster).awaitAgreement();
+        }
+        // Long enough for the last short hold to expire, and for debt to be repaid. After a loss the resending waits for that.
+        if (!cluster.lostWrites || cluster.plan.shortKeys()) runFor(cluster.lostWrites ? 15_000 : 3000);
     }
 
     private void runFor(long millis) {

@@ -26,9 +26,12 @@ final class Seeds {
 
     /** Whether to run {@link BareShards} in place of whole nodes. */
     private static final boolean BARE = Boolean.getBoolean("simulation.bare");
+    /** Whether every seed has little but {@link Losses}. */
+    private static final boolean LOSSES = Boolean.getBoolean("simulation.losses");
     private static final int SEEDS_PER_COLLECTION = 16;
 
     private final Map<Rare, Integer> reached = new EnumMap<>(Rare.class);
+    private final Map<Fate, Integer> orders = new EnumMap<>(Fate.class);
     private final NavigableMap<Long, String> failures = new TreeMap<>();
     private final Consumer<String> out;
     private long passed;
@@ -51,7 +54,7 @@ final class Seeds {
         seeds.run(first, count, arguments.length > 2 ? Long.parseLong(arguments[2]) : 20);
         System.out.println(seeds);
         Set<Rare> missed = EnumSet.copyOf(BARE ? Rare.OF_BARE_SHARDS : Rare.OF_WHOLE_NODES);
-        missed.removeIf(state -> seeds.passed < 600 || STEP > 1 || seeds.reached.containsKey(state));
+        missed.removeIf(state -> seeds.passed < 600 || STEP > 1 || LOSSES || seeds.reached.containsKey(state));
         if (seeds.reached.getOrDefault(Rare.WRITES_LOST, 0) >= 200)
             Rare.OF_LOSSES.stream().filter(state -> !seeds.reached.containsKey(state)).forEach(missed::add);
         if (!missed.isEmpty()) System.out.println("No seed reached " + missed);
@@ -59,6 +62,7 @@ final class Seeds {
     }
 
     private static Run.Result run(long seed, Consumer<String> log, Consumer<History> evidence) {
+        if (LOSSES) return Run.ofLosses(seed, log, evidence);
         return BARE ? BareRun.of(seed, log, evidence) : Run.of(seed, log, evidence);
     }
 
@@ -88,6 +92,7 @@ final class Seeds {
         if (passed % SEEDS_PER_COLLECTION == 0) System.gc();
         attempts += result.attempts();
         simulated = simulated.plus(result.simulated());
+        result.orders().forEach((fate, count) -> orders.merge(fate, count, Integer::sum));
         result.reached().forEach(state -> reached.merge(state, 1, Integer::sum));
     }
 
@@ -109,6 +114,7 @@ final class Seeds {
     public synchronized String toString() {
         return passed + " seeds passed and " + failures() + " failed. Those that passed had " + attempts
                 + " attempts in "
-                + simulated.toSeconds() + " simulated seconds, and reached " + reached;
+                + simulated.toSeconds() + " simulated seconds, and reached " + reached
+                + (orders.isEmpty() ? "" : ". Orders after a loss: " + orders);
     }
 }

@@ -27,6 +27,15 @@ final class SimulationTest {
     }
 
     @Test
+    void nothingPaysTwiceAcrossRepeatedLossesWithGrowthAndWrongClocks() {
+        List<Run.Result> results = LongStream.range(0, 12).parallel()
+                .mapToObj(seed -> Run.ofLosses(seed, _ -> {}, _ -> {})).toList();
+
+        assertThat(results.stream().flatMap(result -> result.reached().stream()))
+                .contains(Rare.SECOND_LOSS_WITH_GROWTH_AND_WRONG_CLOCKS);
+    }
+
+    @Test
     void aSeedReplaysExactly() {
         List<Run.Result> results = LongStream.of(4, 5, 4, 5).parallel().mapToObj(Run::of).toList();
         assertThat(results.subList(0, 2)).isEqualTo(results.subList(2, 4));

@@ -57,7 +57,9 @@ final class Windows {
         cluster.diary.require(change != Change.RENAME || !machine.disk().isDirty(path),
                 "A file is synced before it is renamed", () -> text);
         int times = seen.merge(window, 1, Integer::sum);
-        if (random.nextInt(times) == 0 && random.nextInt(times) < 2) cluster.invariants.probe(machine, text);
+        // Seeds that have little but losses leave this costly check to the others.
+        if (!cluster.plan.isOfLosses() && random.nextInt(times) == 0 && random.nextInt(times) < 2)
+            cluster.invariants.probe(machine, text);
         boolean aimed = Long.remainderUnsigned((window * salt) >>> 32, AIM_ONE_IN) == 0;
         if (change == Change.SYNC && killsLeft > 0 && aimed && random.nextInt(3) == 0 && killedAt.add(window))
             kill(machine, text);

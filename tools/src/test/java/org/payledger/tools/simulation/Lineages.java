@@ -1,0 +1,246 @@
+package org.payledger.tools.simulation;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.ReplicaStatus;
+import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Position;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.host.ShardHost;
+import org.payledger.tools.chaos.history.Window;
+import org.payledger.tools.simulation.Durability.StoredLog;
+
+/**
+ * What has truly become of each shard's log: where it forked, what each fork lost, and which entries moved slots. It watches
+ * every leader and reads the disks, and never looks at the rows by which the ledger judges a copy.
+ */
+final class Lineages {
+    /**
+     * Something that a copy may be declined for lacking.
+     *
+     * @param entry null for an order that other shards have counted on, which its node holds before any log does
+     */
+    private record Milestone(int shard, Fate lack, long nanos, @Nullable Position entry, int node) {}
+
+    private record Name(int shard, Lineage lineage) {}
+
+    private record Loss(int shard, Window during) {}
+
+    private record Progress(int forcedQuorums, long index) {}
+
+    /** A copy as it was when it got an order. It had applied all that its shard answered before {@code heldUntil}. */
+    private record Ordered(Branch from, Set<Milestone> held, long index, long heldUntil) {}
+
+    /** One lineage of one shard. */
+    private static final class Branch {
+        final Set<Milestone> milestones = new HashSet<>();
+        /** When a leader first had applied each index. */
+        final NavigableMap<Long, Long> reached = new TreeMap<>();
+        @Nullable
+        Branch parent;
+        @Nullable
+        SlotMap slots;
+        int forcedQuorums;
+        int survivor = -1;
+
+        boolean descendsFrom(Branch other) {
+            return equals(other) || (parent != null && parent.descendsFrom(other));
+        }
+    }
+
+    private final Cluster cluster;
+    private final Map<Name, Branch> branches = new HashMap<>();
+    private final Map<Integer, Branch> latest = new TreeMap<>();
+    private final List<Milestone> milestones = new ArrayList<>();
+    private final List<Loss> losses = new ArrayList<>();
+    private final List<Integer> forcedShards = new ArrayList<>();
+    private final Map<Holder, Branch> led = new HashMap<>();
+    private final Map<Holder, Progress> applied = new HashMap<>();
+    private final Map<Holder, Ordered> ordered = new HashMap<>();
+    private final Set<Holder> undecided = new HashSet<>();
+
+    Lineages(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    void changed(NodeProcess node, ShardHost host, ReplicaStatus before, ReplicaStatus status) {
+        if (cluster.invariants.mayBeRotten(node.id)) return;
+        var holder = new Holder(node.id, host.number());
+        if (status.caughtUp()) applied.put(holder, new Progress(status.forcedQuorums(), status.appliedIndex()));
+        if (status.phase() != Phase.LEADING) return;
+        if (before.phase() != Phase.LEADING) led.remove(holder);
+        Branch branch = led.computeIfAbsent(holder,
+                _ -> branchOf(holder, status.forcedQuorums() == 0 ? Lineage.FIRST : logOf(holder).lineage()));
+        branch.reached.putIfAbsent(status.appliedIndex(), now());
+        host.locally((shard, _) -> {
+            List<Fate> kinds = new ArrayList<>();
+            if (branch.slots != null && !branch.slots.equals(shard.slots())) {
+                if (losesASlot(holder.shard(), branch.slots, shard.slots())) kinds.add(Fate.LACKS_A_HANDOVER);
+                if (losesASlot(holder.shard(), shard.slots(), branch.slots)) kinds.add(Fate.LACKS_AN_ARRIVAL);
+            }
+            if (shard.forcedQuorums() > branch.forcedQuorums) kinds.add(Fate.LACKS_A_FORCING);
+            branch.slots = shard.slots();
+            // A status is published at the end of a turn, so only the next one covers this state.
+            for (Fate kind : kinds)
+                cluster.scheduler.after(0, () -> note(branch, holder, kind, host.replica().status().appliedIndex()));
+            branch.forcedQuorums = shard.forcedQuorums();
+            return true;
+        });
+    }
+
+    void noteOrder(Holder copy) {
+        StoredLog log = logOf(copy);
+        Branch branch = branchOf(copy, log.lineage());
+        Progress progress = applied.get(copy);
+        long index = progress == null || progress.forcedQuorums != log.lineage().forcedQuorums()
+                ? 0
+                : Math.min(progress.index, log.last().index());
+        long heldUntil = branch.reached.tailMap(index, false).values().stream().min(Long::compare).orElse(now());
+        ordered.put(copy, new Ordered(branch, heldBy(copy, log), index, heldUntil));
+        undecided.add(copy);
+    }
+
+    /** The copy's own peers have turned its order down, so no other shard will count on it. */
+    void noteOverruled(Holder copy) {
+        undecided.remove(copy);
+    }
+
+    /** Whether a copy's log lacks a move of slots or a forcing that its shard has made in any lineage. */
+    boolean lacks(Holder copy, Fate lack) {
+        return missingFrom(copy).anyMatch(milestone -> milestone.lack == lack);
+    }
+
+    /** Whether it lacks one that a log has held. */
+    boolean hasLostAMilestone(Holder copy) {
+        return missingFrom(copy).anyMatch(milestone -> milestone.entry != null);
+    }
+
+    private Stream<Milestone> missingFrom(Holder copy) {
+        Set<Milestone> held = heldBy(copy, logOf(copy));
+        return milestones.stream().filter(milestone -> milestone.shard == copy.shard() && !held.contains(milestone));
+    }
+
+    /**
+     * Whether a copy could serve beside its shard's present lineage. Either it was forced and then given up for a rival, or it had
+     * done without the survivor as a voter before the loss.
+     */
+    boolean isAbandoned(Holder copy) {
+        StoredLog log = logOf(copy);
+        Branch own = branchOf(copy, log.lineage());
+        Branch branch = latest.getOrDefault(copy.shard(), own);
+        if (branch.equals(own) || (log.last().index() == 0 && branch.descendsFrom(own))) return false;
+        while (branch != null && !own.equals(branch.parent))
+            branch = branch.parent;
+        return branch == null || !log.voters().contains(branch.survivor);
+    }
+
+    /** Of a copy that has been given an order. */
+    boolean hasObeyed(Holder copy) {
+        return !ordered.containsKey(copy);
+    }
+
+    boolean wasForced(int node) {
+        return branches.values().stream().anyMatch(branch -> branch.survivor == node);
+    }
+
+    /** Whether a forced copy may have lacked something that its shard answered within a window. */
+    boolean mayHaveLost(int shard, Window window) {
+        return losses.stream()
+                .anyMatch(loss -> loss.shard == shard && !window.before(loss.during) && !loss.during.before(window));
+    }
+
+    int forcings() {
+        return forcedShards.size();
+    }
+
+    /** The shard of each forcing, in their order. */
+    List<Integer> forcedShards() {
+        return List.copyOf(forcedShards);
+    }
+
+    StoredLog logOf(Holder copy) {
+        return Durability.logOf(cluster.machine(copy.node()), copy.shard());
+    }
+
+    private static boolean losesASlot(int shard, SlotMap before, SlotMap after) {
+        return IntStream.range(0, SlotMap.SLOTS)
+                .anyMatch(slot -> before.shardOf(slot) == shard && after.shardOf(slot) != shard);
+    }
+
+    private void note(Branch branch, Holder leader, Fate kind, long index) {
+        Position entry = logOf(leader).entries().getOrDefault(index, new Position(0, index, 0));
+        var milestone = new Milestone(leader.shard(), kind, now(), entry, leader.node());
+        milestones.add(milestone);
+        branch.milestones.add(milestone);
+    }
+
+    private Set<Milestone> heldBy(Holder copy, StoredLog log) {
+        Set<Milestone> held = new HashSet<>(branchOf(copy, log.lineage()).milestones);
+        held.removeIf(milestone -> milestone.entry != null && !log.holds(milestone.entry));
+        milestones.stream().filter(milestone -> milestone.entry == null && milestone.shard == copy.shard()
+                && milestone.node == copy.node()).forEach(held::add);
+        return held;
+    }
+
+    /** A new lineage is first seen on the node that was forced, since that has to lead before any other can follow. */
+    private Branch branchOf(Holder copy, Lineage lineage) {
+        return branches.computeIfAbsent(new Name(copy.shard(), lineage),
+                _ -> lineage.forcedQuorums() == 0 ? new Branch() : fork(copy, lineage));
+    }
+
+    private Branch fork(Holder copy, Lineage lineage) {
+        Ordered order = ordered.remove(copy);
+        if (order == null) throw new AssertionError(copy + " was forced with no order");
+        var branch = new Branch();
+        branch.parent = order.from;
+        branch.survivor = copy.node();
+        branch.forcedQuorums = lineage.forcedQuorums() - 1;
+        order.held.stream().filter(kept -> kept.entry == null || kept.entry.index() <= lineage.fromIndex())
+                .forEach(branch.milestones::add);
+        branch.reached.putAll(order.from.reached.headMap(order.index, true));
+        branch.reached.put(order.index + 1, order.heldUntil);
+        // Whoever stays behind in the old lineage lacks all that the new one answers.
+        order.from.reached.putIfAbsent(Long.MAX_VALUE, now());
+        undecided.remove(copy);
+        undecided.stream().filter(other -> other.shard() != copy.shard()).forEach(this::noteCountedOn);
+        noteCrossings(copy.shard(), branch);
+        cluster.invariants.forgetStates(copy.shard(), lineage.forcedQuorums());
+        losses.add(new Loss(copy.shard(), new Window(order.heldUntil, now())));
+        forcedShards.add(copy.shard());
+        latest.put(copy.shard(), branch);
+        return branch;
+    }
+
+    private void noteCountedOn(Holder copy) {
+        var milestone = new Milestone(copy.shard(), Fate.LACKS_A_FORCING, now(), null, copy.node());
+        milestones.add(milestone);
+        Ordered order = Objects.requireNonNull(ordered.get(copy));
+        order.held.add(milestone);
+        // The operator has vouched that any other lineage of this shard is gone, whatever becomes of the copy's own order.
+        if (latest.getOrDefault(copy.shard(), order.from).equals(order.from)) return;
+        losses.add(new Loss(copy.shard(), new Window(order.heldUntil, now())));
+        latest.put(copy.shard(), order.from);
+    }
+
+    private void noteCrossings(int shard, Branch forced) {
+        Set<Rare> reached = cluster.diary.reached;
+        reached.add(Rare.QUORUM_FORCED);
+        Branch before = latest.get(shard);
+        if (before != null) reached.add(forced.descendsFrom(before) ? Rare.FORCED_AGAIN : Rare.FORCED_ON_A_RIVAL);
+    }
+
+    private long now() {
+        return cluster.scheduler.nowNanos();
+    }
+}

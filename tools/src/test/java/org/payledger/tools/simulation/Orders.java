@@ -1,0 +1,171 @@
+package org.payledger.tools.simulation;
+
+import static org.payledger.consensus.ForceOrder.DECLINED;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.payledger.consensus.Consensus;
+import org.payledger.consensus.ReplicaStatus;
+import org.payledger.consensus.core.Lineage;
+import org.payledger.tools.simulation.Durability.StoredLog;
+
+/** Follows each order to force a quorum to its end, and demands that the reason for declining one was true while it was open. */
+final class Orders {
+    /** For how long a replica may go by a leader that has gone, or by its agreement to a peer's order. */
+    private static final long LEADER_MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long AGREEMENT_NANOS = Duration.ofSeconds(11).toNanos();
+
+    private final class Order {
+        final Holder copy;
+        final NodeProcess process;
+        final Lineage lineage;
+        final List<Integer> gone = cluster.gone();
+        final long givenNanos = now();
+        long takenNanos = Long.MAX_VALUE;
+        long endedNanos = Long.MAX_VALUE;
+
+        Order(Holder copy) {
+            this.copy = copy;
+            process = cluster.process(copy.node());
+            lineage = truth.logOf(copy).lineage();
+        }
+
+        boolean isOpen() {
+            return endedNanos == Long.MAX_VALUE;
+        }
+    }
+
+    private final Cluster cluster;
+    private final Lineages truth;
+    private final List<Order> all = new ArrayList<>();
+    /** When each of these last held. */
+    private final long[] ledNanos = new long[64];
+    private long shardGoneNanos = -1;
+    private long silentNanos = -1;
+    private long pausedNanos = Long.MIN_VALUE;
+    private long leaptNanos;
+    private List<Long> clockOffsets = List.of();
+    private List<NodeProcess> running = List.of();
+
+    Orders(Cluster cluster) {
+        this.cluster = cluster;
+        truth = cluster.lineages;
+    }
+
+    void give(Holder copy, boolean withOldMap) {
+        cluster.diary.note("ORDER for " + copy);
+        all.add(new Order(copy));
+        if (withOldMap) cluster.order(copy.node(), copy.shard(), cluster.gone());
+        else
+            cluster.order(copy.node(), copy.shard(), cluster.gone(), cluster.map());
+    }
+
+    boolean isOpen(int shard) {
+        return all.stream().anyMatch(order -> order.isOpen() && order.copy.shard() == shard);
+    }
+
+    /** Call it often. It tells of the orders that have ended since. */
+    void follow(boolean networkIsCut, BiConsumer<Holder, Fate> ended) {
+        observe(networkIsCut);
+        for (Order order : all.stream().filter(Order::isOpen).toList()) {
+            ReplicaStatus status = order.process.status(order.copy.shard());
+            if (status != null && order.takenNanos == Long.MAX_VALUE && !isUnread(order.copy)) order.takenNanos = now();
+            Fate fate;
+            if (truth.hasObeyed(order.copy)) {
+                fate = Fate.OBEYED;
+            } else if (status == null) {
+                fate = Fate.VOID;
+            } else if (status.leader() != ReplicaStatus.NO_LEADER && hasShown(order)) {
+                fate = Fate.HAS_A_LEADER;
+            } else if (String.valueOf(status.problem()).contains(DECLINED) && hasShown(order)) {
+                fate = judge(order, String.valueOf(status.problem()));
+            } else if (status.appliedIndex() == 0 && status.members().isEmpty() && hasShown(order)
+                    && !truth.logOf(order.copy).lineage().equals(order.lineage)
+                    && truth.logOf(order.copy).last().index() == 0) {
+                fate = Fate.VOID;
+            } else {
+                continue;
+            }
+            order.endedNanos = now();
+            cluster.diary.note("ORDER for " + order.copy + ": " + fate);
+            cluster.diary.orders.merge(fate, 1, Integer::sum);
+            if (fate != Fate.VOID) truth.noteOverruled(order.copy);
+            ended.accept(order.copy, fate);
+        }
+    }
+
+    /** Until then, the status may be about the order before. */
+    private boolean hasShown(Order order) {
+        return now() - Duration.ofMillis(200).toNanos() > order.takenNanos && !order.process.process.isPaused();
+    }
+
+    private boolean isUnread(Holder copy) {
+        return Consensus.hasOrder(NodeProcess.directoryOn(cluster.machine(copy.node()).disk()).consensus(),
+                copy.shard());
+    }
+
+    private void observe(boolean networkIsCut) {
+        List<NodeProcess> before = running;
+        running = cluster.running();
+        if (running.stream().anyMatch(node -> node.process.isPaused())) pausedNanos = now();
+        List<Long> offsets = cluster.ids().stream()
+                .map(id -> (cluster.machine(id).wallMicros() - now() / 1000 + 250_000) / 1_000_000).toList();
+        // A leap of the clock looks like a pause.
+        if (!offsets.equals(clockOffsets)) leaptNanos = now();
+        clockOffsets = offsets;
+        if (networkIsCut || pausedNanos == now() || !running.equals(before)) silentNanos = now();
+        shards().forEach(shard -> {
+            if (!cluster.leadersOf(shard).isEmpty()) ledNanos[shard] = now();
+            if (copiesOf(shard).findAny().isEmpty()) shardGoneNanos = now();
+        });
+    }
+
+    private Fate judge(Order order, String problem) {
+        String why = problem.substring(problem.indexOf(DECLINED));
+        Fate fate = Fate.ofDecline(why);
+        Holder copy = order.copy;
+        StoredLog log = truth.logOf(copy);
+        Stream<Holder> peers = cluster.ids().stream().filter(id -> id != copy.node())
+                .map(id -> new Holder(id, copy.shard()))
+                .filter(peer -> cluster.up(peer.node()) != null || silentNanos > order.givenNanos);
+        boolean justified = switch (fate) {
+            case LACKS_A_HANDOVER, LACKS_AN_ARRIVAL, LACKS_A_FORCING -> truth.lacks(copy, fate);
+            case ANOTHER_SHARD_LACKS -> shards().boxed().flatMap(this::copiesOf)
+                    .anyMatch(other -> other.shard() != copy.shard() && truth.hasLostAMilestone(other));
+            case SHARD_IS_GONE -> shardGoneNanos >= order.givenNanos || silentNanos > order.givenNanos;
+            case HOLDS_NOTHING -> log.last().isFounding();
+            case PEER_HAS_MORE -> peers.map(truth::logOf).anyMatch(log::isBehind);
+            case PEER_IS_REBUILT -> peers.anyMatch(peer -> cluster.invariants.hasForgotten(peer.node()));
+            case PEER_HAS_THE_ORDER -> all.stream().anyMatch(other -> other.copy.shard() == copy.shard()
+                    && !other.copy.equals(copy)
+                    && Math.max(other.endedNanos, pausedNanos) > order.givenNanos - AGREEMENT_NANOS);
+            case HAS_A_LEADER -> Math.max(ledNanos[copy.shard()], silentNanos) > order.givenNanos - LEADER_MEMORY_NANOS;
+            case NODE_IS_SILENT -> silentNanos > order.givenNanos;
+            case NODE_IS_BACK ->
+                !cluster.gone().containsAll(order.gone) || pausedNanos > order.givenNanos - LEADER_MEMORY_NANOS;
+            case PAUSED -> Math.max(pausedNanos, leaptNanos) > order.givenNanos - LEADER_MEMORY_NANOS;
+            case VOID -> truth.forcedShards().contains(copy.shard());
+            case OBEYED -> false;
+        };
+        if (!justified)
+            throw new AssertionError("An order is declined for a false reason: " + copy + ": " + why + "\n" + cluster);
+        return fate;
+    }
+
+    Stream<Holder> copiesOf(int shard) {
+        return cluster.running().stream().filter(node -> node.status(shard) != null)
+                .map(node -> new Holder(node.id, shard));
+    }
+
+    IntStream shards() {
+        return IntStream.range(0, cluster.map().placements().size());
+    }
+
+    private long now() {
+        return cluster.scheduler.nowNanos();
+    }
+}

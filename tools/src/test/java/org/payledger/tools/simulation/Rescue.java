@@ -1,0 +1,140 @@
+package org.payledger.tools.simulation;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import org.payledger.consensus.ReplicaStatus;
+
+/**
+ * An operator who follows the runbook after a loss. Every shard with no leader gets an order. One that is declined goes to
+ * another copy, and when none is left, lost nodes are brought back.
+ */
+final class Rescue {
+    private static final long RETRY_NANOS = Duration.ofSeconds(3).toNanos();
+
+    private final Cluster cluster;
+    private final RandomGenerator random;
+    private final Orders orders;
+    private final Set<Holder> declined = new HashSet<>();
+    private final Map<Integer, Long> retryNanos = new HashMap<>();
+    private boolean networkIsCut;
+    private boolean finished;
+    /** An old copy and an old map together may know nothing of a growth, and then no order can be judged. */
+    private boolean mapMayBeOld = true;
+
+    Rescue(Cluster cluster, RandomGenerator random) {
+        this.cluster = cluster;
+        this.random = random;
+        orders = new Orders(cluster);
+    }
+
+    /** Goes on until every shard has a leader, or something else comes first. */
+    void force(BooleanSupplier interrupted) {
+        declined.clear();
+        if (random.nextInt(8) == 0) isolateASurvivor();
+        cluster.demand("the forced quorums", () -> {
+            List<Integer> leaderless = orders.shards().filter(this::needsALeader).boxed().toList();
+            if (leaderless.isEmpty() || interrupted.getAsBoolean()) return true;
+            if (lacksASecondSource()) findMoreCopies();
+            leaderless.forEach(this::tend);
+            return false;
+        });
+        heal();
+    }
+
+    /** Follows the orders from now until {@link #finish}. */
+    void watch() {
+        orders.follow(networkIsCut, this::ended);
+        if (!finished) cluster.scheduler.after(Duration.ofMillis(40), this::watch);
+    }
+
+    void finish() {
+        cluster.demand("an end to every order", () -> orders.shards().noneMatch(orders::isOpen));
+        finished = true;
+    }
+
+    /**
+     * The runbook lets no lost node run again with its old data. Here all may, but those that would then serve beside the survivor,
+     * which is one of the manual's limits.
+     */
+    void bringBack(int id, boolean empty) {
+        if (cluster.machine(id).process() != null) return;
+        if (empty || orders.shards().anyMatch(shard -> cluster.lineages.isAbandoned(new Holder(id, shard)))) {
+            cluster.diary.note("node " + id + " gets an empty disk");
+            cluster.invariants.excuseLoss(id);
+            cluster.erase(id);
+        }
+        mapMayBeOld = false;
+        declined.clear();
+        cluster.start(id);
+    }
+
+    /** A new shard that has no replica yet gets its founders once shard 0 serves. */
+    private boolean needsALeader(int shard) {
+        return cluster.leadersOf(shard).isEmpty()
+                && (shard < cluster.map().slotsAfterMove().shards() || orders.copiesOf(shard).findAny().isPresent());
+    }
+
+    /** Such a shard answers no order's questions. Its status asks for the node that is away. */
+    private boolean lacksASecondSource() {
+        return !cluster.stopped().isEmpty() && cluster.running().stream().flatMap(node -> node.hosts().stream())
+                .anyMatch(host -> String.valueOf(host.problem()).contains("were never compared"));
+    }
+
+    private void ended(Holder copy, Fate fate) {
+        if (fate.lasts()) declined.add(copy);
+        else if (fate != Fate.OBEYED && fate != Fate.VOID) retryLater(copy.shard());
+        if (fate == Fate.NODE_IS_SILENT) heal();
+    }
+
+    private void tend(int shard) {
+        if (orders.isOpen(shard) || cluster.scheduler.nowNanos() < retryNanos.getOrDefault(shard, 0L)) return;
+        if (cluster.running().size() + cluster.stopped().size() < cluster.ids().size()) return;
+        List<Holder> copies = new ArrayList<>(orders.copiesOf(shard).filter(copy -> !declined.contains(copy)).toList());
+        if (copies.stream().anyMatch(this::mayYetServe)) return;
+        copies.removeIf(copy -> !cluster.lineages.logOf(copy).exists());
+        Collections.shuffle(copies, random);
+        if (copies.isEmpty()) findMoreCopies();
+        // A careless operator gives the order on every copy at once.
+        copies.stream().limit(random.nextInt(4) == 0 ? copies.size() : 1)
+                .forEach(copy -> orders.give(copy, mapMayBeOld && random.nextBoolean()));
+    }
+
+    private boolean mayYetServe(Holder copy) {
+        return cluster.status(copy.node(), copy.shard())
+                .filter(status -> status.isOpening() || status.leader() != ReplicaStatus.NO_LEADER).isPresent();
+    }
+
+    private void findMoreCopies() {
+        heal();
+        declined.clear();
+        List<Integer> lost = new ArrayList<>(cluster.stopped());
+        Collections.shuffle(lost, random);
+        lost.stream().limit(random.nextBoolean() ? 1 : lost.size()).forEach(id -> bringBack(id, false));
+        orders.shards().forEach(this::retryLater);
+    }
+
+    private void retryLater(int shard) {
+        retryNanos.put(shard, cluster.scheduler.nowNanos() + RETRY_NANOS);
+    }
+
+    private void isolateASurvivor() {
+        List<NodeProcess> nodes = cluster.running();
+        if (nodes.size() < 2) return;
+        cluster.isolate(nodes.get(random.nextInt(nodes.size())).id);
+        networkIsCut = true;
+        cluster.scheduler.after(Duration.ofSeconds(7), this::heal);
+    }
+
+    private void heal() {
+        if (networkIsCut) cluster.simulation.network().heal();
+        networkIsCut = false;
+    }
+}
