@@ -93,6 +93,18 @@ class DurableStoreTest {
     }
 
     @Test
+    void aCheckpointIsRestoredThoughMacOsHasGivenEachFileACompanion() throws IOException {
+        try (DurableStore source = open("a"); DurableStore target = open("b")) {
+            model.exercise(source, random, 3_000);
+            source.checkpoint(9, root.resolve("checkpoint")).join();
+            for (Path file : Disk.list(root.resolve("checkpoint")))
+                Files.writeString(file.resolveSibling("._" + file.getFileName()), "attributes");
+            target.restore(root.resolve("checkpoint"));
+            model.assertHeldBy(target);
+        }
+    }
+
+    @Test
     void aViewOnAnotherThreadIgnoresLaterWrites() {
         try (DurableStore store = open("a")) {
             for (int round = 0; round < 5; round++) {

@@ -126,14 +126,12 @@ public record Checkpoints(Path directory) {
         Map<String, StoredFile> known = new HashMap<>();
         before.files().forEach(file -> known.put(file.name(), file));
         List<StoredFile> files = new ArrayList<>();
-        try (Stream<Path> paths = Files.walk(draft)) {
-            for (Path path : paths.filter(Files::isRegularFile).sorted().toList()) {
-                String name = draft.relativize(path).toString().replace(path.getFileSystem().getSeparator(), "/");
-                StoredFile old = known.get(name);
-                boolean same = old != null && old.hasSizeIn(draft) && old.hasSizeIn(filesOf(before))
-                        && Files.isSameFile(path, filesOf(before).resolve(name));
-                files.add(same && old != null ? old : StoredFile.of(draft, name));
-            }
+        for (Path path : Disk.filesUnder(draft)) {
+            String name = draft.relativize(path).toString().replace(path.getFileSystem().getSeparator(), "/");
+            StoredFile old = known.get(name);
+            boolean same = old != null && old.hasSizeIn(draft) && old.hasSizeIn(filesOf(before))
+                    && Files.isSameFile(path, filesOf(before).resolve(name));
+            files.add(same && old != null ? old : StoredFile.of(draft, name));
         }
         var manifest = new Manifest(described.last(), described.members(), files, described.termStarts());
         commit(Objects.requireNonNull(draft.getParent()), manifest);

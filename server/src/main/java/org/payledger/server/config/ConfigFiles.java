@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.payledger.net.Address;
 import org.payledger.storage.files.Disk;
+import org.payledger.storage.files.FileFailures;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
@@ -63,7 +64,7 @@ public final class ConfigFiles {
     public static <T> T read(Path file, int oldest, int newest, Class<T> type) throws IOException {
         JsonNode tree;
         try {
-            tree = MAPPER.readTree(Files.readAllBytes(file));
+            tree = MAPPER.readTree(Disk.read(file));
         } catch (JacksonException e) {
             throw new IOException(file + " is not valid JSON, or repeats a field"
                     + (e.getLocation() == null ? "" : ", at line " + e.getLocation().getLineNr()));
@@ -92,10 +93,16 @@ public final class ConfigFiles {
     /** Replaces a file atomically and durably with one that only its owner can read. */
     public static void writePrivately(Path file, String text) throws IOException {
         Path directory = file.toAbsolutePath().resolveSibling(".");
-        // A temporary file is private from the moment that it exists.
-        Path draft = Files.write(Files.createTempFile(directory, ".draft", ""), text.getBytes(UTF_8));
-        Disk.sync(draft);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        Path draft = null;
+        try {
+            // A temporary file is private from the moment that it exists.
+            draft = Files.createTempFile(directory, ".draft", "");
+            Disk.sync(Files.write(draft, text.getBytes(UTF_8)));
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            if (draft != null) Files.deleteIfExists(draft);
+            throw FileFailures.of(file, e);
+        }
         Disk.sync(directory);
     }
 

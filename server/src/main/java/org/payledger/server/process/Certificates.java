@@ -5,10 +5,12 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.net.Tls;
 import org.payledger.server.config.NodeConfig;
 import org.payledger.server.config.NodeDirectory;
+import org.payledger.storage.files.Disk;
 
 /** A node's TLS, towards its peers and its clients. Both are null for plain text. */
 record Certificates(@Nullable Tls peers, @Nullable SslContext clients, CertificateExpiry expiry) {
@@ -18,6 +20,9 @@ record Certificates(@Nullable Tls peers, @Nullable SslContext clients, Certifica
         Path certificate = directory.root().resolve(files.certificate());
         Path key = directory.root().resolve(files.key());
         Path authority = directory.root().resolve(files.authority());
+        // Netty says of a file that it cannot read only that it holds no valid certificate or key.
+        for (Path file : List.of(certificate, key, authority))
+            Disk.read(file);
         try {
             return new Certificates(Tls.load(authority, certificate, key),
                     SslContextBuilder.forServer(certificate.toFile(), key.toFile()).protocols("TLSv1.3", "TLSv1.2")

@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.time.Instant;
 import java.util.Optional;
 import org.payledger.server.config.NodeDirectory;
+import org.payledger.storage.files.Disk;
+import org.payledger.storage.files.FileFailures;
 
 /** A node's process id, in a file that stays locked while it runs, so that no second process uses its directory. */
 public final class PidFile {
@@ -24,7 +26,7 @@ public final class PidFile {
             throw new IOException("a node is already running in " + directory.root());
         }
         byte[] pid = (ProcessHandle.current().pid() + "\n").getBytes(US_ASCII);
-        file.write(ByteBuffer.wrap(pid));
+        FileFailures.naming(directory.pid(), () -> file.write(ByteBuffer.wrap(pid)));
         file.truncate(pid.length);
         return file;
     }
@@ -39,6 +41,6 @@ public final class PidFile {
         try (FileChannel file = FileChannel.open(directory.pid(), CREATE, WRITE)) {
             if (file.tryLock() != null) return Optional.empty();
         }
-        return ProcessHandle.of(Long.parseLong(Files.readString(directory.pid()).strip()));
+        return ProcessHandle.of(Long.parseLong(Disk.readText(directory.pid()).strip()));
     }
 }

@@ -7,13 +7,40 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** File operations that the JDK leaves to its callers. */
+/** File operations that the JDK leaves to its callers. A failure {@linkplain FileFailures names its file}. */
 public final class Disk {
+    /** What macOS, Windows and file servers put in any directory that they see. */
+    private static final Pattern LITTER = Pattern
+            .compile("\\._.*|\\.DS_Store|\\.AppleDouble|@eaDir|Thumbs\\.db|desktop\\.ini");
+
     private Disk() {}
+
+    public static byte[] read(Path file) throws IOException {
+        try {
+            return Files.readAllBytes(file);
+        } catch (IOException e) {
+            throw FileFailures.named(file, e);
+        }
+    }
+
+    public static String readText(Path file) throws IOException {
+        try {
+            return Files.readString(file);
+        } catch (IOException e) {
+            throw FileFailures.named(file, e);
+        }
+    }
+
+    public static void writeText(Path file, CharSequence text) throws IOException {
+        FileFailures.naming(file, () -> Files.writeString(file, text));
+    }
 
     /**
      * The place that the system takes a path to mean, named from the root and with no dots. {@link Path#normalize} would take
@@ -42,6 +69,8 @@ public final class Disk {
     public static void sync(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
+        } catch (IOException e) {
+            throw FileFailures.named(path, e);
         }
     }
 
@@ -86,17 +115,28 @@ public final class Disk {
     /** Writes a file so that a crash leaves either its old contents or its new ones. */
     public static void replace(Path file, byte[] contents) throws IOException {
         Path draft = file.resolveSibling(file.getFileName() + ".draft");
-        Files.write(draft, contents);
+        FileFailures.naming(draft, () -> Files.write(draft, contents));
         sync(draft);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         sync(file.toAbsolutePath().resolveSibling("."));
     }
 
-    /** A directory's entries, by name. */
+    /** A directory's entries, by name, without those that only a desktop or a file server wants. */
     public static List<Path> list(Path directory) throws IOException {
         try (Stream<Path> entries = Files.list(directory)) {
-            return entries.sorted().toList();
+            return entries.filter(entry -> !LITTER.matcher(entry.getFileName().toString()).matches()).sorted().toList();
         }
+    }
+
+    /** The regular files at any depth, but for those that {@link #list} leaves out. */
+    public static List<Path> filesUnder(Path root) throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (Path entry : list(root)) {
+            BasicFileAttributes found = Files.readAttributes(entry, BasicFileAttributes.class);
+            if (found.isDirectory()) files.addAll(filesUnder(entry));
+            else if (found.isRegularFile()) files.add(entry);
+        }
+        return files.stream().sorted().toList();
     }
 
     /** Deletes a file, or a directory with all that it holds, if it exists. */

@@ -18,6 +18,11 @@ public final class CheckpointFiles {
         return name.endsWith(Manifest.SUFFIX);
     }
 
+    /** Whether some checkpoint could have a file of this name. */
+    public static boolean couldHave(String name) {
+        return isManifest(name) || name.endsWith(RunInfo.SUFFIX);
+    }
+
     /** The checkpoint's other files. None has a directory in its name. */
     public List<String> names() {
         return runs.stream().map(RunInfo::file).toList();

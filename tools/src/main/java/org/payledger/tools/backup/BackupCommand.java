@@ -10,6 +10,7 @@ import org.payledger.server.api.Times;
 import org.payledger.storage.lsm.CheckpointFiles;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.cli.Housekeeping;
 import org.payledger.tools.cli.HttpClients;
 import org.payledger.tools.cli.Output;
 import org.payledger.tools.cli.Progress;
@@ -56,7 +57,11 @@ public final class BackupCommand implements Callable<Integer> {
             Path file = vault.add(backup);
             output.fields(new Report(file.toString(), Times.format(backup.timeMicros()), backup.shards().size(),
                     bytesOf(vault, backup), copiedBytes));
-            if (keep != null) vault.prune(keep, output.err()::println);
+            if (keep != null) {
+                int newest = keep;
+                Housekeeping.attempt("delete the old backups", output.err()::println,
+                        () -> vault.prune(newest, output.err()::println));
+            }
             if (verify) vault.verifyAll();
         }
         return 0;

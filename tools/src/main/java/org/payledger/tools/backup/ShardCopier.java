@@ -17,6 +17,7 @@ import org.payledger.server.backup.CutRoutes;
 import org.payledger.server.backup.CutRoutes.CutState;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.files.Disk;
+import org.payledger.storage.files.NamedOutputStream;
 import org.payledger.storage.lsm.CheckpointFiles;
 import org.payledger.tools.backup.CutClient.NodeFailure;
 
@@ -96,9 +97,9 @@ record ShardCopier(CutClient client, Vault vault, Duration remindEvery, LongCons
     /** Asks for a few parts ahead, as far as the file is known to go, and then for one at a time until it ends. */
     private Path download(String node, String cut, String name, long knownBytes)
             throws IOException, NodeFailure, InterruptedException {
-        Path draft = vault.files().resolve(name + ".draft");
+        Path draft = vault.files().resolve(name + Vault.DRAFT);
         Queue<Future<byte[]>> asked = new ArrayDeque<>();
-        try (OutputStream out = Files.newOutputStream(draft);
+        try (OutputStream out = new NamedOutputStream(draft);
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (int next = 0, length = CutRoutes.PART_BYTES; length == CutRoutes.PART_BYTES;) {
                 while (asked.isEmpty() || (asked.size() < PARTS_AHEAD && next <= knownBytes / CutRoutes.PART_BYTES)) {

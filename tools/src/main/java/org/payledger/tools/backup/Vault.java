@@ -27,6 +27,9 @@ import org.payledger.tools.cli.LockFile;
 
 /** A directory with a small file for each backup, which is written last, and the files that they share. */
 record Vault(Path root) {
+    /** Ends the name of a shared file until it has been checked. */
+    static final String DRAFT = ".draft";
+
     private static final String SUFFIX = ".backup";
     private static final long UNKNOWN_TIME = Long.MAX_VALUE;
     private static final SealedFile FORMAT = new SealedFile(0x504c424b, 1);
@@ -73,7 +76,7 @@ record Vault(Path root) {
     private List<Listed> listed() throws IOException {
         List<Listed> all = new ArrayList<>();
         for (Path file : Disk.list(root)) {
-            if (!isBackup(file)) continue;
+            if (!isBackup(file) || Files.isDirectory(file)) continue;
             long time = timeOf(file);
             all.add(new Listed(file, time, time != UNKNOWN_TIME && file.equals(fileAt(time))));
         }
@@ -111,8 +114,8 @@ record Vault(Path root) {
         for (Path file : backups().reversed()) {
             try {
                 return read(file);
-            } catch (DamagedStore e) {
-                warn.accept("An earlier backup cannot be restored: " + e.getMessage());
+            } catch (DamagedStore | IOException e) {
+                warn.accept("An earlier backup cannot be restored: " + CommandFailure.describe(e));
             }
         }
         return null;
@@ -187,7 +190,9 @@ record Vault(Path root) {
             Files.delete(file);
         Disk.sync(root);
         for (Path file : Disk.list(files())) {
-            if (known && !needed.contains(file.getFileName().toString())) Files.delete(file);
+            String name = file.getFileName().toString();
+            boolean ours = CheckpointFiles.couldHave(name.replace(DRAFT, "")) && !Files.isDirectory(file);
+            if (known && ours && !needed.contains(name)) Files.delete(file);
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.cli.Housekeeping;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.load.LoadSettings;
 import picocli.CommandLine.Mixin;
@@ -76,6 +77,6 @@ final class TargetOptions {
         return new Target(LoadSettings.of(cluster.urls(), cluster.apiKey()), cluster.webhookSecret(),
                 cluster.started().stream().map(node -> cluster.process(node).toHandle()).toList(), () -> {
                     if (victim != null) cluster.kill(victim);
-                }, cluster::destroy);
+                }, () -> Housekeeping.attempt("delete the cluster", System.err::println, cluster::destroy));
     }
 }

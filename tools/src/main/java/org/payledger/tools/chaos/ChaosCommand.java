@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.storage.files.Disk;
 import org.payledger.tools.chaos.fault.Fault;
 import org.payledger.tools.chaos.fault.Nemesis;
 import org.payledger.tools.chaos.fault.Testbed;
@@ -138,9 +138,7 @@ public final class ChaosCommand implements Callable<Integer> {
 
     static Path newDirectory(@Nullable Path out) throws IOException {
         if (out == null) return Files.createTempDirectory("payledger-chaos");
-        try (Stream<Path> contents = Files.list(Files.createDirectories(out))) {
-            if (contents.findAny().isPresent()) throw new CommandFailure(out + " is not empty");
-        }
+        if (!Disk.list(Files.createDirectories(out)).isEmpty()) throw new CommandFailure(out + " is not empty");
         return out;
     }
 }

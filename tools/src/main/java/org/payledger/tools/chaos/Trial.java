@@ -4,7 +4,6 @@ import static org.payledger.tools.chaos.check.Promise.RECOVERY;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import org.payledger.storage.files.Disk;
 import org.payledger.tools.chaos.Timeline.Episode;
 import org.payledger.tools.chaos.check.Checker;
 import org.payledger.tools.chaos.check.DateCheck;
@@ -142,8 +142,8 @@ final class Trial {
         boolean passed = findings.broken().isEmpty();
         String report = timeline.table() + "\n" + findings
                 + (passed ? "Every promise held." : "FAILED: " + findings.broken()) + "\n";
-        Files.writeString(directory.resolve("report.txt"), report);
-        Files.writeString(directory.resolve("timeline.svg"), timeline.svg());
+        Disk.writeText(directory.resolve("report.txt"), report);
+        Disk.writeText(directory.resolve("timeline.svg"), timeline.svg());
         if (!passed) history.save(directory);
         out.printf("%n%sSee %s%n", report, directory);
         return passed;

@@ -6,6 +6,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.client.ClientBuilder;
 import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
+import org.payledger.storage.files.Disk;
 import picocli.CommandLine.Option;
 import tools.jackson.core.JacksonException;
 
@@ -76,7 +78,19 @@ public final class ClusterOptions {
     /** The PEM file of the authority to trust, if it is not one of the JVM's. */
     public Optional<Path> ca() {
         return Optional.ofNullable(ca).or(() -> environment("PAYLEDGER_CA").map(Path::of))
-                .or(() -> file().flatMap(file -> fromFile(ClusterFile::ca).map(file::resolveSibling)));
+                .or(() -> file().flatMap(file -> fromFile(ClusterFile::ca).map(file::resolveSibling)))
+                .map(ClusterOptions::readable);
+    }
+
+    /** The libraries that read certificates do not say why they could not. */
+    private static Path readable(Path file) {
+        try {
+            // A pipe can be read only once.
+            if (!Files.readAttributes(file, BasicFileAttributes.class).isOther()) Disk.read(file);
+            return file;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** The directory that holds the cluster file, which need not exist. */
@@ -125,7 +139,7 @@ public final class ClusterOptions {
 
     private static ClusterFile read(Path file) {
         try {
-            return Json.MAPPER.readValue(Files.readAllBytes(file), ClusterFile.class);
+            return Json.MAPPER.readValue(Disk.read(file), ClusterFile.class);
         } catch (NoSuchFileException e) {
             throw new CommandFailure("no cluster at " + file
                     + ": start one with `payledger up`, or name one with --dir, --cluster or --url");

@@ -2,16 +2,15 @@ package org.payledger.tools.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.NoSuchFileException;
-import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerException;
 import org.payledger.ledger.codec.LaterFormat;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.UnknownFormat;
+import org.payledger.storage.files.FileFailures;
 import picocli.CommandLine;
 import picocli.CommandLine.ParseResult;
 
@@ -37,25 +36,34 @@ public final class CommandFailure extends RuntimeException {
 
     /** Reports the failures that a user can act on, and lets bugs keep their stack traces. */
     public static int report(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
+        CommandFailure known = known(failure);
+        if (known == null) throw failure;
+        command.getErr().println(command.getCommandSpec().qualifiedName() + ": "
+                + String.valueOf(known.getMessage()).lines().map(Output::text).collect(Collectors.joining("\n")));
+        command.getErr().flush();
+        return known.exitCode;
+    }
+
+    /** What went wrong, for a message that says more. */
+    public static String describe(Throwable failure) {
+        CommandFailure known = known(failure);
+        return known == null ? failure.toString() : String.valueOf(known.getMessage());
+    }
+
+    private static @Nullable CommandFailure known(Throwable failure) {
         Throwable cause = failure;
         while (cause.getCause() != null && (cause instanceof CompletionException || cause instanceof ExecutionException
                 || cause instanceof UncheckedIOException)) {
             cause = cause.getCause();
         }
-        CommandFailure known = switch (cause) {
+        return switch (cause) {
             case CommandFailure own -> own;
             case LedgerException e -> new CommandFailure(e.problem().toString(), e.retryable() ? UNKNOWN : 1);
             case DamagedStore e -> new CommandFailure(String.valueOf(e.getMessage()));
             case UnknownFormat e -> new CommandFailure(String.valueOf(e.getMessage()));
             case LaterFormat e -> new CommandFailure(String.valueOf(e.getMessage()));
-            case NoSuchFileException e -> new CommandFailure("no such file: " + e.getFile());
-            case AccessDeniedException e -> new CommandFailure("permission denied: " + e.getFile());
-            case IOException e -> new CommandFailure(Objects.requireNonNullElse(e.getMessage(), e.toString()));
-            default -> throw failure;
+            case IOException e -> new CommandFailure(FileFailures.describe(e));
+            default -> null;
         };
-        command.getErr().println(command.getCommandSpec().qualifiedName() + ": "
-                + String.valueOf(known.getMessage()).lines().map(Output::text).collect(Collectors.joining("\n")));
-        command.getErr().flush();
-        return known.exitCode;
     }
 }

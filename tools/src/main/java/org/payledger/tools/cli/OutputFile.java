@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import org.payledger.storage.files.Disk;
+import org.payledger.storage.files.NamedOutputStream;
 
 /** A file that a command writes. It appears under its name only when it is whole, and then survives a power failure. */
 public final class OutputFile implements AutoCloseable {
@@ -23,7 +24,7 @@ public final class OutputFile implements AutoCloseable {
         if (!Files.isDirectory(directory())) throw new CommandFailure("no such directory: " + directory());
         partial = file.resolveSibling(file.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
         partial.toFile().deleteOnExit();
-        out = new BufferedOutputStream(Files.newOutputStream(partial));
+        out = new BufferedOutputStream(new NamedOutputStream(partial));
         // A file that was private stays so.
         if (exists) Files.setPosixFilePermissions(partial, Files.getPosixFilePermissions(file));
     }
@@ -37,7 +38,8 @@ public final class OutputFile implements AutoCloseable {
         out.close();
         Disk.sync(partial);
         Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
-        Disk.sync(directory());
+        // A drop box takes files, but cannot be opened.
+        if (Files.isReadable(directory())) Disk.sync(directory());
     }
 
     private Path directory() {

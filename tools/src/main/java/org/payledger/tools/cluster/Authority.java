@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -37,6 +36,7 @@ import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.payledger.server.config.ConfigFiles;
+import org.payledger.storage.files.Disk;
 
 /** A cluster's own certificate authority, which signs its nodes' certificates. Keys are on the curve P-256. */
 final class Authority {
@@ -57,7 +57,7 @@ final class Authority {
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
             Identity identity = sign(certificate, keys.getPrivate(), keys);
-            Files.writeString(certificateFile, identity.certificate());
+            Disk.writeText(certificateFile, identity.certificate());
             ConfigFiles.writePrivately(keyFile, identity.key());
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IOException("cannot make a certificate authority: " + e.getMessage(), e);
@@ -122,7 +122,7 @@ final class Authority {
     }
 
     private static <T> T read(Path file, Class<T> type) throws IOException {
-        try (var parser = new PEMParser(new StringReader(Files.readString(file)))) {
+        try (var parser = new PEMParser(new StringReader(Disk.readText(file)))) {
             Object value = parser.readObject();
             if (!type.isInstance(value))
                 throw new IOException(file + " is not the PEM file that `payledger init` wrote");

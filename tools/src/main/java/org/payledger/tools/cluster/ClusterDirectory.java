@@ -61,7 +61,7 @@ public record ClusterDirectory(Path root) {
 
     public Access access() throws IOException {
         try {
-            return ConfigFiles.MAPPER.readValue(Files.readAllBytes(accessFile()), Access.class);
+            return ConfigFiles.MAPPER.readValue(Disk.read(accessFile()), Access.class);
         } catch (JacksonException _) {
             throw new CommandFailure(accessFile() + " is not as `payledger init` wrote it");
         }
@@ -131,8 +131,8 @@ public record ClusterDirectory(Path root) {
     /** Makes or finds a host's certificate. */
     Authority.Identity identityOf(String host, @Nullable Path certificates) throws IOException {
         if (certificates != null) {
-            return new Authority.Identity(Files.readString(certificates.resolve(host + ".pem")),
-                    Files.readString(certificates.resolve(host + ".key")));
+            return new Authority.Identity(Disk.readText(certificates.resolve(host + ".pem")),
+                    Disk.readText(certificates.resolve(host + ".key")));
         }
         if (!Files.exists(authorityKey()))
             throw new CommandFailure(authorityKey() + " is missing: give --certificates");
@@ -143,11 +143,11 @@ public record ClusterDirectory(Path root) {
     NodeDirectory join(ClusterMap map, int id, Site site, Authority.@Nullable Identity identity,
             @Nullable Path certificates) throws IOException {
         NodeDirectory model = model();
-        writeNode(map, id, site, model.readConfig(), identity, Files.readString(model.jvmOptions()));
+        writeNode(map, id, site, model.readConfig(), identity, Disk.readText(model.jvmOptions()));
         // The cluster may have changed its authority since it was written.
         if (identity != null && certificates != null && Files.exists(certificates.resolve(AUTHORITY))) {
             ConfigFiles.writePrivately(node(id).root().resolve(TLS_FILES.authority()),
-                    Files.readString(certificates.resolve(AUTHORITY)));
+                    Disk.readText(certificates.resolve(AUTHORITY)));
         }
         publishUrls(map);
         return node(id);
@@ -166,13 +166,14 @@ public record ClusterDirectory(Path root) {
 
     private void publish(List<String> urls) throws IOException {
         Access old = access();
-        ConfigFiles.write(accessFile(), new Access(urls, old.apiKey(), old.webhookSecret(), old.ca()));
+        if (!urls.equals(old.urls()))
+            ConfigFiles.write(accessFile(), new Access(urls, old.apiKey(), old.webhookSecret(), old.ca()));
     }
 
     private void write(ClusterMap map, List<Site> sites, Access access, Security security, String jvmOptions)
             throws IOException {
         if (security.certificates() != null)
-            Files.copy(security.certificates().resolve(AUTHORITY), root.resolve(AUTHORITY));
+            Disk.writeText(root.resolve(AUTHORITY), Disk.readText(security.certificates().resolve(AUTHORITY)));
         else if (security.tls()) Authority.create(root.resolve(AUTHORITY), authorityKey());
         Site first = sites.getFirst();
         boolean exposed = !security.tls() && sites.stream().anyMatch(site -> !site.http().isLoopback());
@@ -213,7 +214,7 @@ public record ClusterDirectory(Path root) {
         createPrivately(node.root());
         if (identity != null) {
             ConfigFiles.writePrivately(node.root().resolve(TLS_FILES.authority()),
-                    Files.readString(root.resolve(AUTHORITY)));
+                    Disk.readText(root.resolve(AUTHORITY)));
             ConfigFiles.writePrivately(node.root().resolve(TLS_FILES.certificate()), identity.certificate());
             ConfigFiles.writePrivately(node.root().resolve(TLS_FILES.key()), identity.key());
         }

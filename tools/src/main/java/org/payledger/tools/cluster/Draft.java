@@ -12,6 +12,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cli.CommandFailure;
@@ -74,7 +75,8 @@ record Draft(ClusterDirectory files, ClusterDirectory home, FileChannel lock) im
         Path first = files.node(0).root();
         List<Path> between = all.stream()
                 .filter(file -> !file.endsWith(first.getFileName()) && !file.equals(files.accessFile())).toList();
-        Files.write(contents(), between.stream().map(file -> file.getFileName().toString()).toList());
+        Disk.writeText(contents(),
+                between.stream().map(file -> file.getFileName() + "\n").collect(Collectors.joining()));
         Disk.syncTree(files.root());
         try {
             Files.move(first, placeOf(first), ATOMIC_MOVE);

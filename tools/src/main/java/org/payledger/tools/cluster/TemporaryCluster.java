@@ -31,7 +31,7 @@ record TemporaryCluster(Path root) {
                     root + " is in use or not empty, and --temporary would delete it: give another --dir");
         }
         ClusterDirectory.createPrivately(root);
-        Files.writeString(mark(), "This cluster is deleted when it stops.\n");
+        Disk.writeText(mark(), "This cluster is deleted when it stops.\n");
         FileChannel owner = FileChannel.open(owner(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         owner.lock();
         OWNED.put(root.toRealPath(), owner);

@@ -19,6 +19,7 @@ import org.payledger.server.cluster.Maps;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.process.PidFile;
 import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.cli.Housekeeping;
 import org.payledger.tools.demo.Demo;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -146,14 +147,12 @@ public final class UpCommand implements Callable<Integer> {
 
     /** A node that was started again with {@code payledger node} is no child of this process, but is part of the cluster. */
     private void cleanUp(ClusterDirectory directory) {
-        try {
+        Housekeeping.attempt("clean up", spec.commandLine().getErr()::println, () -> {
             List<ProcessHandle> running = new ArrayList<>();
             for (int node : directory.nodes())
                 PidFile.holder(directory.node(node)).ifPresent(running::add);
             LocalCluster.stop(running);
             if (temporary) new TemporaryCluster(directory.root()).removeIfIdle();
-        } catch (IOException e) {
-            spec.commandLine().getErr().println("Could not clean up: " + e.getMessage());
-        }
+        });
     }
 }

@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.cli.Housekeeping;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.processor.Mischief;
 import picocli.CommandLine;
@@ -65,7 +66,8 @@ public final class DrillCommand implements Callable<Integer> {
             long faults = new Drill(cluster, new Script(mischief.fates().seed(), payments), out,
                     command.commandLine().getErr()).run(port == 0 ? 0 : port + 2 * nodes, mischief, rate, downSeconds);
             out.println(faults == 0 ? "PASSED" : "FAILED: " + faults + " wrong");
-            if (faults == 0 && keep == null) cluster.destroy();
+            if (faults == 0 && keep == null)
+                Housekeeping.attempt("delete the cluster", command.commandLine().getErr()::println, cluster::destroy);
             return faults == 0 ? 0 : 1;
         }
     }

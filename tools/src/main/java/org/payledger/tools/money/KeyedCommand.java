@@ -42,7 +42,7 @@ abstract class KeyedCommand implements Runnable {
         } catch (RuntimeException | Error e) {
             if (used == null || refused || (e instanceof CommandFailure own && own.exitCode() == ExitCode.USAGE))
                 throw e;
-            throw new CommandFailure((e instanceof CommandFailure ? e.getMessage() : e.toString())
+            throw new CommandFailure(CommandFailure.describe(e)
                     + "\nThe key may have paid, now or earlier, so do not use a new one. Run the same command again with"
                     + " --key '" + used.replace("'", "'\\''") + "'", CommandFailure.UNKNOWN);
         }

@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.Hashes;
+import org.payledger.storage.files.FileFailures;
 
 /**
  * Groups any number of items by a key in bounded memory. They are hashed into temporary files, and a file with too
@@ -81,7 +83,7 @@ final class Spill<T> implements AutoCloseable {
             buckets.get(Math.floorMod(Hashes.mix(key.apply(item).hashCode() + ((long) depth << 32)), FILES))
                     .add(codec.encode(item));
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw failure(e);
         }
     }
 
@@ -108,8 +110,13 @@ final class Spill<T> implements AutoCloseable {
                 groups.values().forEach(consumer);
             }
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw failure(e);
         }
+    }
+
+    /** The files have no names once they are open. */
+    private static UncheckedIOException failure(IOException cause) {
+        return new UncheckedIOException(FileFailures.named(Path.of(System.getProperty("java.io.tmpdir")), cause));
     }
 
     @Override

@@ -38,7 +38,7 @@ public final class VerifyCommand implements Callable<Integer> {
             report = follow(cluster.client());
         } catch (LedgerException | CommandFailure | UncheckedIOException e) {
             // Exit code 1 would say that the books are wrong.
-            throw new CommandFailure("Could not check: " + e.getMessage(), CommandFailure.UNKNOWN);
+            throw new CommandFailure("Could not check: " + CommandFailure.describe(e), CommandFailure.UNKNOWN);
         }
         double seconds = (System.nanoTime() - startNanos) / 1e9;
         output.print(report, () -> describe(report, seconds));

@@ -69,6 +69,24 @@ class VaultTest {
         assertThat(restore(vault.root(), other.resolve("next")).err()).contains(link + " is a link to a missing file");
     }
 
+    @Test
+    void whatOtherProgramsLeaveIsNeitherReadNorPruned(@TempDir Path other) throws IOException {
+        Path newest = add(1);
+        List<Path> strays = List.of(Files.writeString(newest.resolveSibling("._" + newest.getFileName()), "macOS"),
+                Files.createDirectory(vault.root().resolve("old.backup")),
+                Files.createDirectories(vault.files().resolve("@eaDir/index")),
+                Files.createDirectories(vault.files().resolve("folder.run/index")),
+                Files.writeString(vault.files().resolve("notes.txt"), "the operator's"));
+        List<Path> unneeded = List.of(Files.writeString(vault.files().resolve("journal-1f.run"), ""),
+                Files.writeString(vault.files().resolve("1f.manifest.draft"), ""));
+
+        assertThat(restore(vault.root(), other.resolve("new")).out()).contains("Restored the ledger");
+        vault.prune(1, warnings::add);
+        assertThat(strays).allMatch(Files::exists);
+        assertThat(unneeded).noneMatch(Files::exists);
+        assertThat(warnings).isEmpty();
+    }
+
     private static TestCluster.Run restore(Path from, Path into) {
         return TestCluster.command("restore", "--from", from.toString(), "--dir", into.toString(), "127.0.0.1:1");
     }
