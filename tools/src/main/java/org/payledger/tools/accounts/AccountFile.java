@@ -99,7 +99,8 @@ final class AccountFile implements AutoCloseable {
         } catch (CommandFailure e) {
             throw csv.problem(String.valueOf(e.getMessage()));
         }
-        return new NewAccount(name, type, code, amount(openingBalance, decimals), amount(creditLimit, decimals));
+        return new NewAccount(name, type, code, amount(openingBalance, code, decimals),
+                amount(creditLimit, code, decimals));
     }
 
     long line() {
@@ -110,11 +111,11 @@ final class AccountFile implements AutoCloseable {
         return csv.problem(message);
     }
 
-    private long amount(Column column, int decimals) {
+    private long amount(Column column, String code, int decimals) {
         String cell = csv.text(column);
         boolean minor = !majorUnits && decimals > 0;
-        if (minor && HAS_CENTS.matcher(cell).matches()) throw looksMajor(cell);
-        long amount = Objects.requireNonNullElse(csv.units(column, majorUnits ? decimals : 0), 0L);
+        if (minor && HAS_CENTS.matcher(csv.amountText(column, code)).matches()) throw looksMajor(cell);
+        long amount = Objects.requireNonNullElse(csv.units(column, code, majorUnits ? decimals : 0), 0L);
         if ((minor || decimals == 0) && amount > 0 && THREE_DIGITS_LAST.matcher(cell).matches()
                 && !cell.replaceAll("^[^1-9]*|\\D", "").equals("" + amount)) {
             // The last three digits were read as decimals, which a whole number has no use for.

@@ -19,6 +19,10 @@ final class Amounts {
     private static final Pattern WITH_COMMA = number(",", "\\.");
     private static final Pattern SCIENTIFIC = Pattern.compile("[-+]?\\d+([.,]\\d+)?[eE][-+]?\\d{1,2}");
     private static final Pattern SIGN_AND_MARK = Pattern.compile("^\\D*\\p{Sc}\\D*[.,]\\d");
+    /** The Accounting format's zero. */
+    private static final Pattern DASH = Pattern.compile("[-\u2013\u2014\u2212]");
+    /** Such as the name of a currency, before the number or after it. */
+    private static final Pattern WORD = Pattern.compile("^([^\\d\\p{L}]*)\\p{L}+\\.?|\\p{L}+\\.?(?=\\D*$)");
     private static final int MAX_LENGTH = 64;
 
     private Amounts() {}
@@ -31,7 +35,7 @@ final class Amounts {
     /** The decimal mark that this number proves its writer to use, or {@link #UNKNOWN}. */
     static char decimalMarkOf(String cell) {
         if (cell.length() > MAX_LENGTH) return UNKNOWN;
-        String text = bare(cell);
+        String text = bare(WORD.matcher(cell).replaceFirst("$1"));
         boolean point = WITH_POINT.matcher(text).matches();
         return point == WITH_COMMA.matcher(text).matches() ? UNKNOWN : point ? '.' : ',';
     }
@@ -49,6 +53,7 @@ final class Amounts {
                     "has a point or comma right after its currency sign, so it is ambiguous; drop that, or put a 0 before it");
         }
         String text = bare(cell);
+        if (text.length() == 1 && DASH.matcher(plain(cell)).matches()) return 0;
         if (EITHER_MARK.matcher(text).matches()) {
             if (usualMark == UNKNOWN) {
                 throw new NumberFormatException(
@@ -61,7 +66,9 @@ final class Amounts {
         if (WITH_COMMA.matcher(text).matches()) return scaled(text, ',', decimals);
         if (!SCIENTIFIC.matcher(text).matches()) throw new NumberFormatException("is not a number");
         String plain = text.replace(',', '.');
-        if (new BigDecimal(plain).scale() >= decimals) return scaled(plain, '.', decimals);
+        var value = new BigDecimal(plain);
+        // No other number is rounded to a mantissa of zero.
+        if (value.scale() >= decimals || value.signum() == 0) return scaled(plain, '.', decimals);
         throw new NumberFormatException(
                 "is in scientific notation, and may have lost digits; format the column as a number");
     }

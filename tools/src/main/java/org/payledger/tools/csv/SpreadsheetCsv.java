@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.text.Normalizer;
 import java.util.ArrayList;
@@ -20,12 +19,14 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.storage.files.FileFailures;
 import org.payledger.tools.cli.CommandFailure;
 
 /**
@@ -89,11 +90,13 @@ public final class SpreadsheetCsv implements AutoCloseable {
                 in.close();
                 throw e;
             }
-        } catch (NoSuchFileException e) {
-            throw new CommandFailure(file + ": no such file");
         } catch (IOException e) {
-            throw new CommandFailure("cannot read " + file + ": " + e.getMessage());
+            throw failure(file, e);
         }
+    }
+
+    private static CommandFailure failure(Path file, IOException cause) {
+        return new CommandFailure(FileFailures.describe(FileFailures.of(file, cause)));
     }
 
     private SpreadsheetCsv(Path file, InputStream in, String[] required) throws IOException {
@@ -227,7 +230,7 @@ public final class SpreadsheetCsv implements AutoCloseable {
                     + ": the row is not valid CSV; look for a quote that is not closed, or a stray one");
         } catch (UncheckedIOException e) {
             unreadable = true;
-            throw problem("the file cannot be read past this row (" + e.getCause() + ")");
+            throw failure(file, Objects.requireNonNull(e.getCause()));
         }
     }
 
@@ -272,19 +275,24 @@ public final class SpreadsheetCsv implements AutoCloseable {
         return guarded ? cell.substring(1) : cell;
     }
 
+    /** The current row's cell, with a currency sign in place of any letters that name the currency. */
+    public String amountText(Column column, String currency) {
+        return CurrencyNames.toSign(text(column), currency);
+    }
+
     /**
      * The current row's number, exactly, times ten to the power of {@code decimals}; null if the cell is empty. Pass 0
      * for a whole number, or a currency's exponent to turn major units into minor ones.
      */
-    public @Nullable Long units(Column column, int decimals) {
-        String cell = text(column);
+    public @Nullable Long units(Column column, String currency, int decimals) {
+        String cell = amountText(column, currency);
         char mark = column.decimalMark == Amounts.UNKNOWN && header.separator == ','
                 ? Amounts.assumedMark(cell, decimals)
                 : column.decimalMark;
         try {
             return cell.isEmpty() ? null : Amounts.parse(cell, decimals, mark);
         } catch (NumberFormatException e) {
-            throw problem(column.name + " \"" + cell + "\" " + e.getMessage());
+            throw problem(column.name + " \"" + text(column) + "\" " + e.getMessage());
         }
     }
 

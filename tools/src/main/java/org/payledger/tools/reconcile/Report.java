@@ -119,8 +119,8 @@ final class Report implements AutoCloseable {
     private Line line(Category kind, String subject) {
         String code = code(currency);
         long amount = required(gross, "gross", code);
-        Long kept = csv.units(fee, decimals(code));
-        Long rest = csv.units(net, decimals(code));
+        Long kept = csv.units(fee, code, decimals(code));
+        Long rest = csv.units(net, code, decimals(code));
         if (kept != null && rest != null && amount - kept != rest) {
             throw csv.problem("net is not gross minus fee; were the amounts edited, or rounded when saved?");
         }
@@ -170,7 +170,7 @@ final class Report implements AutoCloseable {
     }
 
     private long required(Column column, String name, String code) {
-        Long units = csv.units(column, decimals(code));
+        Long units = csv.units(column, code, decimals(code));
         if (units == null) throw csv.problem(name + " is empty");
         if (units > MAX_AMOUNT || units < -MAX_AMOUNT) throw csv.problem(name + " is too large");
         return units;

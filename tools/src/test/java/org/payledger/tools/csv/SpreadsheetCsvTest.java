@@ -27,7 +27,7 @@ class SpreadsheetCsvTest {
             var id = csv.column("row_id");
             var amount = csv.column("amount|gross");
             while (csv.next()) {
-                rows.add(csv.text(id) + " " + csv.units(amount, 2));
+                rows.add(csv.text(id) + " " + csv.units(amount, "USD", 2));
             }
         }
         return rows;
@@ -92,6 +92,18 @@ class SpreadsheetCsvTest {
     @ValueSource(strings = {"1,250", "$1,250.00", "12,5", "1.234,50 €"})
     void anUnquotedNumberThatSpillsIntoAnEmptyCellIsRefused(String cell) {
         refuses("row_id,amount,limit\na," + cell + ",\n", "line 2: the row has more cells than the header");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {" $-   ", " $ -   ", " -   € ", " -   ", "€\u00a0\u2013", "\u2014", "\u2212", "0E+00"})
+    void zeroIsReadInTheAccountingAndScientificFormats(String cell) throws IOException {
+        assertThat(read("row_id;amount\na;" + cell, UTF_8)).containsExactly("a 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"$", "--", "()", "-$-", "+"})
+    void noOtherSignWithoutDigitsIsZero(String cell) {
+        refuses("row_id;amount\na;" + cell, "is not a number");
     }
 
     @Test

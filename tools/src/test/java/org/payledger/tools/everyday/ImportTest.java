@@ -41,6 +41,9 @@ class ImportTest {
             balance/a,customer,KWD,"3,500"/                                          | line 2: balance "3,500" could have
             balance/a,customer,EUR,1.50/b,customer,EUR,"2,50"/c,customer,EUR,1.750/  | line 4: balance "1.750" could have
             balance/a,customer,USD,50¢/                                              | is not a number
+            balance/a,customer,USD,EUR 50/                                           | is not a number
+            balance/a,customer,USD,50 kr/                                            | is not a number
+            balance/a,customer,USD,50K/                                              | is not a number
             """)
     void aDamagedOrUnclearFileIsAnErrorThatNamesTheLine(String rest, String error) throws IOException {
         assertThat(check("id,kind,currency," + rest, "--major-units")).returns(1, Run::status).extracting(Run::err)
@@ -52,6 +55,10 @@ class ImportTest {
             balance,name/a,customer,USD,12.50,"Flat 1/2 High St, Hull, HU1, UK, Earth"/ | 12.50 USD
             balance,credit_limit,zip/a,customer,USD,7,,90210/b,merchant,USD/            | 7.00 USD
             balance,joined/a,customer,KWD,1.250,2026-01-05                              | 1.250 KWD
+            balance/a,customer,SEK,"1 250,50 kr"/b,customer,SEK, -   kr /               | 1,250.50 SEK
+            balance/a,customer,DKK,"12,50 kr."/b,customer,DKK,1.250 kr./                | 1,262.50 DKK
+            balance/a,customer,BRL,"R$ 1.250,50"/                                       | 1,250.50 BRL
+            balance/a,customer,USD,USD 12.50/b,customer,USD,US$1/                       | 13.50 USD
             """)
     void aSoundFileIsNotTakenForADamagedOne(String rest, String total) throws IOException {
         assertThat(check("id,kind,currency," + rest, "--major-units").out()).contains(total);
