@@ -6,7 +6,6 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
@@ -19,6 +18,8 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.payledger.storage.files.Disk;
 
 /** When a node's certificate stops being accepted. Open connections live on, so nothing else would show it. */
 public record CertificateExpiry(Instant time) {
@@ -28,10 +29,19 @@ public record CertificateExpiry(Instant time) {
     private static final Pattern CERTIFICATE = Pattern
             .compile("-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----");
 
-    /** Every link of the chain must hold, while any one of the authorities may be the one in use. */
+    /**
+     * Goes by the chain that lasts longest. OpenSSL wants that to end at a root, so an intermediate among the authorities ends it
+     * only if no root does. If none of them signed it, clients have the root from elsewhere, and every link that is sent must hold.
+     */
     public static CertificateExpiry of(Path authorities, Path chain) throws IOException, CertificateException {
-        return new CertificateExpiry(
-                Collections.min(List.of(Collections.min(timesIn(chain)), Collections.max(timesIn(authorities)))));
+        List<X509Certificate> sent = certificatesIn(chain);
+        List<X509Certificate> trusted = certificatesIn(authorities);
+        List<X509Certificate> known = Stream.concat(sent.stream(), trusted.stream()).toList();
+        List<X509Certificate> roots = trusted.stream()
+                .filter(one -> one.getSubjectX500Principal().equals(one.getIssuerX500Principal())).toList();
+        return new CertificateExpiry(new Chains(sent.getFirst(), known, roots).end()
+                .or(new Chains(sent.getFirst(), known, trusted)::end)
+                .orElseGet(() -> Collections.min(sent.stream().map(one -> one.getNotAfter().toInstant()).toList())));
     }
 
     public void addTo(MeterRegistry registry, InstantSource clock) {
@@ -49,12 +59,12 @@ public record CertificateExpiry(Instant time) {
     }
 
     /** The file may hold a key too, which the JDK's reader would not pass over. */
-    private static List<Instant> timesIn(Path file) throws IOException, CertificateException {
-        String blocks = CERTIFICATE.matcher(Files.readString(file, ISO_8859_1)).results().map(MatchResult::group)
+    private static List<X509Certificate> certificatesIn(Path file) throws IOException, CertificateException {
+        String blocks = CERTIFICATE.matcher(new String(Disk.read(file), ISO_8859_1)).results().map(MatchResult::group)
                 .collect(Collectors.joining("\n"));
         if (blocks.isEmpty()) throw new CertificateException(file + " holds no certificate");
         return CertificateFactory.getInstance("X.509")
                 .generateCertificates(new ByteArrayInputStream(blocks.getBytes(ISO_8859_1))).stream()
-                .map(found -> ((X509Certificate) found).getNotAfter().toInstant()).toList();
+                .map(X509Certificate.class::cast).toList();
     }
 }
