@@ -1,4 +1,6 @@
 # Prometheus alert rules for one cluster, scraped as the job "payledger". docs/runbook.md says what to do about each.
+# A node's series vanish when it cannot be scraped. So an alert whose cause outlives its node goes by the last value for a day,
+# and two others count the nodes and shards of which nothing is seen.
 groups:
   - name: payledger
     rules:
@@ -10,6 +12,14 @@ groups:
           summary: "{{ $labels.instance }} does not answer"
           runbook: docs/runbook.md#a-node-is-down
 
+      - alert: PayledgerNodeUnseen
+        expr: max(payledger_cluster_nodes) - count(up{job="payledger"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} of the cluster's nodes are not among the targets that are scraped"
+          runbook: docs/runbook.md#a-node-is-down
+
       - alert: PayledgerClusterDown
         expr: absent(up{job="payledger"} == 1)
         for: 30s
@@ -19,11 +29,23 @@ groups:
           runbook: docs/runbook.md#lost-quorum
 
       - alert: PayledgerShardWithoutLeader
-        expr: max by (shard) (max_over_time(payledger_replica_leading[30s])) == 0
+        expr: >
+          group by (shard) (last_over_time(payledger_replica_leading[1h]))
+          unless max by (shard) (max_over_time(payledger_replica_leading[30s])) == 1
         for: 15s
         labels: {severity: critical}
         annotations:
           summary: "Shard {{ $labels.shard }} has no leader, so its payments wait"
+          runbook: docs/runbook.md#lost-quorum
+
+      - alert: PayledgerShardUnseen
+        expr: >
+          max(payledger_cluster_shards)
+          - (count(group by (shard) (last_over_time(payledger_replica_leading[50m]))) or vector(0)) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have no replica on a node that answers"
           runbook: docs/runbook.md#lost-quorum
 
       - alert: PayledgerReplicaBehind
@@ -64,14 +86,17 @@ groups:
           runbook: docs/runbook.md#full-disk
 
       - alert: PayledgerDiskFull
-        expr: disk_free_bytes{job="payledger"} < 0.05 * disk_total_bytes{job="payledger"}
+        expr: >
+          disk_free_bytes{job="payledger"} < 0.05 * disk_total_bytes{job="payledger"}
+          or (last_over_time(disk_free_bytes{job="payledger"}[1d]) < 0.05 * last_over_time(disk_total_bytes{job="payledger"}[1d]))
+          and on (job, instance) up == 0
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.instance }} is over 95% full"
           runbook: docs/runbook.md#full-disk
 
       - alert: PayledgerExceptionsOpen
-        expr: sum by (kind) (payledger_exceptions_open) > 0
+        expr: max_over_time(sum by (kind) (payledger_exceptions_open)[5m:]) > 0
         for: 1h
         labels: {severity: warning}
         annotations:
@@ -87,7 +112,10 @@ groups:
           runbook: docs/runbook.md#exceptions
 
       - alert: PayledgerAuditFinding
-        expr: payledger_audit_findings > 0
+        expr: >
+          payledger_audit_findings > 0
+          or (last_over_time(payledger_audit_findings[1d]) > 0)
+          and on (job, instance) up == 0
         labels: {severity: critical}
         annotations:
           summary: "The audit found something wrong on {{ $labels.instance }}"
@@ -102,14 +130,20 @@ groups:
           runbook: docs/runbook.md#slow-or-overloaded
 
       - alert: PayledgerCertificateExpiring
-        expr: payledger_certificate_remaining_seconds < 21 * 86400
+        expr: >
+          payledger_certificate_remaining_seconds < 21 * 86400
+          or (last_over_time(payledger_certificate_remaining_seconds[1d]) < 21 * 86400)
+          and on (job, instance) up == 0
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} has {{ $value | humanizeDuration }} left"
           runbook: docs/runbook.md#expiring-certificates
 
       - alert: PayledgerWrongClock
-        expr: payledger_clock_jump_seconds != 0 or payledger_ledger_time_lag_seconds > 0
+        expr: >
+          payledger_clock_jump_seconds != 0 or payledger_ledger_time_lag_seconds > 0
+          or (last_over_time(payledger_clock_jump_seconds[1d]) != 0 or last_over_time(payledger_ledger_time_lag_seconds[1d]) > 0)
+          and on (job, instance) up == 0
         labels: {severity: critical}
         annotations:
           summary: "Ledger time does not follow the clock of {{ $labels.instance }}"

@@ -109,6 +109,7 @@ public final class Server implements AutoCloseable {
         var certificates = Certificates.load(directory, config);
         expiry = certificates.expiry();
         expiry.addTo(registry, InstantSource.system());
+        ClusterSize.addTo(registry, maps);
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
         new DiskSpaceMetrics(directory.data().toFile()).bindTo(registry);

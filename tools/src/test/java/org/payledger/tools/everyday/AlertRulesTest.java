@@ -40,6 +40,14 @@ class AlertRulesTest {
         assertThat(find("runbook.md#(\\S+)")).isNotEmpty().isSubsetOf(sections);
     }
 
+    @Test
+    void noAlertGoesSilentWhenItsSeriesVanish() throws IOException, InterruptedException {
+        Process promtool = new ProcessBuilder(Programs.find("promtool").toString(), "test", "rules",
+                "src/test/resources/alerts-test.yml").redirectErrorStream(true).start();
+        String said = new String(promtool.getInputStream().readAllBytes(), UTF_8);
+        assertThat(promtool.waitFor()).as("%s", said).isZero();
+    }
+
     private List<String> find(String regex) {
         return Pattern.compile(regex).matcher(rules).results().map(found -> found.group(1)).toList();
     }
