@@ -38,6 +38,7 @@ its test. Those that are still open say so.
 | [Large clusters](large-clusters.md) | The relays that [the grid](grid.md) replaced |
 | [Healing](healing.md) | Overlapping windows of the processor's event list |
 | [Settlement](settlement.md) | Matching reports in bounded memory |
+| [Three verdicts](three-verdicts.md) | Why `reconcile` can say that it does not know, and how often it does |
 | [Audit](audit.md) | Checking at the cost of new entries |
 | [Backups](backup.md) | Every shard cut at one ledger time |
 | [Java client](client.md) | Batching and retries; a second copy when a node is silent for 250 ms |

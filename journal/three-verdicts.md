@@ -33,6 +33,10 @@ is also dropped, repeated and changed in turn. These are the worst verdicts of e
 
 One run over all three periods agreed with every right set, and failed every wrong one.
 
+Ordinary books are not affected. One run of `processor drill --payments 60000 --rate 1000 --fates eventful --outage 5 --outage-every 20` had all the mischief and a killed node. None of its 74,384 rows was
+undecided in a run over the whole ledger. Cut into periods of 20 s, so that every row lay within the lateness of an edge, one was. That was one of the drill's 346 planted differences, a cent too much.
+All other counts were those of 0.5.0. The simulated processor has no slow debits, so Stripe's users will see more.
+
 ## What it costs
 
 - Scripts must handle exit 3.

@@ -1,4 +1,4 @@
-# One return of a refund was counted twice, and `reconcile` could not follow it (partly open)
+# One return of a refund was counted twice, and `reconcile` could not follow it
 
 **Found by** the tester of connectors, a model. Both parts rest on a guess of what Stripe sends and books.
 
@@ -17,6 +17,5 @@ That test had rows with no dates, which were those that `aRepeatedRowIsNotHidden
 **Cost.** Old and new judges were compared over three periods, with each row dropped, repeated and changed. 410 more right sets of reports passed, and no more with a repeated row or a wrong amount.
 So did 93 that lack a row. In each, the ledger heard of a step within `--lateness` after an edge, where the older excuse lists it, as it does for a refund that never came back.
 
-**What stays.** Rows with no dates still differ. So do both reports if the return is in one period and the next payout in another (`itMayBePaidAgainInALaterPeriod`, which is expected to fail).
-No fix is possible from the feed: the first report is also that of a failure which the ledger has missed, and the second that of a refund which was paid twice.
-The list of exceptions is no evidence, since it drops an open return once the refund has succeeded again. A fix needs a new kind of fact. One run over both periods is right.
+**What one report cannot tell.** Rows with no dates are [undecided](../three-verdicts.md). So are both reports if the return is in one period and the next payout in another: the first is also that of a failure which
+the ledger has missed, and the second that of a refund which was paid twice. One run over both periods decides.

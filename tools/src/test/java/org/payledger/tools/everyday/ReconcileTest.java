@@ -140,11 +140,11 @@ class ReconcileTest {
         String refund = "'charge':'ch_#','reason':'duplicate',";
         stripe("refund.updated", refund + "'id':'re_1','amount':300,'status':'succeeded'");
         stripe("refund.updated", refund + "'id':'re_2','amount':500,'status':'failed'");
-        stripe("charge.dispute.closed", "'id':'du','charge':'ch_#','amount':2000,'status':'lost',"
+        stripe("charge.dispute.closed", "'id':'du_#','charge':'ch_#','amount':2000,'status':'lost',"
                 + "'balance_transactions':[{'amount':-2000},{'amount':700}]");
         List<String> right = List.of(CHARGE, "partial_capture_reversal,ch_#,-10.00,nok,#", "refund,re_1,-3.00,nok,#",
-                "refund,re_2,-5.00,nok,#", "refund_failure,re_2,5.00,nok,#", "dispute,du,-20.00,nok,#",
-                "dispute_reversal,du,7.00,nok,#");
+                "refund,re_2,-5.00,nok,#", "refund_failure,re_2,5.00,nok,#", "dispute,du_#,-20.00,nok,#",
+                "dispute_reversal,du_#,7.00,nok,#");
         assertThat(since(start, right.toArray(String[]::new))).isEqualTo("0");
 
         for (String line : right) {
@@ -278,11 +278,11 @@ class ReconcileTest {
 
     @Test
     void aDisputeMayComeBackInPart() throws IOException, InterruptedException {
-        stripe("charge.dispute.closed", "'id':'du','charge':'ch_#','amount':10000,'status':'lost',"
+        stripe("charge.dispute.closed", "'id':'du_#','charge':'ch_#','amount':10000,'status':'lost',"
                 + "'balance_transactions':[{'amount':-10000},{'amount':4000}]");
-        String taken = "dispute,du,-100.00,nok,#";
-        assertThat(since(start, CHARGE, taken, "dispute_reversal,du,40.00,nok,#")).isEqualTo("0");
-        assertThat(since(start, CHARGE, taken, "dispute_reversal,du,41.00,nok,#")).isEqualTo("4; differs dispute");
+        String taken = "dispute,du_#,-100.00,nok,#";
+        assertThat(since(start, CHARGE, taken, "dispute_reversal,du_#,40.00,nok,#")).isEqualTo("0");
+        assertThat(since(start, CHARGE, taken, "dispute_reversal,du_#,41.00,nok,#")).isEqualTo("4; differs dispute");
         assertThat(since(start, CHARGE, taken)).isEqualTo("4; differs dispute");
     }
 
