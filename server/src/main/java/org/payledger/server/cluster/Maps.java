@@ -68,7 +68,7 @@ public final class Maps {
             }
         }
         if (Files.exists(directory.finalized())) {
-            byte[] ahead = Files.readAllBytes(directory.finalized());
+            byte[] ahead = Disk.read(directory.finalized());
             // Release 0.5.0 left the file empty.
             int version = ahead.length == 0 ? ClusterVersions.FIRST + 1 : ahead[0];
             if (version > ClusterVersions.THIS_RELEASE.newest())

@@ -62,13 +62,7 @@ public final class ConfigFiles {
 
     /** Reads a file whose {@code format} field must be in a range. */
     public static <T> T read(Path file, int oldest, int newest, Class<T> type) throws IOException {
-        JsonNode tree;
-        try {
-            tree = MAPPER.readTree(Disk.read(file));
-        } catch (JacksonException e) {
-            throw new IOException(file + " is not valid JSON, or repeats a field"
-                    + (e.getLocation() == null ? "" : ", at line " + e.getLocation().getLineNr()));
-        }
+        JsonNode tree = parse(file);
         int found = tree.path("format").asInt(0);
         if (found == 0) throw new IOException(file + " is empty, or has no number in its field 'format'");
         if (found < oldest || found > newest) {
@@ -76,14 +70,30 @@ public final class ConfigFiles {
                     + (oldest == newest ? "" : oldest + " to ") + newest
                     + (found > newest ? ": run the release that wrote it, or a later one" : ""));
         }
-        return convert(file, tree, type);
+        return convert(file, MAPPER, tree, type);
+    }
+
+    /** Reads a file that has no {@code format} field, as strictly as the mapper does. */
+    public static <T> T read(Path file, JsonMapper mapper, Class<T> type) throws IOException {
+        JsonNode tree = parse(file);
+        if (!tree.isObject()) throw new IOException(file + " holds no JSON object");
+        return convert(file, mapper, tree, type);
+    }
+
+    private static JsonNode parse(Path file) throws IOException {
+        try {
+            return MAPPER.readTree(Disk.read(file));
+        } catch (JacksonException e) {
+            throw new IOException(file + " is not valid JSON, or repeats a field"
+                    + (e.getLocation() == null ? "" : ", at line " + e.getLocation().getLineNr()));
+        }
     }
 
     /** A copy of a file's contents with its JSON form changed. */
     public static NodeConfig edited(Path file, NodeConfig config, Consumer<ObjectNode> edit) throws IOException {
         ObjectNode tree = MAPPER.valueToTree(config);
         edit.accept(tree);
-        return convert(file, tree, NodeConfig.class);
+        return convert(file, MAPPER, tree, NodeConfig.class);
     }
 
     public static void write(Path file, Object value) throws IOException {
@@ -106,9 +116,9 @@ public final class ConfigFiles {
         Disk.sync(directory);
     }
 
-    private static <T> T convert(Path file, JsonNode tree, Class<T> type) throws IOException {
+    private static <T> T convert(Path file, JsonMapper mapper, JsonNode tree, Class<T> type) throws IOException {
         try {
-            return MAPPER.treeToValue(tree, type);
+            return mapper.treeToValue(tree, type);
         } catch (JacksonException e) {
             String field = e.getPath().stream()
                     .map(step -> step.getPropertyName() == null ? "" + step.getIndex() : step.getPropertyName())

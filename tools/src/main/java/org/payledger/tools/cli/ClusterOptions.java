@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.client.ClientBuilder;
 import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
+import org.payledger.server.config.ConfigFiles;
 import org.payledger.storage.files.Disk;
 import picocli.CommandLine.Option;
-import tools.jackson.core.JacksonException;
 
 /**
  * Which cluster a command talks to, and with what credentials. Options win over the environment. The environment
@@ -55,8 +55,8 @@ public final class ClusterOptions {
     }
 
     public List<URI> urls() {
-        List<String> found = namedUrls().or(() -> fromFile(ClusterFile::urls))
-                .orElseThrow(() -> new CommandFailure("the cluster file lists no urls"));
+        List<String> found = namedUrls().or(() -> fromFile(ClusterFile::urls).filter(list -> !list.isEmpty()))
+                .orElseThrow(() -> new CommandFailure(file().orElseThrow() + " lists no urls"));
         try {
             return found.stream().map(String::strip).map(URI::create).toList();
         } catch (IllegalArgumentException e) {
@@ -67,12 +67,16 @@ public final class ClusterOptions {
     public String apiKey() {
         return Optional.ofNullable(apiKey).or(() -> environment("PAYLEDGER_API_KEY"))
                 .or(() -> fromFile(ClusterFile::apiKey))
-                .orElseThrow(() -> new CommandFailure("no API key: set PAYLEDGER_API_KEY, or give --cluster"));
+                .orElseThrow(() -> new CommandFailure(lacking("api_key") + "no API key: set PAYLEDGER_API_KEY, or give --cluster"));
     }
 
     public String webhookSecret() {
         return environment("PAYLEDGER_WEBHOOK_SECRET").or(() -> fromFile(ClusterFile::webhookSecret)).orElseThrow(
-                () -> new CommandFailure("no webhook secret: set PAYLEDGER_WEBHOOK_SECRET, or give --cluster"));
+                () -> new CommandFailure(lacking("webhook_secret") + "no webhook secret: set PAYLEDGER_WEBHOOK_SECRET, or give --cluster"));
+    }
+
+    private String lacking(String field) {
+        return file().map(file -> file + " lacks " + field + ", so there is ").orElse("");
     }
 
     /** The PEM file of the authority to trust, if it is not one of the JVM's. */
@@ -139,15 +143,12 @@ public final class ClusterOptions {
 
     private static ClusterFile read(Path file) {
         try {
-            return Json.MAPPER.readValue(Disk.read(file), ClusterFile.class);
+            return ConfigFiles.read(file, Json.MAPPER, ClusterFile.class);
         } catch (NoSuchFileException e) {
             throw new CommandFailure("no cluster at " + file
                     + ": start one with `payledger up`, or name one with --dir, --cluster or --url");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        } catch (JacksonException e) {
-            // The parser's message may quote the file, which holds secrets.
-            throw new CommandFailure(file + " is not a cluster.json with urls and api_key");
         }
     }
 }

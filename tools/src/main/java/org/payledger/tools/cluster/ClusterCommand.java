@@ -16,8 +16,10 @@ import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.config.NodeConfig;
 import org.payledger.server.config.NodeDirectory;
+import org.payledger.storage.files.FileFailures;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.cli.Housekeeping;
 import org.payledger.tools.cli.MapAnswers;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -154,9 +156,15 @@ public final class ClusterCommand {
             ClusterMap map = record(cluster, client.post("/v1/cluster/nodes", body, "members"));
             int id = map.present().stream().filter(member -> member.peer().equals(site.peer())).findFirst()
                     .orElseThrow().id();
-            say("Node " + id + ": copy " + directory.join(map, id, site, identities.get(i), certificates).root()
-                    + " to "
-                    + site.http().host()
+            try {
+                directory.join(map, id, site, identities.get(i), certificates);
+            } catch (IOException e) {
+                throw new CommandFailure(CommandFailure.describe(e) + "\nNode " + id
+                        + " has been added, but its directory is not written. Put that right, and run the same command again.",
+                        CommandFailure.UNKNOWN);
+            }
+            keepUrls(map, () -> directory.publishUrls(map));
+            say("Node " + id + ": copy " + directory.node(id).root() + " to " + site.http().host()
                     + ", and run `payledger node --dir DIRECTORY` there.");
         }
         say("Replicas move once a node has started. `payledger cluster wait` waits for that.");
@@ -174,8 +182,16 @@ public final class ClusterCommand {
             Thread.sleep(POLL_MILLIS);
         var directory = new ClusterDirectory(cluster.directory());
         // Two clusters can have one API key, so the directory must also have taken this cluster's map.
-        if (!warned && directory.holdsCluster() && directory.access().apiKey().equals(cluster.apiKey()))
-            directory.publishUrls(map);
+        if (warned || !directory.holdsCluster()) return;
+        ClusterMap ended = map;
+        keepUrls(ended, () -> {
+            if (directory.access().apiKey().equals(cluster.apiKey())) directory.publishUrls(ended);
+        });
+    }
+
+    private void keepUrls(ClusterMap map, FileFailures.Action publish) {
+        Housekeeping.attempt("set the urls in cluster.json to " + ClusterDirectory.urlsOf(map),
+                spec.commandLine().getErr()::println, publish);
     }
 
     /** Reads the map that the cluster has answered with, and keeps it. The change has been made, so it does not fail on a file. */
@@ -185,7 +201,7 @@ public final class ClusterCommand {
             if (!new OperatorsMap(new ClusterDirectory(cluster.directory())).record(map, cluster.urls()))
                 warnOfMap("this command was not given the directory of the cluster's cluster.json");
         } catch (IOException | CommandFailure e) {
-            warnOfMap(e.toString());
+            warnOfMap(CommandFailure.describe(e));
         }
         return map;
     }

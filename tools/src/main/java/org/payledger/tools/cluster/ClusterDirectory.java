@@ -18,7 +18,6 @@ import org.payledger.server.config.NodeConfig;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cli.CommandFailure;
-import tools.jackson.core.JacksonException;
 
 /** The directory that {@code init} and {@code up} write: the clients' credentials, and a directory for each node. */
 public record ClusterDirectory(Path root) {
@@ -60,11 +59,7 @@ public record ClusterDirectory(Path root) {
     }
 
     public Access access() throws IOException {
-        try {
-            return ConfigFiles.MAPPER.readValue(Disk.read(accessFile()), Access.class);
-        } catch (JacksonException _) {
-            throw new CommandFailure(accessFile() + " is not as `payledger init` wrote it");
-        }
+        return ConfigFiles.read(accessFile(), ConfigFiles.MAPPER, Access.class);
     }
 
     /** The numbers of the nodes whose directories are here. */
@@ -140,7 +135,7 @@ public record ClusterDirectory(Path root) {
     }
 
     /** Writes the directory of a node that has just been added to the map. It holds no data. */
-    NodeDirectory join(ClusterMap map, int id, Site site, Authority.@Nullable Identity identity,
+    void join(ClusterMap map, int id, Site site, Authority.@Nullable Identity identity,
             @Nullable Path certificates) throws IOException {
         NodeDirectory model = model();
         writeNode(map, id, site, model.readConfig(), identity, Disk.readText(model.jvmOptions()));
@@ -149,13 +144,15 @@ public record ClusterDirectory(Path root) {
             ConfigFiles.writePrivately(node(id).root().resolve(TLS_FILES.authority()),
                     Disk.readText(certificates.resolve(AUTHORITY)));
         }
-        publishUrls(map);
-        return node(id);
     }
 
     /** Makes {@code cluster.json} list the nodes of a map. */
     void publishUrls(ClusterMap map) throws IOException {
-        publish(map.present().stream().map(Member::url).distinct().toList());
+        publish(urlsOf(map));
+    }
+
+    static List<String> urlsOf(ClusterMap map) {
+        return map.present().stream().map(Member::url).distinct().toList();
     }
 
     /** Makes {@code cluster.json} list one more node. */

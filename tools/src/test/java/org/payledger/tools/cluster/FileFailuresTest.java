@@ -49,6 +49,19 @@ class FileFailuresTest {
         assertThat(run.status()).isNotZero();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {/"api_key": "secret",/}          | line 3
+            {"api_key": "secret", "urls": 1}  | urls: missing, null or of the wrong type
+            {"api_key": "secret"}             | lists no urls
+            {"api_key": "secret", "urls": []} | lists no urls
+            """)
+    void aFaultInTheClusterFileIsPlacedAndNotQuoted(String json, String cause) throws IOException {
+        Path file = Files.writeString(dir.resolve("cluster.json"), json.replace('/', '\n'));
+        String said = TestCluster.command("status", "--dir", dir.toString()).err();
+        assertThat(said).contains(file.toString(), cause).doesNotContain("secret");
+    }
+
     @Test
     void aSecretThatCannotBePutInPlaceLeavesNoDraft() throws IOException {
         Path taken = Files.createDirectory(dir.resolve("cluster.json"));

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
+import org.payledger.server.config.ConfigFiles;
 import org.payledger.storage.files.Disk;
 
 /** What the commands keep in a cluster's directory. No address in a map is dialled. */
@@ -32,6 +33,49 @@ class OperatorsMapTest {
         assertThat(file).doesNotExist();
         assertThat(kept.record(map, List.of(URI.create("http://127.0.0.1:7400")))).isTrue();
         assertThat(Maps.read(file).cluster()).isEqualTo(map.cluster());
+    }
+
+    @Test
+    void aChangeThatHasEndedOnlyWarnsIfTheClusterFileCannotBeKept(@TempDir Path dir) throws IOException {
+        assertThat(TestCluster.command("init", "--dir", dir.toString(), "127.0.0.1:7400").status()).isZero();
+        Path copy = Files.move(dir.resolve("cluster.json"), dir.resolve("copy.json"));
+        Path blocked = Files.createDirectory(dir.resolve("cluster.json"));
+        try (var node = new CannedNode(Map.of("/v1/cluster", Files.readString(dir.resolve(OperatorsMap.FILE_NAME)),
+                "/v1/status", "{\"nodes\":[],\"problems\":[]}"))) {
+            TestCluster.Run run = TestCluster.command("cluster", "wait", "--cluster", copy.toString(), "--url",
+                    node.url());
+            assertThat(run.status()).as(run.err()).isZero();
+            assertThat(run.err()).contains(blocked + ": Is a directory", "http://127.0.0.1:7400");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"cluster.json, 0, http://127.0.0.1:7402", "node-1, 3, Node 1 has been added"})
+    void addSaysThatTheNodeIsAddedThoughAFileThenFails(String blocked, int status, String said, @TempDir Path dir)
+            throws IOException {
+        assertThat(TestCluster.command("init", "--dir", dir.toString(), "127.0.0.1:7400").status()).isZero();
+        Path copy = Files.copy(dir.resolve("cluster.json"), dir.resolve("copy.json"));
+        Files.writeString(dir.resolve(blocked), "?");
+        ClusterMap map = Maps.read(dir.resolve(OperatorsMap.FILE_NAME));
+        Site site = Site.parse("127.0.0.1:7402");
+        String grown = ConfigFiles.MAPPER
+                .writeValueAsString(map.adding(site.url(false), site.peer(), site.zone(), null));
+        try (var node = new CannedNode(Map.of("/v1/cluster", grown))) {
+            TestCluster.Run run = TestCluster.command("cluster", "add", "127.0.0.1:7402", "--cluster", copy.toString(),
+                    "--url", node.url());
+            assertThat(run.status()).as(run.err()).isEqualTo(status);
+            assertThat(run.err()).contains(dir.resolve(blocked).toString(), said);
+        }
+    }
+
+    @Test
+    void aClusterFileWhoseUrlsAreRightIsLeftAlone(@TempDir Path dir) throws IOException {
+        assertThat(TestCluster.command("init", "--dir", dir.toString(), "127.0.0.1:7400").status()).isZero();
+        var directory = new ClusterDirectory(dir);
+        String edited = Files.readString(directory.accessFile()).replace("\n", "");
+        Files.writeString(directory.accessFile(), edited);
+        directory.publishUrls(Maps.read(dir.resolve(OperatorsMap.FILE_NAME)));
+        assertThat(directory.accessFile()).hasContent(edited);
     }
 
     @ParameterizedTest
