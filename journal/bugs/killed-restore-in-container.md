@@ -11,7 +11,7 @@ each file, which drops the process's lock on it.
 
 **Tests.** `InitCommandTest.deletesAKilledCommandsDraftWhateverProcessIdsAreInUse` and `sparesTheDraftOfACommandWhoseProcessItCannotSee`.
 
-The fix at first took any name of `.draft-` and digits for a draft, so it would have deleted a user's `.draft-1`. Its tester, a model, saw that by reading. The names are as narrow as before
-(`sparesAUsersDirectoryWhoseNameOnlyBeginsLikeADrafts`).
+The fix at first took any name of `.draft-` and digits for a draft, so it would have deleted a user's `.draft-1`. Its tester, a model, saw that by reading. The narrower names were
+[still too wide](init-deletes-users-draft.md).
 
 **Cost.** `init` and `restore` need a file system with locks, as a node and `backup` do.

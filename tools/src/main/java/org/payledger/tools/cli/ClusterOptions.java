@@ -67,12 +67,14 @@ public final class ClusterOptions {
     public String apiKey() {
         return Optional.ofNullable(apiKey).or(() -> environment("PAYLEDGER_API_KEY"))
                 .or(() -> fromFile(ClusterFile::apiKey))
-                .orElseThrow(() -> new CommandFailure(lacking("api_key") + "no API key: set PAYLEDGER_API_KEY, or give --cluster"));
+                .orElseThrow(() -> new CommandFailure(
+                        lacking("api_key") + "no API key: set PAYLEDGER_API_KEY, or give --cluster"));
     }
 
     public String webhookSecret() {
         return environment("PAYLEDGER_WEBHOOK_SECRET").or(() -> fromFile(ClusterFile::webhookSecret)).orElseThrow(
-                () -> new CommandFailure(lacking("webhook_secret") + "no webhook secret: set PAYLEDGER_WEBHOOK_SECRET, or give --cluster"));
+                () -> new CommandFailure(lacking("webhook_secret")
+                        + "no webhook secret: set PAYLEDGER_WEBHOOK_SECRET, or give --cluster"));
     }
 
     private String lacking(String field) {

@@ -29,11 +29,13 @@ import org.payledger.tools.cli.LockFile;
 record Draft(ClusterDirectory files, ClusterDirectory home, FileChannel lock) implements AutoCloseable {
     /** Lists the names that are moved between those two. */
     static final String CONTENTS = "contents";
-    private static final Pattern NAME = Pattern.compile("(\\.draft-[0-9]+-[0-9]+)(\\.lock)?");
+    /** It has the product's name, since the directory is the user's, and whatever is named so may be deleted. */
+    private static final String PREFIX = ".payledger-draft-";
+    private static final Pattern NAME = Pattern.compile("(" + Pattern.quote(PREFIX) + "[0-9]+-[0-9]+)(\\.lock)?");
 
     static Draft begin(ClusterDirectory home) throws IOException {
         Draft draft = claim(home,
-                ".draft-" + ProcessHandle.current().pid() + "-" + new SecureRandom().nextLong(Long.MAX_VALUE));
+                PREFIX + ProcessHandle.current().pid() + "-" + new SecureRandom().nextLong(Long.MAX_VALUE));
         if (draft == null) throw new CommandFailure("another command is writing a cluster in " + home.root());
         Files.createDirectory(draft.files.root(),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
@@ -116,7 +118,7 @@ record Draft(ClusterDirectory files, ClusterDirectory home, FileChannel lock) im
                 throw new CommandFailure(
                         home.root() + " holds part of a cluster, whose node " + id + " has been started");
         }
-        List<Path> moved = Files.readAllLines(contents()).stream().map(files.root()::resolve).toList();
+        List<Path> moved = Disk.readText(contents()).lines().map(files.root()::resolve).toList();
         for (Path file : moved)
             moveBack(file);
         Disk.sync(home.root());

@@ -159,7 +159,8 @@ class BackupTest {
         }
         Process ended = new ProcessBuilder("true").start();
         ended.waitFor();
-        Path ofKilledRestore = Files.createDirectories(root.resolve("new/.draft-" + ended.pid() + "-1/node-0"));
+        Path ofKilledRestore = Files
+                .createDirectories(root.resolve("new/.payledger-draft-" + ended.pid() + "-1/node-0"));
         assertThat(restore(vault().root()).status()).isZero();
         assertThat(ofKilledRestore.getParent()).doesNotExist();
         try (TestCluster restored = TestCluster.start(root.resolve("new"))) {

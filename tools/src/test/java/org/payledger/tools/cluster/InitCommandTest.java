@@ -53,7 +53,7 @@ class InitCommandTest {
                 })).hasMessageContaining("another command has meanwhile written a cluster");
         assertThat(cluster.access().urls()).hasSize(3);
         assertThat(Maps.read(dir.resolve(OperatorsMap.FILE_NAME)).members()).hasSize(3);
-        assertThat(dir).isDirectoryNotContaining("glob:**/.draft*");
+        assertThat(dir).isDirectoryNotContaining("glob:**/.*draft*");
     }
 
     @Test
@@ -95,7 +95,7 @@ class InitCommandTest {
         assertThat(init(dir, MACHINES).status()).isZero();
         List<String> between = Disk.list(dir).stream().map(file -> file.getFileName().toString())
                 .filter(name -> !name.equals("node-0") && !name.equals("cluster.json")).toList();
-        Path draft = Files.createDirectory(dir.resolve(".draft-" + Integer.MAX_VALUE + "-1"));
+        Path draft = Files.createDirectory(dir.resolve(".payledger-draft-" + Integer.MAX_VALUE + "-1"));
         Files.write(draft.resolve(Draft.CONTENTS), between);
         for (String name : List.of("node-1", "node-2", "cluster.json"))
             Files.move(dir.resolve(name), draft.resolve(name));
@@ -121,25 +121,25 @@ class InitCommandTest {
 
     @Test
     void deletesAKilledCommandsDraftWhateverProcessIdsAreInUse() throws IOException {
-        String name = ".draft-" + ProcessHandle.current().pid() + "-1";
+        String name = ".payledger-draft-" + ProcessHandle.current().pid() + "-1";
         Files.createDirectories(dir.resolve(name + "/node-0"));
         Files.createFile(dir.resolve(name + ".lock"));
-        Files.createFile(dir.resolve(".draft-2-2.lock"));
+        Files.createFile(dir.resolve(".payledger-draft-2-2.lock"));
         assertThat(init(dir, MACHINES).status()).isZero();
-        assertThat(dir).isDirectoryNotContaining("glob:**/.draft*");
+        assertThat(dir).isDirectoryNotContaining("glob:**/.*draft*");
     }
 
-    @Test
-    void sparesAUsersDirectoryWhoseNameOnlyBeginsLikeADrafts() throws IOException {
-        Path numbered = Files.createDirectory(dir.resolve(".draft-1"));
-        Path dated = Files.createDirectory(dir.resolve(".draft-2027-01-08"));
+    @ParameterizedTest
+    @CsvSource({".draft-1", ".draft-2027-01", ".draft-2027-01-08", ".draft-20270108-093000"})
+    void sparesAUsersDirectoryThatIsNamedLikeADraft(String name) throws IOException {
+        Path notes = Files.writeString(Files.createDirectory(dir.resolve(name)).resolve("notes.txt"), "mine");
         assertThat(init(dir, MACHINES).status()).isZero();
-        assertThat(List.of(numbered, dated)).allMatch(Files::exists);
+        assertThat(notes).hasContent("mine");
     }
 
     @Test
     void sparesTheDraftOfACommandWhoseProcessItCannotSee() throws IOException {
-        String name = ".draft-" + Integer.MAX_VALUE + "-1";
+        String name = ".payledger-draft-" + Integer.MAX_VALUE + "-1";
         Path written = Files.createDirectories(dir.resolve(name + "/node-0"));
         try (var lock = FileChannel.open(Files.createFile(dir.resolve(name + ".lock")), StandardOpenOption.WRITE)) {
             lock.lock();

@@ -87,7 +87,7 @@ class PathsTest {
         assertThat(cluster.nodes()).isEqualTo(List.of(0, 1, 2));
         for (int node : cluster.nodes())
             assertThat(cluster.node(node).readConfig().node()).isEqualTo(node);
-        assertThat(meant).isDirectoryNotContaining("glob:**/.draft*");
+        assertThat(meant).isDirectoryNotContaining("glob:**/.*draft*");
     }
 
     private static TestCluster.Run init(Path root) {

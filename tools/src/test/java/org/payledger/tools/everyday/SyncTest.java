@@ -45,7 +45,7 @@ class SyncTest {
                 .sorted(Comparator.comparing(RecordedEvent::getStartTime))
                 .map(event -> event.getString("path")).filter(Objects::nonNull)
                 .filter(path -> path.startsWith(dir.toString()))
-                .map(path -> path.replaceFirst("/\\.draft[-0-9]+", "")).toList();
+                .map(path -> path.replaceFirst("/\\.(payledger-)?draft[-0-9]+", "")).toList();
     }
 
     private static List<String> tree(Path root) throws IOException {
