@@ -155,3 +155,16 @@ and are also made with the third away in two new cases: after the copy has been 
 | `MovedKeysTest`: three tests of a key that its target had passed | One now demands a replay, where it demanded 503. The other two have the key passed at version 5, and move it to a founding shard |
 | `ReusedKeysTest.noChargeGoesToAReusedKeyThoughThePaymentsShardHasBeenDown` | It tells the other shards to forget, as version 5 would have. No check changed |
 | `EmptyRestoredShardTest` | It compares the two shards' own counts, which used to be their horizons |
+
+## 0.6.0: `reconcile` can be undecided
+
+No report that these tests refused now passes. `VerdictsTest` is new, and demands that one run over all periods fails each wrong row.
+
+| Test | Change | Reason |
+|---|---|---|
+| `JudgeTest`: the ten expected failures, most of them renamed | Nine expect `undecided`, and those that a longer run decides check that too. The tenth agrees as it asked, and is undecided if only the failure gave an amount | [Three verdicts](three-verdicts.md) |
+| `JudgeTest`: eight assertions on a debit that was under way at an edge, and one on a capture that was heard of just after `--from` | `undecided` for `differs` or `missing in report` | The debit may have been booked late or never, and the capture in two pieces |
+| `JudgeTest`: twelve assertions on a refund with a `refund_failure` row, and two cases of `aRefundThatIsPaidAgainMayHaveNoRowMissingRepeatedOrWrong` | `undecided` for `differs` | It may have come back unheard, or its rows have no dates |
+| `JudgeTest.aDisputeMayBePreventedInOnePeriodAndReopenedInTheNext` | `undecided` for `missing in report` | The dispute is still open |
+| `JudgeTest`: the three tests that a missing charge, capture or dispute row fails one of its reports | A run over both periods must differ, for the dispute once it has ended | Each report alone is also a right one |
+| `ReconcileTest.aRefundsReturnIsJudgedByNewsFromAfterThePeriodToo` | Exit 3 for the period, and 4 for the run up to the present | The refund may fail once more just after `--to` |
