@@ -24,6 +24,8 @@ wrong clock can only widen the wait between them. The old rules stay in `OldAges
 - It kept `Timekeeper` as it was. But a later leader could add an outage that the log had left out, so the stopwatch was no lower bound. A replica now carries it on only if it is in step with one that led.
 - Ledger time is a count apart from the clocks'. Adding them would count a stop twice, once as the date's step and once as another shard's time.
 
+**A wrong guess.** At first any lag of ledger time let a capture be dated after `expires`. Whole-node seed 62000016 then had one dated 0.2 s late, though in time by its real age. As in 0.5.0, making up less than a second now excuses nothing.
+
 **What it cost.**
 
 | Bytes of rows and records that a shard reads and writes | Version 5 | Version 6 |

@@ -16,6 +16,12 @@ record HoldDues(long amount, long expires, long time, long seen, long dated, lon
      * time is a count apart, so a stop that both the clocks and another shard's time show is not counted twice.
      */
     boolean mayHaveExpired(HoldClock clock, long now) {
-        return now >= time || (clock.dated() + clock.lead() >= dated && clock.feared() >= feared);
+        return now >= endOfCaptures(clock, now) || (clock.dated() + clock.lead() >= dated && clock.feared() >= feared);
+    }
+
+    /** A capture is dated after the expiry time only if ledger time has since made up a lag of more than clocks differ by. */
+    private long endOfCaptures(HoldClock clock, long now) {
+        long madeUp = (now - expires) - (clock.seen() - seen);
+        return madeUp > Leaps.TOLERANCE_MICROS ? time : Math.min(time, expires);
     }
 }

@@ -326,6 +326,17 @@ final class ClockJumpsTest extends LedgerScript {
     }
 
     @Test
+    void makingUpUnderASecondOfLagDatesNoCaptureAfterItsHoldsExpiry() {
+        sweepAfter(0);
+        restartWithDates(YEAR);
+        Order capture = new Order.Capture(hold(600).id(), 100, 0, Metadata.NONE);
+        long lag = world.date(0) - YEAR - world.shard(0).clock();
+        IntStream.range(0, 4).forEach(shard -> world.setDate(shard, 800_000 - lag));
+        world.pass(599_500_000);
+        assertWaitsUntilVoided(world, gateway, capture);
+    }
+
+    @Test
     void aLagThatWasAWrongDateExcusesNoLaterStop() {
         sweepAfter(0);
         restartWithDates(YEAR);
