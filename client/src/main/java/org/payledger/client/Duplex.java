@@ -2,6 +2,13 @@ package org.payledger.client;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.ByteArrayOutputStream;
+import java.net.InetAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,6 +38,18 @@ final class Duplex {
     /** Stands for a chunk's size until that is known. */
     private static final String NO_SIZE = "00000000\r\n";
     private static final int SIZE_DIGITS = 8;
+    private static final Pattern STATUS_LINE = Pattern.compile("HTTP/1\\.[01] ([0-9]{3})");
+
+    /** Its fields are in lower case. */
+    private record Head(int status, Map<String, String> fields) {
+        String field(String name) {
+            return fields.getOrDefault(name, "");
+        }
+
+        boolean isChunked() {
+            return field("transfer-encoding").equals("chunked");
+        }
+    }
 
     private final URI url;
     private final Socket socket;
@@ -47,18 +66,21 @@ final class Duplex {
 
     Duplex(URI url) {
         this.url = url;
-        ProxySelector proxies = ProxySelector.getDefault();
-        socket = new Socket(proxies == null ? Proxy.NO_PROXY : proxies.select(url).get(0));
+        socket = new Socket(proxyFor(url));
     }
 
-    /** Connects, and begins the request. */
-    void post(Supplier<SSLContext> tls, String authorization) throws IOException {
-        boolean secure = url.getScheme().equals("https");
-        int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
-        socket.connect(new InetSocketAddress(url.getHost(), port));
+    static Proxy proxyFor(URI url) {
+        ProxySelector proxies = ProxySelector.getDefault();
+        return proxies == null ? Proxy.NO_PROXY : proxies.select(url).get(0);
+    }
+
+    /** @param address null for the name's first */
+    void connect(@Nullable InetAddress address, Supplier<SSLContext> tls) throws IOException {
+        int port = port();
+        socket.connect(address == null ? new InetSocketAddress(url.getHost(), port) : new InetSocketAddress(address, port));
         socket.setTcpNoDelay(true);
         Socket layer = socket;
-        if (secure) {
+        if (isSecure()) {
             var secured = (SSLSocket) tls.get().getSocketFactory().createSocket(socket, url.getHost(), port, true);
             SSLParameters parameters = secured.getSSLParameters();
             parameters.setEndpointIdentificationAlgorithm("HTTPS");
@@ -67,10 +89,35 @@ final class Duplex {
         }
         in = layer.getInputStream();
         out = layer.getOutputStream();
-        out.write(("POST " + url.getRawPath() + " HTTP/1.1\r\nHost: " + url.getHost() + ":" + port
-                + "\r\nAuthorization: "
-                + authorization + "\r\nContent-Type: application/x-ndjson\r\nTransfer-Encoding: chunked\r\n\r\n")
-                .getBytes(ISO_8859_1));
+    }
+
+    boolean hasConnected() {
+        return socket.isConnected();
+    }
+
+    /** Begins the request. */
+    void post(String authorization) throws IOException {
+        writeHead("POST", Map.of("Authorization", authorization), "Content-Type: application/x-ndjson\r\nTransfer-Encoding: chunked");
+    }
+
+    /** Makes an ordinary request in place of that, for an {@linkplain Addresses address} that the JDK's client cannot reach. */
+    Surroundings.Answer exchange(Request request) throws IOException {
+        writeHead(request.method(), request.headers(), "Content-Type: application/json\r\nConnection: close\r\nContent-Length: " + request.body().length);
+        out.write(request.body());
+        Head head = readAnyHead();
+        var body = new ByteArrayOutputStream();
+        if (head.isChunked()) {
+            for (beginReadingChunk(); !ended; beginReadingChunk()) {
+                copy(leftInChunk, body);
+                leftInChunk = 0;
+            }
+        } else if (head.field("content-length").isEmpty()) {
+            copy(inputEnd - inputAt, body);
+            in.transferTo(body);
+        } else {
+            copy(Integer.parseInt(head.field("content-length")), body);
+        }
+        return new Surroundings.Answer(head.status(), head.field("retry-after"), body.toByteArray());
     }
 
     /** Returns where to put the next chunk. */
@@ -90,13 +137,8 @@ final class Duplex {
 
     /** Reads the head of the answer, and throws unless that is a 200 in chunks. */
     void readHead() throws IOException {
-        StringBuilder head = new StringBuilder();
-        for (String line = readLine(); !line.isEmpty() && head.length() < MOST_HEAD_CHARS; line = readLine()) {
-            head.append(line.toLowerCase(Locale.ROOT).replace(" ", "")).append('\n');
-        }
-        if (head.indexOf("http/1.1200") != 0 || head.indexOf("\ntransfer-encoding:chunked\n") < 0) {
-            throw new ProtocolException("the answer is no stream");
-        }
+        Head head = readAnyHead();
+        if (head.status() != 200 || !head.isChunked()) throw new ProtocolException("the answer is no stream");
     }
 
     /** Waits for some of the answer, and takes all that has been read and fits. Throws at its end. */
@@ -128,6 +170,46 @@ final class Duplex {
             socket.close();
         } catch (IOException e) {
             // The socket is of no further use either way.
+        }
+    }
+
+    private int port() {
+        return url.getPort() >= 0 ? url.getPort() : isSecure() ? 443 : 80;
+    }
+
+    private boolean isSecure() {
+        return url.getScheme().equals("https");
+    }
+
+    private void writeHead(String method, Map<String, String> headers, String framing) throws IOException {
+        var head = new StringBuilder(method + " " + url.getRawPath());
+        if (url.getRawQuery() != null) head.append('?').append(url.getRawQuery());
+        head.append(" HTTP/1.1\r\nHost: " + url.getHost() + ":" + port() + "\r\n");
+        headers.forEach((name, value) -> head.append(name + ": " + value + "\r\n"));
+        out.write((head + framing + "\r\n\r\n").getBytes(ISO_8859_1));
+    }
+
+    private Head readAnyHead() throws IOException {
+        Matcher status = STATUS_LINE.matcher(readLine());
+        if (!status.lookingAt()) throw new ProtocolException("the answer is not HTTP");
+        Map<String, String> fields = new HashMap<>();
+        int chars = 0;
+        for (String line = readLine(); !line.isEmpty(); line = readLine()) {
+            chars += line.length();
+            if (chars > MOST_HEAD_CHARS) throw new ProtocolException("the head of the answer is too long");
+            String[] field = line.toLowerCase(Locale.ROOT).split(":", 2);
+            if (field.length == 2) fields.put(field[0].strip(), field[1].strip());
+        }
+        return new Head(Integer.parseInt(status.group(1)), fields);
+    }
+
+    private void copy(int bytes, ByteArrayOutputStream to) throws IOException {
+        for (int left = bytes; left > 0;) {
+            if (inputAt == inputEnd) fill();
+            int count = Math.min(left, inputEnd - inputAt);
+            to.write(input, inputAt, count);
+            inputAt += count;
+            left -= count;
         }
     }
 

@@ -1,5 +1,6 @@
 package org.payledger.client;
 
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -26,18 +27,21 @@ final class RealSurroundings implements Surroundings {
     private static final int HTTP_THREADS = 8;
 
     private final HttpClient http;
+    private final Addresses addresses;
     private final ExecutorService workers = pool(WORKERS);
     private final ExecutorService blocking = Executors.newCachedThreadPool(RealSurroundings::daemon);
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, RealSurroundings::daemon);
 
     /** @param secure whether any URL has TLS */
     RealSurroundings(boolean secure, @Nullable SSLContext tls, Duration connectTimeout) {
+        ExecutorService httpThreads = pool(HTTP_THREADS);
         HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1)
-                .executor(pool(HTTP_THREADS))
+                .executor(httpThreads)
                 .connectTimeout(connectTimeout);
         // The JDK would otherwise load its authorities and its ciphers, which is a fifth of a short command's time.
         if (!secure) builder.sslContext(new NoTls()).sslParameters(new SSLParameters());
         http = (tls == null ? builder : builder.sslContext(tls)).build();
+        addresses = new Addresses(httpThreads, blocking, http::sslContext);
         timer.setRemoveOnCancelPolicy(true);
         timer.setKeepAliveTime(1, TimeUnit.MINUTES);
         timer.allowCoreThreadTimeOut(true);
@@ -75,9 +79,14 @@ final class RealSurroundings implements Surroundings {
         if (request.body().length > 0) sent.header("Content-Type", "application/json");
         request.headers().forEach(sent::header);
         // A future that is derived from the JDK client's cancels its exchange too.
-        return http.sendAsync(sent.build(), HttpResponse.BodyHandlers.ofByteArray()).thenApply(
+        return addresses.send(target, request, () -> http.sendAsync(sent.build(), HttpResponse.BodyHandlers.ofByteArray()).thenApply(
                 answer -> new Answer(answer.statusCode(), answer.headers().firstValue("Retry-After").orElse(""),
-                        answer.body()));
+                        answer.body())));
+    }
+
+    @Override
+    public @Nullable InetAddress streamAddress(URI url) {
+        return addresses.forStream(url);
     }
 
     @Override

@@ -87,7 +87,8 @@ final class Stream {
     void start(String authorization) {
         transport.executeBlocking(() -> {
             try {
-                socket.post(transport::tls, authorization);
+                socket.connect(transport.surroundings().streamAddress(node), transport::tls);
+                socket.post(authorization);
                 connected = true;
                 socket.beginChunk().ascii(ROUTES);
                 socket.endChunk();

@@ -1,5 +1,6 @@
 package org.payledger.client;
 
+import java.net.InetAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -29,4 +30,9 @@ interface Surroundings extends Executor {
     /** What streams are secured with. They have sockets and threads of their own, so a simulation has none, and gives null. */
     @Nullable
     SSLContext streamTls();
+
+    /** The address for a new stream, or null for its name's first. It may block. */
+    default @Nullable InetAddress streamAddress(URI url) {
+        return null;
+    }
 }

@@ -17,13 +17,15 @@ final class Targets {
     static final int SLOTS = 1 << 14;
     static final int COUNT = SLOTS + (1 << 12);
 
+    private static final String OWED = "owed:";
     private static final int SHARD_DIGITS = 4;
     private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Targets::sha256);
 
     private Targets() {}
 
     static int account(@Nullable String id) {
-        return id == null ? ANY : (int) mix(id.hashCode()) & (SLOTS - 1);
+        if (id == null) return ANY;
+        return (int) mix((id.startsWith(OWED) ? id.substring(OWED.length()) : id).hashCode()) & (SLOTS - 1);
     }
 
     static int key(String key) {

@@ -1,0 +1,35 @@
+package org.payledger.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class DuplexTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRequestToAChosenAddressCarriesLongBodiesWhetherOrNotItsAnswerIsChunked(boolean chunked) throws IOException {
+        byte[] body = ("\"" + "é".repeat(100_000) + "\"").getBytes(UTF_8);
+        try (var node = new FakeNode(Certificate.LOCALHOST.server(), (asked, exchange) -> {
+            exchange.getResponseHeaders().add("Retry-After", "7");
+            exchange.sendResponseHeaders(429, chunked ? 0 : body.length);
+            exchange.getResponseBody().write(Json.MAPPER.writeValueAsBytes(asked.body()));
+        })) {
+            var socket = new Duplex(Transport.locate(node.url(), "/echo?a=b%20c"));
+            socket.connect(InetAddress.getLoopbackAddress(), () -> Tls.trusting(Certificate.LOCALHOST.pem()));
+            var answer = socket.exchange(Request.of("POST", "", Map.of("Authorization", "Bearer k"), body, json -> true, false));
+            socket.close();
+            assertThat(answer).usingRecursiveComparison().isEqualTo(new Surroundings.Answer(429, "7", body));
+            assertThat(node.asked.get(0).target()).isEqualTo("/echo?a=b%20c");
+            assertThat(node.asked.get(0).headers()).containsEntry("Authorization", List.of("Bearer k"))
+                    .containsEntry("Host", List.of(node.url().getAuthority()));
+        }
+    }
+}
