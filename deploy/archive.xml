@@ -18,6 +18,7 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
+        <include>clients/**</include>
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
@@ -25,7 +26,10 @@
         <include>journal/**</include>
         <include>server/src/main/resources/openapi.yaml</include>
       </includes>
-      <excludes><exclude>deploy/archive.xml</exclude></excludes>
+      <excludes>
+        <exclude>deploy/archive.xml</exclude>
+        <exclude>%regex[clients/(.*/)?(generated|node_modules|dist|build|[^/]*cache[^/]*|[^/]*egg-info)(/.*)?]</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
   <dependencySets>

@@ -48,7 +48,9 @@ final class Addresses {
     @Nullable
     InetAddress forStream(URI url) {
         List<InetAddress> all = lookUp(url);
-        return all.size() < 2 ? null : all.get(Math.floorMod(streams.merge(url.getAuthority(), 1, Integer::sum) - 1, all.size()));
+        return all.size() < 2
+                ? null
+                : all.get(Math.floorMod(streams.merge(url.getAuthority(), 1, Integer::sum) - 1, all.size()));
     }
 
     /** @param toFirst sends the request with the JDK's client */
@@ -59,7 +61,9 @@ final class Addresses {
     /** Gives none if a proxy chooses, or if the name is unknown, which connecting will then report. */
     private static List<InetAddress> lookUp(URI url) {
         try {
-            return Duplex.proxyFor(url).type() == Proxy.Type.DIRECT ? List.of(InetAddress.getAllByName(url.getHost())) : List.of();
+            return Duplex.proxyFor(url).type() == Proxy.Type.DIRECT
+                    ? List.of(InetAddress.getAllByName(url.getHost()))
+                    : List.of();
         } catch (UnknownHostException e) {
             return List.of();
         }
@@ -85,7 +89,8 @@ final class Addresses {
                 if (failure != null || answer.status() >= 500) passOver();
             });
             if (turn == 0) sendToFirst();
-            else lookUps.execute(this::choose);
+            else
+                lookUps.execute(this::choose);
             return result;
         }
 
@@ -99,7 +104,8 @@ final class Addresses {
             List<InetAddress> all = lookUp(target);
             if (result.isDone()) return;
             if (all.isEmpty() || turn % all.size() == 0) sendToFirst();
-            else exchanges.execute(() -> sendToAny(all));
+            else
+                exchanges.execute(() -> sendToAny(all));
         }
 
         private void sendToFirst() {
@@ -109,7 +115,8 @@ final class Addresses {
             });
             sent.whenComplete((answer, failure) -> {
                 if (failure == null) result.complete(answer);
-                else result.completeExceptionally(failure);
+                else
+                    result.completeExceptionally(failure);
             });
         }
 
@@ -125,7 +132,8 @@ final class Addresses {
                     result.complete(socket.exchange(request));
                 } catch (IOException | RuntimeException e) {
                     if (socket.hasConnected() || next == last) result.completeExceptionally(e);
-                    else passOver();
+                    else
+                        passOver();
                 }
             }
         }

@@ -3,27 +3,27 @@ package org.payledger.client;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.ByteArrayOutputStream;
-import java.net.InetAddress;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.Proxy;
 import java.net.ProxySelector;
 import java.net.Socket;
 import java.net.URI;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One HTTP/1.1 request whose body is written while its answer is read, both in chunks. The JDK's client cannot do
@@ -77,7 +77,8 @@ final class Duplex {
     /** @param address null for the name's first */
     void connect(@Nullable InetAddress address, Supplier<SSLContext> tls) throws IOException {
         int port = port();
-        socket.connect(address == null ? new InetSocketAddress(url.getHost(), port) : new InetSocketAddress(address, port));
+        socket.connect(
+                address == null ? new InetSocketAddress(url.getHost(), port) : new InetSocketAddress(address, port));
         socket.setTcpNoDelay(true);
         Socket layer = socket;
         if (isSecure()) {
@@ -97,12 +98,14 @@ final class Duplex {
 
     /** Begins the request. */
     void post(String authorization) throws IOException {
-        writeHead("POST", Map.of("Authorization", authorization), "Content-Type: application/x-ndjson\r\nTransfer-Encoding: chunked");
+        writeHead("POST", Map.of("Authorization", authorization),
+                "Content-Type: application/x-ndjson\r\nTransfer-Encoding: chunked");
     }
 
     /** Makes an ordinary request in place of that, for an {@linkplain Addresses address} that the JDK's client cannot reach. */
     Surroundings.Answer exchange(Request request) throws IOException {
-        writeHead(request.method(), request.headers(), "Content-Type: application/json\r\nConnection: close\r\nContent-Length: " + request.body().length);
+        writeHead(request.method(), request.headers(),
+                "Content-Type: application/json\r\nConnection: close\r\nContent-Length: " + request.body().length);
         out.write(request.body());
         Head head = readAnyHead();
         var body = new ByteArrayOutputStream();

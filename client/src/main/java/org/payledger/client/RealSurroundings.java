@@ -79,9 +79,10 @@ final class RealSurroundings implements Surroundings {
         if (request.body().length > 0) sent.header("Content-Type", "application/json");
         request.headers().forEach(sent::header);
         // A future that is derived from the JDK client's cancels its exchange too.
-        return addresses.send(target, request, () -> http.sendAsync(sent.build(), HttpResponse.BodyHandlers.ofByteArray()).thenApply(
-                answer -> new Answer(answer.statusCode(), answer.headers().firstValue("Retry-After").orElse(""),
-                        answer.body())));
+        return addresses.send(target, request,
+                () -> http.sendAsync(sent.build(), HttpResponse.BodyHandlers.ofByteArray()).thenApply(
+                        answer -> new Answer(answer.statusCode(), answer.headers().firstValue("Retry-After").orElse(""),
+                                answer.body())));
     }
 
     @Override

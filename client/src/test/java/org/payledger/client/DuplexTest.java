@@ -24,7 +24,8 @@ class DuplexTest {
         })) {
             var socket = new Duplex(Transport.locate(node.url(), "/echo?a=b%20c"));
             socket.connect(InetAddress.getLoopbackAddress(), () -> Tls.trusting(Certificate.LOCALHOST.pem()));
-            var answer = socket.exchange(Request.of("POST", "", Map.of("Authorization", "Bearer k"), body, json -> true, false));
+            var answer = socket
+                    .exchange(Request.of("POST", "", Map.of("Authorization", "Bearer k"), body, json -> true, false));
             socket.close();
             assertThat(answer).usingRecursiveComparison().isEqualTo(new Surroundings.Answer(429, "7", body));
             assertThat(node.asked.get(0).target()).isEqualTo("/echo?a=b%20c");

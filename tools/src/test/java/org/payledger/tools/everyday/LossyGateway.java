@@ -13,9 +13,9 @@ import java.nio.charset.StandardCharsets;
 import org.payledger.tools.cli.HttpClients;
 
 /** Serves a node under a path, and loses every answer that says that a batch's item was applied for the first time. */
-final class LossyGateway implements AutoCloseable {
+public final class LossyGateway implements AutoCloseable {
     /** Who sends the request again. The gateway does as a node does when a leader changes, unknown to the client. */
-    enum Resender {
+    public enum Resender {
         CLIENT, GATEWAY
     }
 
@@ -24,16 +24,17 @@ final class LossyGateway implements AutoCloseable {
     private final HttpClient client = HttpClients.direct(null);
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
-    LossyGateway(URI node, Resender resender) throws IOException {
+    public LossyGateway(URI node, Resender resender) throws IOException {
         server.createContext(PATH + "/v1/", exchange -> {
             try (exchange) {
                 forward(exchange, node, resender);
             }
         });
+        server.setExecutor(Thread::startVirtualThread);
         server.start();
     }
 
-    String url() {
+    public String url() {
         return "http://localhost:" + server.getAddress().getPort() + PATH + "/";
     }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Set;
@@ -11,17 +12,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Relays TCP from a free loopback port to another. A blocked direction is silent, as in a real partition: its bytes wait,
+ * Relays TCP from one loopback port to another. A blocked direction is silent, as in a real partition: its bytes wait,
  * and arrive late unless the connections are reset first.
  */
-final class Proxy implements AutoCloseable {
+public final class Proxy implements AutoCloseable {
     private static final int BUFFER_BYTES = 32 * 1024;
 
     /** One direction of every connection. */
-    static final class Gate {
+    public static final class Gate {
         private boolean blocked;
 
-        synchronized void setBlocked(boolean value) {
+        public synchronized void setBlocked(boolean value) {
             blocked = value;
             notifyAll();
         }
@@ -43,13 +44,17 @@ final class Proxy implements AutoCloseable {
     private final Set<Socket> open = ConcurrentHashMap.newKeySet();
     private volatile double cutShare;
 
-    Proxy(int targetPort) throws IOException {
+    public Proxy(int targetPort) throws IOException {
+        this(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), targetPort);
+    }
+
+    public Proxy(InetSocketAddress address, int targetPort) throws IOException {
         this.targetPort = targetPort;
-        listener = new ServerSocket(0, 1024, InetAddress.getLoopbackAddress());
+        listener = new ServerSocket(address.getPort(), 1024, address.getAddress());
         Thread.startVirtualThread(this::accept);
     }
 
-    int port() {
+    public int port() {
         return listener.getLocalPort();
     }
 
@@ -57,16 +62,16 @@ final class Proxy implements AutoCloseable {
         return toTarget;
     }
 
-    Gate fromTarget() {
+    public Gate fromTarget() {
         return fromTarget;
     }
 
     /** Makes this share of reads be passed on only up to a random byte, after which the connection ends. */
-    void setCutShare(double share) {
+    public void setCutShare(double share) {
         cutShare = share;
     }
 
-    void heal(boolean loseBytes) {
+    public void heal(boolean loseBytes) {
         if (loseBytes && (toTarget.isBlocked() || fromTarget.isBlocked())) open.forEach(Proxy::end);
         toTarget.setBlocked(false);
         fromTarget.setBlocked(false);

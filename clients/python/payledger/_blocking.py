@@ -1,0 +1,111 @@
+import asyncio
+import functools
+import os
+import threading
+from collections.abc import Callable, Coroutine
+from typing import Any, Concatenate, ParamSpec, TypeVar
+
+from ._ledger import Ledger
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+class _Worker:
+    """A `Ledger`, and the thread that runs its event loop."""
+
+    def __init__(self, ledger: Ledger) -> None:
+        self.ledger = ledger
+        self.loop = asyncio.new_event_loop()
+        self._stop = asyncio.Event()
+        self._thread = threading.Thread(target=self._run, name="payledger-client", daemon=True)
+        self._thread.start()
+
+    def close(self) -> None:
+        self.loop.call_soon_threadsafe(self._stop.set)
+        self._thread.join()
+
+    def _run(self) -> None:
+        with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
+            runner.run(self._serve())
+
+    async def _serve(self) -> None:
+        await self._stop.wait()
+        await self.ledger.close()
+        await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()}, return_exceptions=True)
+
+
+def _blocking(
+    method: Callable[Concatenate[Ledger, P], Coroutine[Any, Any, T]],
+) -> Callable[Concatenate["BlockingLedger", P], T]:
+    @functools.wraps(method)
+    def call(self: "BlockingLedger", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        with self._lock():
+            worker = self._worker()
+            result = asyncio.run_coroutine_threadsafe(method(worker.ledger, *args, **kwargs), worker.loop)
+        return result.result()
+    return call
+
+
+class BlockingLedger:
+    """A `Ledger` for programs without asyncio. Make one, and share it between threads, whose calls then share packets.
+
+    Its thread starts at the first call. A process that is forked starts its own, with its own connections.
+    """
+
+    def __init__(self, urls: list[str], api_key: str, *, ca: str | os.PathLike[str] | None = None,
+                 webhook_secret: str | None = None, timeout: float = 30, attempt_timeout: float = 4,
+                 max_pending: int = 100_000) -> None:
+        self._new_ledger: Callable[[], Ledger] = lambda: Ledger(
+            urls, api_key, ca=ca, webhook_secret=webhook_secret, timeout=timeout, attempt_timeout=attempt_timeout,
+            max_pending=max_pending)
+        # Bad settings raise here, and not at the first call.
+        self._new_ledger()
+        # Both are by process id. A child must neither use nor close what it has inherited.
+        self._workers: dict[int, _Worker] = {}
+        self._locks: dict[int, threading.Lock] = {}
+
+    def __enter__(self) -> "BlockingLedger":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Ends its thread and its connections. Pending writes end as unknown."""
+        with self._lock():
+            if worker := self._workers.pop(os.getpid(), None):
+                worker.close()
+
+    @property
+    def resends(self) -> int:
+        worker = self._workers.get(os.getpid())
+        return worker.ledger.resends if worker else 0
+
+    create_account = _blocking(Ledger.create_account)
+    pay = _blocking(Ledger.pay)
+    pay_for_id = _blocking(Ledger.pay_for_id)
+    transfer = _blocking(Ledger.transfer)
+    transact = _blocking(Ledger.transact)
+    reverse = _blocking(Ledger.reverse)
+    refund = _blocking(Ledger.refund)
+    place_hold = _blocking(Ledger.place_hold)
+    capture_hold = _blocking(Ledger.capture_hold)
+    void_hold = _blocking(Ledger.void_hold)
+    report = _blocking(Ledger.report)
+    account = _blocking(Ledger.account)
+    account_as_of = _blocking(Ledger.account_as_of)
+    payment = _blocking(Ledger.payment)
+    payment_by_key = _blocking(Ledger.payment_by_key)
+    find_transfer = _blocking(Ledger.find_transfer)
+    transaction = _blocking(Ledger.transaction)
+    hold = _blocking(Ledger.hold)
+
+    def _lock(self) -> threading.Lock:
+        return self._locks.setdefault(os.getpid(), threading.Lock())
+
+    def _worker(self) -> _Worker:
+        process = os.getpid()
+        if process not in self._workers:
+            self._workers[process] = _Worker(self._new_ledger())
+        return self._workers[process]

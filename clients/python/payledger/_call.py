@@ -1,0 +1,61 @@
+import asyncio
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from ._outcome import Applied, Outcome, Problem, Refused, Unknown, is_recorded, read_problem
+
+Json = dict[str, Any]
+
+
+class Request(NamedTuple):
+    # The JSON object of its line, without the id. A signature grows old, so a signed line is made for each attempt.
+    line: str | Callable[[], str]
+    target: int
+    # Reads the body of a yes, or gives None if that is not the ledger's.
+    read: Callable[[Json], Any]
+
+    def text(self) -> str:
+        return self.line if isinstance(self.line, str) else self.line()
+
+
+class Call:
+    """One request, from its first attempt to its outcome. It has ended when `outcome` is done."""
+
+    def __init__(self, request: Request, timeout: float, outcome: asyncio.Future[Outcome[Any]]) -> None:
+        self.request = request
+        self.timeout = timeout
+        self.outcome = outcome
+        # The attempts that ended with neither a yes nor a no.
+        self.failures = 0
+        # How often its present attempt has been taken from a silent node.
+        self.copies = 0
+        # The link on which its last attempt failed.
+        self.failed_on: object = None
+        # URLs. All the addresses of a name are taken to be one cluster's.
+        self.rejected_by: tuple[str, ...] = ()
+        self._problem: Problem | None = None
+
+    def conclude(self, url: str, answer: Json) -> Problem | None:
+        """Ends the call if the answer, which may be to any attempt, settles it. Otherwise it returns the problem."""
+        status, body = answer.get("status"), answer.get("body")
+        value = self.request.read(body) if status in range(200, 300) and isinstance(body, dict) else None
+        if value is not None:
+            self._end(Applied(value, answer.get("replayed") is True))
+            return None
+        problem = read_problem(url, status, body)
+        if not is_recorded(problem):
+            return problem
+        self._end(Refused(problem))
+        return None
+
+    def note(self, problem: Problem) -> None:
+        # That one node is down says less than the reason that another gave.
+        if not self._problem or problem.code != "unreachable":
+            self._problem = problem
+
+    def give_up(self) -> None:
+        self._end(Unknown(self._problem or Problem(0, "timeout", f"no answer within {self.timeout} s")))
+
+    def _end(self, outcome: Outcome[Any]) -> None:
+        if not self.outcome.done():
+            self.outcome.set_result(outcome)

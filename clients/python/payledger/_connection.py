@@ -1,0 +1,116 @@
+"""One `POST /v1/stream`, whose body is written while its answer is read. The standard library's HTTP cannot do that."""
+
+import asyncio
+import json
+import re
+import ssl
+from collections.abc import AsyncIterator
+from typing import NamedTuple, Protocol
+from urllib.parse import urlsplit
+
+from ._call import Json
+from ._outcome import Problem, read_problem
+
+_BUFFER_BYTES = 256 * 1024
+_MOST_LINE_BYTES = 16 << 20
+_NEXT_ADDRESS_SECONDS = 0.25
+_decode = json.JSONDecoder().raw_decode
+
+
+class Endpoint(NamedTuple):
+    url: str
+    api_key: str
+    tls: ssl.SSLContext | None
+    # Where to connect, if the URL's name has several addresses.
+    address: str | None = None
+
+
+class Listener(Protocol):
+    def receive(self, line: Json) -> None:
+        """Takes a line of the answer."""
+
+    def closed(self, why: Problem, retry_after: float) -> None:
+        """Is called once, and last."""
+
+
+class Connection:
+    def __init__(self, endpoint: Endpoint, listener: Listener) -> None:
+        self._endpoint = endpoint
+        self._listener = listener
+        self._url = urlsplit(endpoint.url)
+        self._writer: asyncio.StreamWriter | None = None
+        self._closed = False
+        # What is written before it has connected.
+        self._early = (f"POST {self._url.path}/v1/stream HTTP/1.1\r\nHost: {self._url.netloc}\r\n"
+                       f"Authorization: Bearer {endpoint.api_key}\r\nContent-Type: application/x-ndjson\r\n"
+                       "Transfer-Encoding: chunked\r\nConnection: close\r\n\r\n").encode()
+        self._task = asyncio.create_task(self._run())
+
+    @property
+    def is_full(self) -> bool:
+        return self._writer is not None and self._writer.transport.get_write_buffer_size() > _BUFFER_BYTES
+
+    def write(self, lines: str, last: bool) -> None:
+        data = lines.encode()
+        chunk = b"%x\r\n%b\r\n%b" % (len(data), data, b"0\r\n\r\n" if last else b"")
+        if self._writer is None:
+            self._early += chunk
+        elif not self._writer.is_closing():
+            self._writer.write(chunk)
+
+    def close(self, why: Problem, retry_after: float = 0) -> None:
+        if self._closed:
+            return
+        self._closed = True
+        self._task.cancel()
+        if self._writer:
+            self._writer.transport.abort()
+        self._listener.closed(why, retry_after)
+
+    async def _run(self) -> None:
+        tls = self._endpoint.tls
+        try:
+            reader, self._writer = await asyncio.open_connection(
+                self._endpoint.address or self._url.hostname, self._url.port or (443 if tls else 80),
+                ssl=tls, server_hostname=self._url.hostname if tls else None, limit=_BUFFER_BYTES,
+                happy_eyeballs_delay=_NEXT_ADDRESS_SECONDS)
+            self._writer.write(self._early)
+            await self._read(reader)
+        except (OSError, EOFError, ValueError, asyncio.LimitOverrunError) as error:
+            code = "tls_failed" if isinstance(error, ssl.SSLCertVerificationError) else "unreachable"
+            self.close(Problem(0, code, f"{self._endpoint.url}: {error}"))
+
+    async def _read(self, reader: asyncio.StreamReader) -> None:
+        head = (await reader.readuntil(b"\r\n\r\n")).decode("latin-1").lower()
+        status = int(head.partition(" ")[2][:3])
+        headers = dict(re.findall(r"\n([^:\r]+): *([^\r]*)", head))
+        rest = b""
+        async for data in _body(reader, headers):
+            rest += data
+            if status == 200:
+                *lines, rest = rest.split(b"\n")
+                for line in map(_parse, lines):
+                    if isinstance(line, dict):
+                        self._listener.receive(line)
+            if len(rest) > _MOST_LINE_BYTES:
+                raise ValueError("an answer is too long")
+        wait = re.fullmatch("[0-9]{1,4}", headers.get("retry-after", ""))
+        self.close(read_problem(self._endpoint.url, status, _parse(rest)), int(wait[0]) if wait else 0)
+
+
+async def _body(reader: asyncio.StreamReader, headers: dict[str, str]) -> AsyncIterator[bytes]:
+    if headers.get("transfer-encoding") == "chunked":
+        while size := int((await reader.readuntil(b"\n")).partition(b";")[0], 16):
+            yield (await reader.readexactly(min(size, _MOST_LINE_BYTES) + 2))[:-2]
+    elif "content-length" in headers:
+        yield await reader.readexactly(min(int(headers["content-length"]), _MOST_LINE_BYTES))
+    else:
+        while data := await reader.read(_BUFFER_BYTES):
+            yield data
+
+
+def _parse(text: bytes) -> object:
+    try:
+        return _decode(text.decode().lstrip())[0]
+    except ValueError:
+        return None

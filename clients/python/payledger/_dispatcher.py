@@ -1,0 +1,158 @@
+import asyncio
+import random
+from time import monotonic
+from typing import Any
+
+from ._call import Call, Request
+from ._connection import Endpoint
+from ._link import TICKS_IN_SECOND, Link
+from ._links import Links
+from ._outcome import Outcome, Problem, Unknown
+from ._pending import Pending
+from ._routing import SLOTS
+
+# One process cannot fill packets for more nodes.
+_MOST_NODES_IN_USE = 8
+_MOST_REJECTIONS = 3
+_FIRST_BACKOFF_SECONDS = 0.02
+_LONGEST_BACKOFF_SECONDS = 1
+_IDLE_TICKS = 30 * TICKS_IN_SECOND
+_MOST_SAVED_RESENDS = 10_000
+_RESENDS_EARNED_IN_TICK = 1000 // TICKS_IN_SECOND
+
+
+class Dispatcher:
+    """Chooses the node for each attempt, and decides when to make another."""
+
+    def __init__(self, endpoints: list[Endpoint], attempt_timeout: float, max_pending: int) -> None:
+        self.resends = 0
+        self._links = Links(endpoints, lambda endpoint: Link(endpoint, attempt_timeout, self))
+        self._random = random.Random()
+        self._max_pending = max_pending
+        self._pending = Pending()
+        # Each settled call earns a resend, so a cluster that falls behind is not given ever more copies of its backlog.
+        self._saved_resends = _MOST_SAVED_RESENDS
+        # The retries that wait for that budget, in order.
+        self._retries: dict[Call, None] = {}
+        self._ticker: asyncio.Task[None] | None = None
+        self._idle_ticks = 0
+        self._review()
+
+    async def call(self, request: Request, timeout: float) -> Outcome[Any]:
+        loop = asyncio.get_running_loop()
+        if self._ticker is None or self._ticker.done():
+            self._ticker = loop.create_task(self._run())
+        elif self._ticker.get_loop() is not loop:
+            raise RuntimeError("a Ledger serves one event loop at a time")
+        if self._pending.count >= self._max_pending:
+            return Unknown(Problem(0, "overloaded", f"this client already has {self._max_pending} calls pending"))
+        call = Call(request, timeout, loop.create_future())
+        group = self._pending.add(call, loop)
+        self._idle_ticks = 0
+        try:
+            self._send(call)
+            return await call.outcome
+        finally:
+            self._pending.remove(call, group)
+            self._retries.pop(call, None)
+
+    async def close(self) -> None:
+        if self._ticker and self._ticker.cancel():
+            await asyncio.wait([self._ticker])
+        self._disconnect()
+
+    def settled(self) -> None:
+        if self._saved_resends < _MOST_SAVED_RESENDS:
+            self._saved_resends += 1
+
+    def failed(self, call: Call, on: Link, why: Problem) -> None:
+        call.note(why)
+        call.failed_on = on
+        call.copies = 0
+        if why.is_rejection:
+            call.rejected_by += (on.url,)
+        others = [link for link in self._links.current if link.url not in call.rejected_by]
+        rejections = len(call.rejected_by)
+        # One rejection may be one node's, or another cluster's. Two do if a third node would have to be waited for.
+        if not others or rejections >= _MOST_REJECTIONS or (rejections > 1 and not any(o.is_well for o in others)):
+            call.give_up()
+        elif why.is_rejection:
+            self._send(call)
+        else:
+            backoff = min(_LONGEST_BACKOFF_SECONDS, _FIRST_BACKOFF_SECONDS * 2 ** min(call.failures, 10))
+            rest = max(0, min(link.rest_until for link in others) - monotonic())
+            call.failures += 1
+            pause = self._random.uniform(backoff / 2, backoff) + rest
+            if pause < call.timeout:
+                asyncio.get_running_loop().call_later(pause, self._retry, call)
+
+    def _retry(self, call: Call) -> None:
+        if call.outcome.done():
+            return
+        if not self._retries and self._spend_resend():
+            self._send(call)
+        else:
+            self._retries[call] = None
+
+    def _spend_resend(self) -> bool:
+        if not self._saved_resends:
+            return False
+        self._saved_resends -= 1
+        self.resends += 1
+        return True
+
+    def _send(self, call: Call) -> None:
+        self._choose(call).add(call)
+
+    def _choose(self, call: Call) -> Link:
+        target = call.request.target
+        for slots, shard, leader in self._leaders:
+            if (target in slots or target == shard) and _is_fit(leader, call):
+                return leader
+        fit = [link for link in self._in_use if _is_fit(link, call)]
+        if not fit:
+            return min(self._links.current, key=lambda link: (
+                link.url in call.rejected_by, link.rest_until > monotonic(), not link.is_well,
+                link is call.failed_on, self._random.random()))
+        return min(fit, key=lambda link: link.load)
+
+    def _review(self) -> None:
+        self._in_use = [link for link in self._links.current if link.is_well][:_MOST_NODES_IN_USE]
+        # Where few nodes lead, those are the busiest, and calls are spread instead.
+        most_lead = 4 * sum(1 for link in self._in_use if link.leads) >= 3 * len(self._in_use)
+        self._leaders = [(slots, SLOTS + shard, link)
+                         for link in self._in_use if most_lead for slots, shard in link.leads]
+
+    async def _run(self) -> None:
+        try:
+            while self._pending.count or self._idle_ticks < _IDLE_TICKS:
+                await asyncio.sleep(1 / TICKS_IN_SECOND)
+                self._idle_ticks += 1
+                self._tick()
+        finally:
+            self._disconnect()
+
+    def _disconnect(self) -> None:
+        for call in self._pending.calls():
+            call.note(Problem(0, "closed", "the client was closed"))
+            call.give_up()
+        self._links.disconnect()
+
+    def _tick(self) -> None:
+        self._links.tick()
+        self._review()
+        self._saved_resends = min(_MOST_SAVED_RESENDS, self._saved_resends + _RESENDS_EARNED_IN_TICK)
+        for call in list(self._retries):
+            if not self._spend_resend():
+                break
+            del self._retries[call]
+            self._send(call)
+        for link in self._links.all:
+            if self._in_use and not link.is_well:
+                for call in link.surrender(self._spend_resend):
+                    call.copies += 1
+                    self._send(call)
+
+
+def _is_fit(link: Link, call: Call) -> bool:
+    return link.is_well and link is not call.failed_on and link.url not in call.rejected_by

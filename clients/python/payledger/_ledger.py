@@ -1,0 +1,223 @@
+import base64
+import hmac
+import json
+import math
+import os
+import re
+import ssl
+import time
+import uuid
+from collections.abc import Callable
+from datetime import datetime
+from typing import Any, TypeVar, cast
+from urllib.parse import quote, urlsplit
+
+from . import documents as api
+from ._call import Json, Request
+from ._connection import Endpoint
+from ._dispatcher import Dispatcher
+from ._outcome import Applied, LedgerError, Outcome, Problem, Refused, Unknown
+from ._routing import account_target, id_target, key_target
+
+T = TypeVar("T")
+
+_SECRET_PREFIX = "whsec_"
+# A node takes 128 KiB, id included. It cannot say which call a longer line was.
+_MOST_LINE_BYTES = 127 * 1024
+_to_json = json.JSONEncoder(separators=(",", ":"), allow_nan=False).encode
+
+
+def tagged_key(payer: str, order: str) -> str:
+    """Tags a key with its payer, which saves a commit. The same order under another payer is another key."""
+    return f"{{{_text('a payer', payer)}}}{_text('an order', order)}"
+
+
+class Ledger:
+    """A client for one cluster. Make one, and share it between the tasks of one event loop.
+
+    Calls that are pending together share packets, and may be applied in any order. Each is retried with its key until
+    it has an answer or its time is up. A write then gives an `Outcome`, and one that is cancelled has an unknown one. A
+    look-up gives None if there is no such thing, and raises `LedgerError` if it is refused or unanswered.
+
+    Times are in seconds. `ca` is a PEM file with the only authorities to trust.
+    """
+
+    def __init__(self, urls: list[str], api_key: str, *, ca: str | os.PathLike[str] | None = None,
+                 webhook_secret: str | None = None, timeout: float = 30, attempt_timeout: float = 4,
+                 max_pending: int = 100_000) -> None:
+        if not urls or isinstance(urls, str):
+            raise ValueError("give a list with the URL of at least one node")
+        api_key = _text("api_key", api_key).strip()
+        if not re.fullmatch("[!-~]+", api_key):
+            raise ValueError("an API key is printable ASCII without spaces")
+        if webhook_secret is not None and not webhook_secret.startswith(_SECRET_PREFIX):
+            raise ValueError(f"a webhook secret starts with {_SECRET_PREFIX}")
+        self._signing_key = base64.b64decode(webhook_secret.removeprefix(_SECRET_PREFIX)) if webhook_secret else None
+        self._timeout = _positive("timeout", timeout)
+        nodes = set(map(_node_url, urls))
+        tls = ssl.create_default_context(cafile=ca) if any(url.startswith("https:") for url in nodes) else None
+        self._dispatcher = Dispatcher(
+            [Endpoint(url, api_key, tls if url.startswith("https:") else None) for url in nodes],
+            _positive("attempt_timeout", attempt_timeout), int(_positive("max_pending", max_pending)))
+
+    async def __aenter__(self) -> "Ledger":
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Closes the connections, as 30 s without a call also do. Pending writes end as unknown."""
+        await self._dispatcher.close()
+
+    @property
+    def resends(self) -> int:
+        """How many times a call was sent again because a node failed, fell silent or had no room."""
+        return self._dispatcher.resends
+
+    async def create_account(self, account: api.NewAccount, *, timeout: float | None = None) -> Outcome[api.Account]:
+        """Its id serves as the key: the same definition replays, and another is refused."""
+        target = account_target(_text("an id", account["id"]))
+        line = _to_json({"path": "/v1/accounts", "body": account})
+        return await self._call(Request(line, target, _read_document), timeout)
+
+    async def pay(self, key: str, payment: api.NewPayment, *, timeout: float | None = None) -> Outcome[api.Payment]:
+        return await self._call(_write("/v1/payments", key, payment), timeout)
+
+    async def pay_for_id(self, key: str, payment: api.NewPayment, *, timeout: float | None = None) -> Outcome[str]:
+        """As `pay`, but only the id comes back, which costs the cluster and the client less."""
+        return await self._call(_write("/v1/payments", key, payment, minimal=True), timeout)
+
+    async def transfer(self, key: str, transfer: api.NewTransfer, *,
+                       timeout: float | None = None) -> Outcome[api.Transfer]:
+        return await self._call(_write("/v1/transfers", key, transfer), timeout)
+
+    async def transact(self, key: str, transaction: api.NewTransaction, *,
+                       timeout: float | None = None) -> Outcome[api.Transaction]:
+        return await self._call(_write("/v1/transactions", key, transaction), timeout)
+
+    async def reverse(self, key: str, reversal: api.NewReversal, *,
+                      timeout: float | None = None) -> Outcome[api.Transaction]:
+        return await self._call(_write("/v1/reversals", key, reversal), timeout)
+
+    async def refund(self, key: str, refund: api.NewRefund, *, timeout: float | None = None) -> Outcome[api.Refund]:
+        return await self._call(_write("/v1/refunds", key, refund), timeout)
+
+    async def place_hold(self, key: str, hold: api.NewHold, *, timeout: float | None = None) -> Outcome[api.Hold]:
+        return await self._call(_write("/v1/holds", key, hold), timeout)
+
+    async def capture_hold(self, key: str, hold: str, capture: api.Capture, *,
+                           timeout: float | None = None) -> Outcome[api.Payment]:
+        return await self._call(_write(f"/v1/holds/{_escaped(hold)}/capture", key, capture), timeout)
+
+    async def void_hold(self, key: str, hold: str, *, timeout: float | None = None) -> Outcome[api.Hold]:
+        return await self._call(_write(f"/v1/holds/{_escaped(hold)}/void", key, {}), timeout)
+
+    async def report(self, notification: api.ProcessorNotification, *,
+                     timeout: float | None = None) -> Outcome[api.Receipt]:
+        """Passes on what a processor said. It needs `webhook_secret`."""
+        if self._signing_key is None:
+            raise ValueError("make the client with a webhook_secret")
+        signing_key, body = self._signing_key, _to_json(notification)
+        key = notification.get("payment_key")
+        target = key_target(key) if key else id_target(notification.get("payment") or "")
+        return await self._call(Request(lambda: _signed(signing_key, body), target, _read_receipt), timeout)
+
+    async def account(self, account: str, *, timeout: float | None = None) -> api.Account | None:
+        path = f"/v1/accounts/{_escaped(account)}"
+        return await self._look_up(api.Account, path, account_target(account), "account_not_found", timeout)
+
+    async def account_as_of(self, account: str, as_of: datetime | str, *,
+                            timeout: float | None = None) -> api.PastAccount | None:
+        """A `datetime` needs its time zone."""
+        when = as_of.isoformat() if isinstance(as_of, datetime) else as_of
+        path = f"/v1/accounts/{_escaped(account)}?as_of={_escaped(when)}"
+        return await self._look_up(api.PastAccount, path, account_target(account), "account_not_found", timeout)
+
+    async def payment(self, payment: str, *, timeout: float | None = None) -> api.Payment | None:
+        path = f"/v1/payments/{_escaped(payment)}"
+        return await self._look_up(api.Payment, path, id_target(payment), "payment_not_found", timeout)
+
+    async def payment_by_key(self, key: str, *, timeout: float | None = None) -> api.Payment | None:
+        """Raises the key's refusal, if it was refused.
+
+        None does not settle an unknown outcome, since the request may still be on its way. Sending it again does.
+        """
+        path = f"/v1/payments?key={_escaped(key)}"
+        return await self._look_up(api.Payment, path, key_target(key), "payment_not_found", timeout)
+
+    async def find_transfer(self, transfer: str, *, timeout: float | None = None) -> api.Transfer | None:
+        path = f"/v1/transfers/{_escaped(transfer)}"
+        return await self._look_up(api.Transfer, path, id_target(transfer), "transaction_not_found", timeout)
+
+    async def transaction(self, transaction: str, *, timeout: float | None = None) -> api.Transaction | None:
+        path = f"/v1/transactions/{_escaped(transaction)}"
+        return await self._look_up(api.Transaction, path, id_target(transaction), "transaction_not_found", timeout)
+
+    async def hold(self, hold: str, *, timeout: float | None = None) -> api.Hold | None:
+        return await self._look_up(api.Hold, f"/v1/holds/{_escaped(hold)}", id_target(hold), "hold_not_found", timeout)
+
+    async def _look_up(self, _kind: Callable[..., T], path: str, target: int, not_found: str,
+                       timeout: float | None) -> T | None:
+        line = _to_json({"method": "GET", "path": path})
+        outcome = await self._call(Request(line, target, _read_document), timeout)
+        if isinstance(outcome, Applied):
+            return cast(T, outcome.value)
+        if isinstance(outcome, Refused) and outcome.problem.code == not_found:
+            return None
+        raise LedgerError(outcome.problem, not outcome.problem.is_rejection)
+
+    async def _call(self, request: Request, timeout: float | None) -> Outcome[Any]:
+        if len(request.text()) > _MOST_LINE_BYTES:
+            return Unknown(Problem(413, "too_large", f"a call is at most {_MOST_LINE_BYTES} bytes"))
+        return await self._dispatcher.call(request, self._timeout if timeout is None else _positive("timeout", timeout))
+
+
+def _write(path: str, key: str, body: object, minimal: bool = False) -> Request:
+    fields = {"path": path, "key": _text("a key", key), "body": body}
+    if minimal:
+        fields["headers"] = {"prefer": "return=minimal"}
+    line = _to_json(fields)
+    return Request(line, key_target(key), _read_id if minimal else _read_document)
+
+
+def _signed(signing_key: bytes, body: str) -> str:
+    message, seconds = f"msg_{uuid.uuid4()}", str(int(time.time()))
+    signature = base64.b64encode(hmac.digest(signing_key, f"{message}.{seconds}.{body}".encode(), "sha256")).decode()
+    headers = {"webhook-id": message, "webhook-timestamp": seconds, "webhook-signature": f"v1,{signature}"}
+    return _to_json({"path": "/v1/notifications", "headers": headers, "body": body})
+
+
+def _read_document(body: Json) -> object:
+    return body if isinstance(body.get("id"), str) else None
+
+
+def _read_id(body: Json) -> object:
+    return _read_document(body) and body["id"]
+
+
+def _read_receipt(body: Json) -> object:
+    return body if body.get("status") in ("applied", "parked") else None
+
+
+def _text(name: str, value: str) -> str:
+    if not isinstance(value, str) or not value:
+        raise ValueError(f"{name} must be a string that is not empty")
+    return value
+
+
+def _escaped(part: str) -> str:
+    return quote(_text("an id, a key or a time", part), safe="")
+
+
+def _positive(name: str, value: float) -> float:
+    if not 0 < value < math.inf:
+        raise ValueError(f"{name} must be positive and finite")
+    return value
+
+
+def _node_url(given: str) -> str:
+    url = urlsplit(given)
+    if not re.fullmatch("https?://[!-~]+", given) or re.search("[?#@]", given) or not url.hostname or url.port == 0:
+        raise ValueError("a URL is like https://host:7400, with no user, query or fragment")
+    return given.rstrip("/")

@@ -1,0 +1,189 @@
+import asyncio
+import math
+from collections.abc import Callable
+from time import monotonic
+from typing import Protocol
+
+from ._call import Call, Json
+from ._connection import Endpoint
+from ._outcome import Problem
+from ._routing import SlotRange, read_routes
+from ._stream import Attempt, Stream
+
+# Waits are counted in ticks, so that a process whose own event loop was blocked blames no node.
+TICKS_IN_SECOND = 20
+_LEAST_SILENCE_TICKS = TICKS_IN_SECOND // 4
+_SILENCES_IN_ATTEMPT = 16
+_LONGEST_REOPEN_TICKS = 60 * TICKS_IN_SECOND
+_PACKET_GAP_SECONDS = 0.001
+_MOST_IN_PACKET = 400
+_MOST_STREAMS = 5
+# Cold nodes fall silent in turn, and would otherwise pass the same backlog round and round.
+_MOST_COPIES = 2
+
+
+class LinkOwner(Protocol):
+    def settled(self) -> None:
+        """Hears that the ledger has settled a call."""
+
+    def failed(self, call: Call, on: "Link", why: Problem) -> None:
+        """Takes a call whose attempt has not settled it."""
+
+
+class Link:
+    """All that goes to one node.
+
+    Calls travel on one lasting stream. Until that has opened, as it never does behind a gateway that buffers, each
+    packet is a short stream of its own.
+    """
+
+    def __init__(self, endpoint: Endpoint, attempt_timeout: float, owner: LinkOwner) -> None:
+        self.endpoint = endpoint
+        self.url = endpoint.url
+        self.leads: list[SlotRange] = []
+        # When its `Retry-After` ends.
+        self.rest_until = 0.0
+        self._owner = owner
+        self._attempt_ticks = math.ceil(attempt_timeout * TICKS_IN_SECOND)
+        self._silence_ticks = max(_LEAST_SILENCE_TICKS, self._attempt_ticks // _SILENCES_IN_ATTEMPT)
+        self._streams: list[Stream] = []
+        self._lasting: Stream | None = None
+        self._unsent: list[Call] = []
+        self._unanswered = 0
+        self._flushing: asyncio.TimerHandle | None = None
+        self._flushed = 0.0
+        # It has failed, and has not answered since.
+        self._down = False
+        self._quiet_ticks = 0
+        self._ticks = 0
+        self._asked_routes_tick = 0
+        self._reopen_tick = 0
+        self._reopen_wait_ticks = TICKS_IN_SECOND
+
+    @property
+    def load(self) -> int:
+        return len(self._unsent) + self._unanswered
+
+    @property
+    def is_well(self) -> bool:
+        """Whether it has neither failed nor fallen silent."""
+        return not self._down and self._quiet_ticks <= self._silence_ticks
+
+    def add(self, call: Call) -> None:
+        self._unsent.append(call)
+        self._flush_soon()
+
+    def tick(self) -> None:
+        self._ticks += 1
+        if self._unanswered:
+            self._quiet_ticks += 1
+        elif self.is_well:
+            self._quiet_ticks = 0
+        for stream in list(self._streams):
+            stream.tick(self._attempt_ticks)
+        probe = not self.is_well and not self.load and monotonic() >= self.rest_until
+        if probe and len(self._streams) < _MOST_STREAMS and self._take_turn_to_ask_routes():
+            self._open(lasting=False).send([], ask_routes=True)
+        self._flush_soon()
+
+    def surrender(self, may_copy: Callable[[], bool]) -> list[Call]:
+        """Gives up calls for other nodes to try: those that are unsent, and the others while `may_copy` agrees."""
+        waiting = [call for call in self._unsent if not call.outcome.done()]
+        calls = [call for call in waiting if call.copies < _MOST_COPIES]
+        self._unsent = [call for call in waiting if call.copies >= _MOST_COPIES]
+        for stream in self._streams:
+            for attempt in stream.attempts.values():
+                if attempt.superseded or attempt.call.copies >= _MOST_COPIES or attempt.call.outcome.done():
+                    continue
+                if not may_copy():
+                    return calls
+                attempt.superseded = True
+                calls.append(attempt.call)
+        return calls
+
+    def disconnect(self) -> None:
+        """Is called only when every call has ended."""
+        self._unsent.clear()
+        if self._flushing:
+            self._flushing.cancel()
+            self._flushing = None
+        for stream in list(self._streams):
+            stream.connection.close(Problem(0, "unreachable", "the stream was closed"))
+
+    def answered(self, attempt: Attempt, answer: Json) -> None:
+        # A node that is cut off from the others still says 503, and that must not count for it.
+        if answer.get("status") != 503:
+            self._quiet_ticks = 0
+        if problem := attempt.call.conclude(self.url, answer):
+            self.failed(attempt, problem)
+            return
+        self._unanswered -= 1
+        self._recover()
+        self._owner.settled()
+        self._flush_soon()
+
+    def failed(self, attempt: Attempt, why: Problem) -> None:
+        self._unanswered -= 1
+        if not attempt.superseded and not attempt.call.outcome.done():
+            self._owner.failed(attempt.call, self, why)
+
+    def learn(self, routes: object) -> None:
+        self._flush_soon()
+        leads = read_routes(routes)
+        if leads is None:
+            return
+        self.leads = leads
+        self._recover()
+        if not self._unanswered:
+            self._quiet_ticks = 0
+
+    def closed(self, stream: Stream, retry_after: float) -> None:
+        self._streams.remove(stream)
+        if stream.attempts:
+            self._down = True
+        if retry_after:
+            self.rest_until = monotonic() + retry_after
+        if stream.lasting:
+            self._lasting = None
+            # A URL that serves but gives no lasting stream is probably a gateway that never will. Ask it ever less.
+            self._reopen_wait_ticks = (TICKS_IN_SECOND if stream.opened or self._down
+                                       else min(_LONGEST_REOPEN_TICKS, 2 * self._reopen_wait_ticks))
+            self._reopen_tick = self._ticks + self._reopen_wait_ticks
+        self._flush_soon()
+
+    def _flush_soon(self) -> None:
+        if self._unsent and not self._flushing:
+            wait = self._flushed + _PACKET_GAP_SECONDS - monotonic() if self._unanswered else 0
+            self._flushing = asyncio.get_running_loop().call_later(wait, self._flush)
+
+    def _flush(self) -> None:
+        self._flushing = None
+        while self._unsent:
+            stream = self._lasting if self._lasting and self._lasting.opened else None
+            if stream.connection.is_full if stream else len(self._streams) >= _MOST_STREAMS:
+                return
+            calls = [call for call in self._unsent[:_MOST_IN_PACKET] if not call.outcome.done()]
+            del self._unsent[:_MOST_IN_PACKET]
+            if not calls:
+                continue
+            (stream or self._open(lasting=False)).send(calls, self._take_turn_to_ask_routes())
+            self._unanswered += len(calls)
+            self._flushed = monotonic()
+            if not self._lasting and not self._down and self._ticks >= self._reopen_tick:
+                self._lasting = self._open(lasting=True)
+                self._lasting.send([], ask_routes=True)
+
+    def _recover(self) -> None:
+        self._down = False
+        self.rest_until = 0
+
+    def _open(self, lasting: bool) -> Stream:
+        stream = Stream(self.endpoint, self, lasting)
+        self._streams.append(stream)
+        return stream
+
+    def _take_turn_to_ask_routes(self) -> bool:
+        if self._ticks - self._asked_routes_tick < TICKS_IN_SECOND:
+            return False
+        self._asked_routes_tick = self._ticks
+        return True

@@ -1,0 +1,87 @@
+from collections import deque
+from itertools import takewhile
+from typing import Protocol
+
+from ._call import Call, Json
+from ._connection import Connection, Endpoint
+from ._outcome import Problem
+
+_ROUTES_ID = 0
+_ROUTES = f'{{"id":{_ROUTES_ID},"method":"GET","path":"/v1/routes"}}\n'
+
+
+class Attempt:
+    def __init__(self, call: Call) -> None:
+        self.call = call
+        # Another node has taken over, so only a verdict on this attempt still counts.
+        self.superseded = False
+
+
+class StreamOwner(Protocol):
+    def answered(self, attempt: Attempt, answer: Json) -> None:
+        """Takes an attempt's answer."""
+
+    def failed(self, attempt: Attempt, why: Problem) -> None:
+        """Takes an attempt that will get none."""
+
+    def learn(self, routes: object) -> None:
+        """Takes the answer to `GET /v1/routes`."""
+
+    def closed(self, stream: "Stream", retry_after: float) -> None:
+        """Is called before the stream's attempts fail."""
+
+
+class Stream:
+    """A connection, and the attempts that it has not answered. A `lasting` one goes on after its first packet."""
+
+    def __init__(self, endpoint: Endpoint, owner: StreamOwner, lasting: bool) -> None:
+        self.lasting = lasting
+        # By id, from the oldest.
+        self.attempts: dict[int, Attempt] = {}
+        # A line has been answered, which shows that no gateway waits for the end of the request.
+        self.opened = False
+        self.connection = Connection(endpoint, self)
+        self._owner = owner
+        self._late = Problem(0, "timeout", f"{endpoint.url} did not answer in time")
+        self._last_id = _ROUTES_ID
+        # The highest id that has been answered. A node reads in order, so it has reached all before that.
+        self._reached = _ROUTES_ID
+        self._reached_at_ticks: deque[int] = deque()
+        self._quiet_ticks = 0
+
+    def send(self, calls: list[Call], ask_routes: bool) -> None:
+        lines = [_ROUTES] if ask_routes else []
+        for call in calls:
+            self._last_id += 1
+            self.attempts[self._last_id] = Attempt(call)
+            lines.append(f'{{"id":{self._last_id},{call.request.text()[1:]}\n')
+        self.connection.write("".join(lines), last=not self.lasting)
+
+    def tick(self, attempt_ticks: int) -> None:
+        """An attempt's time begins when the node reaches it. Until then it stands in line, which a resend lengthens."""
+        self._reached_at_ticks.append(self._reached)
+        if len(self._reached_at_ticks) > attempt_ticks:
+            self._fail_before(self._reached_at_ticks.popleft(), self._late)
+        self._quiet_ticks = 0 if self.lasting and self.opened and not self.attempts else self._quiet_ticks + 1
+        if self._quiet_ticks > attempt_ticks:
+            self.connection.close(self._late)
+
+    def receive(self, line: Json) -> None:
+        number = line.get("id")
+        if not isinstance(number, int):
+            return
+        if attempt := self.attempts.pop(number, None):
+            self._reached = max(self._reached, number)
+            self._quiet_ticks = 0
+            self._owner.answered(attempt, line)
+        elif number == _ROUTES_ID:
+            self.opened = True
+            self._owner.learn(line.get("body"))
+
+    def closed(self, why: Problem, retry_after: float) -> None:
+        self._owner.closed(self, retry_after)
+        self._fail_before(self._last_id + 1, why)
+
+    def _fail_before(self, end: int, why: Problem) -> None:
+        for late in list(takewhile(lambda number: number < end, self.attempts)):
+            self._owner.failed(self.attempts.pop(late), why)

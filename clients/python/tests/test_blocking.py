@@ -1,0 +1,41 @@
+import asyncio
+import multiprocessing
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from typing import assert_type
+
+from payledger import BlockingLedger, Problem, Unknown, or_raise
+
+from .fake_node import FakeNode
+from .test_ledger import PAYMENT
+
+
+class BlockingLedgerTest(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self) -> None:
+        self.node = FakeNode()
+        self.addCleanup((await self.node.start()).close)
+        self.ledger = self.enterContext(BlockingLedger([self.node.url], "secret", timeout=60, attempt_timeout=600))
+
+    def pay(self, key: str) -> str:
+        return assert_type(or_raise(self.ledger.pay_for_id(key, PAYMENT)), str)
+
+    async def test_each_thread_gets_its_own_answer(self) -> None:
+        keys, loop = [f"k{i}" for i in range(200)], asyncio.get_running_loop()
+        with ThreadPoolExecutor(16) as pool:
+            self.assertEqual(await asyncio.gather(*(loop.run_in_executor(pool, self.pay, key) for key in keys)), keys)
+
+    async def test_a_forked_child_and_its_parent_both_go_on_paying(self) -> None:
+        await asyncio.to_thread(self.pay, "before")
+        child = multiprocessing.get_context("fork").Process(target=self.pay, args=["child"], daemon=True)
+        child.start()
+        await asyncio.to_thread(child.join, 60)
+        await asyncio.to_thread(self.pay, "after")
+        self.assertEqual((child.exitcode, self.node.keys), (0, ["before", "child", "after"]))
+
+    async def test_closing_ends_another_threads_call_as_unknown(self) -> None:
+        arrived = asyncio.Event()
+        self.node.script = lambda key: arrived.set()
+        pending = asyncio.create_task(asyncio.to_thread(self.ledger.pay, "k", PAYMENT))
+        await arrived.wait()
+        self.ledger.close()
+        self.assertEqual(await pending, Unknown(Problem(0, "closed", "the client was closed")))

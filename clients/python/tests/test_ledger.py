@@ -1,0 +1,134 @@
+import asyncio
+import socket
+import time
+import unittest
+from unittest import mock
+
+from payledger import Ledger, Problem, Unknown, or_raise
+from payledger._routing import key_target
+from payledger.documents import NewPayment
+
+from .fake_node import FakeNode, applied, failed
+
+PAYMENT = NewPayment(customer="ann", merchant="shop", amount=1, fee=0, currency="USD")
+
+
+class LedgerTest(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self) -> None:
+        asyncio.get_running_loop().set_debug(False)
+        self.node, self.other = FakeNode(), FakeNode()
+        for node in self.node, self.other:
+            self.addCleanup((await node.start()).close)
+
+    def client(self, *nodes: FakeNode, attempt_timeout: float = 600, max_pending: int = 100_000) -> Ledger:
+        """By default no attempt ends and no node counts as silent within a test, however slow the machine."""
+        ledger = Ledger([node.url for node in nodes], "secret", timeout=60, attempt_timeout=attempt_timeout,
+                        max_pending=max_pending)
+        self.addAsyncCleanup(ledger.close)
+        return ledger
+
+    async def pay_all(self, ledger: Ledger, count: int) -> None:
+        keys = [f"k{i}" for i in range(count)]
+        outcomes = await asyncio.gather(*(ledger.pay_for_id(key, PAYMENT) for key in keys))
+        self.assertEqual([or_raise(outcome) for outcome in outcomes], keys)
+
+    async def test_calls_that_are_pending_together_share_packets(self) -> None:
+        await self.pay_all(self.client(self.node), 5000)
+        self.assertEqual(len(self.node.keys), 5000)
+        self.assertLess(self.node.packets, 250)
+
+    async def test_each_call_comes_to_go_to_the_leader_of_its_slot(self) -> None:
+        low, high = self.node, self.other
+        low.slots, high.slots = [{"from": 0, "to": 8192, "shard": 0}], [{"from": 8192, "to": 16384, "shard": 1}]
+        ledger = self.client(low, high)
+        async with asyncio.timeout(60):
+            while [{key_target(key) // 8192 for key in node.keys} for node in (low, high)] != [{0}, {1}]:
+                low.keys, high.keys = [], []
+                await self.pay_all(ledger, 200)
+        self.assertEqual(len(low.keys + high.keys), 200)
+
+    async def test_a_call_that_its_node_passes_over_is_sent_again_and_delays_no_others(self) -> None:
+        ledger = self.client(self.node, attempt_timeout=0.5)
+        for _ in range(5):
+            await self.pay_all(ledger, 10)
+        self.node.script = lambda key: None if key == "stalled" and self.node.keys.count(key) == 1 else applied(key)
+        stalled = asyncio.create_task(ledger.pay_for_id("stalled", PAYMENT))
+        while not stalled.done():
+            await self.pay_all(ledger, 10)
+        self.assertEqual(or_raise(await stalled), "stalled")
+
+    async def test_a_node_that_turns_everything_away_gets_bounded_resends_and_then_every_call(self) -> None:
+        self.node.script = lambda key: failed(429, "overloaded")
+        start = time.monotonic()
+        paid = asyncio.create_task(self.pay_all(self.client(self.node), 8000))
+        await asyncio.sleep(2)
+        self.assertLessEqual(len(self.node.keys), 8000 + 10_050 + 1000 * (time.monotonic() - start))
+        self.node.script = applied
+        await paid
+
+    async def test_calls_follow_a_name_whose_addresses_change(self) -> None:
+        old, kept, added = nodes = self.node, FakeNode(), FakeNode()
+        for node, address in (kept, "127.0.0.2"), (added, "127.0.0.3"):
+            self.addCleanup((await node.start(address, old.address[1])).close)
+        named: list[FakeNode] = []
+        self.enterContext(mock.patch("socket.getaddrinfo", lambda *_: [
+            (socket.AF_INET, socket.SOCK_STREAM, 0, "", node.address) for node in named]))
+        url = f"http://localhost:{old.address[1]}"
+        async with Ledger([url], "secret", attempt_timeout=600) as ledger, asyncio.timeout(60):
+            for named in [old, kept], [kept, added]:
+                while [node for node in nodes if node.keys] != named:
+                    old.keys, kept.keys, added.keys = [], [], []
+                    await self.pay_all(ledger, 20)
+                    await asyncio.sleep(0.05)
+        self.assertEqual(ledger.resends, 0)
+
+    async def test_a_retry_waits_as_long_as_retry_after_says(self) -> None:
+        self.node.whole = failed(503, "unavailable")
+        ledger = self.client(self.node)
+        self.assertIsInstance(await ledger.pay("k", PAYMENT, timeout=1), Unknown)
+        self.assertEqual(ledger.resends, 0)
+
+    async def test_what_is_said_of_a_whole_request_refuses_none_of_its_calls(self) -> None:
+        self.node.whole = failed(402, "insufficient_funds")
+        self.assertEqual(await self.client(self.node).pay("k", PAYMENT),
+                         Unknown(Problem(402, "insufficient_funds", "")))
+
+    async def test_a_yes_that_is_not_the_ledgers_is_no_answer(self) -> None:
+        self.node.script = lambda key: {"status": 201, "body": {"amount": 1}}
+        self.assertIsInstance(await self.client(self.node).pay("k", PAYMENT, timeout=0.3), Unknown)
+
+    async def test_pending_calls_are_bounded_and_cancelling_one_frees_its_place(self) -> None:
+        self.node.script = lambda key: None if key == "first" else applied(key)
+        ledger = self.client(self.node, max_pending=1)
+        first = asyncio.create_task(ledger.pay("first", PAYMENT))
+        await asyncio.sleep(0)
+        self.assertIsInstance(await ledger.pay("over", PAYMENT), Unknown)
+        first.cancel()
+        await asyncio.wait([first])
+        await self.pay_all(ledger, 1)
+        self.assertNotIn("over", self.node.keys)
+
+    async def test_closing_ends_pending_calls_as_unknown(self) -> None:
+        self.node.script = lambda key: None
+        ledger = self.client(self.node)
+        pending = asyncio.create_task(ledger.pay("k", PAYMENT))
+        await asyncio.sleep(0)
+        await ledger.close()
+        self.assertEqual(await pending, Unknown(Problem(0, "closed", "the client was closed")))
+
+    async def test_a_client_serves_one_event_loop_after_another_but_not_two_at_once(self) -> None:
+        ledger = self.client(self.node)
+        for _ in range(2):
+            await asyncio.to_thread(lambda: asyncio.run(self.pay_all(ledger, 1)))
+        await self.pay_all(ledger, 1)
+        with self.assertRaisesRegex(RuntimeError, "one event loop"):
+            await asyncio.to_thread(lambda: asyncio.run(self.pay_all(ledger, 1)))
+
+    async def test_settings_and_arguments_that_cannot_be_sent_raise(self) -> None:
+        for urls in [self.node.url + "?a=b"], [self.node.url + "x"], [self.node.url.removeprefix("http://")]:
+            with self.assertRaises(ValueError):
+                Ledger(urls, "secret")
+        with self.assertRaisesRegex(ValueError, "API key"):
+            Ledger([self.node.url], "two words")
+        with self.assertRaisesRegex(ValueError, "timeout"):
+            await self.client(self.node).pay("k", PAYMENT, timeout=0)

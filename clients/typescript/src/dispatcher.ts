@@ -1,0 +1,152 @@
+import { Call, type Request } from './call.js';
+import type { Endpoint } from './connection.js';
+import { Link, type LinkOwner, TICK_MS } from './link.js';
+import { Links } from './links.js';
+import { isRejection, noAnswer, type Outcome, type Problem } from './outcome.js';
+import { covers } from './routing.js';
+
+/** One process cannot fill packets for more nodes. */
+const MOST_NODES_IN_USE = 8;
+const MOST_REJECTIONS = 3;
+const FIRST_BACKOFF_MS = 20;
+const LONGEST_BACKOFF_MS = 1000;
+const IDLE_TICKS = 30_000 / TICK_MS;
+const MOST_SAVED_RESENDS = 10_000;
+const RESENDS_EARNED_IN_TICK = 50;
+
+/** Chooses the node for each attempt, and decides when to make another. */
+export class Dispatcher implements LinkOwner {
+  resends = 0;
+  readonly #links: Links;
+  readonly #maxPending: number;
+  #inUse: Link[] = [];
+  /** Where few nodes lead, those are the busiest, and calls are spread instead. */
+  #toLeaders = false;
+  #pending = 0;
+  /** Each settled call earns a resend, so a cluster that falls behind is not given ever more copies of its backlog. */
+  #savedResends = MOST_SAVED_RESENDS;
+  /** Retries that wait for that budget. */
+  readonly #retries = new Set<Call>();
+  #ticker: NodeJS.Timeout | undefined;
+  #idleTicks = 0;
+
+  constructor(endpoints: Endpoint[], attemptTimeoutMs: number, maxPending: number) {
+    this.#maxPending = maxPending;
+    this.#links = new Links(endpoints, (to) => new Link(to, attemptTimeoutMs, this));
+    this.#review();
+  }
+
+  call<T>(request: Request<T>, timeoutMs: number): Promise<Outcome<T>> {
+    return new Promise((resolve) => {
+      if (this.#pending >= this.#maxPending) {
+        resolve({
+          kind: 'unknown',
+          problem: noAnswer('overloaded', `this client already has ${this.#pending} calls pending`),
+        });
+        return;
+      }
+      this.#pending++;
+      this.#idleTicks = 0;
+      this.#ticker ??= setInterval(() => this.#tick(), TICK_MS).unref();
+      const call: Call<T> = new Call(request, timeoutMs, (outcome) => {
+        this.#pending--;
+        if (call.failures > 0) this.#retries.delete(call);
+        resolve(outcome);
+      });
+      this.#send(call);
+    });
+  }
+
+  settled(): void {
+    if (this.#savedResends < MOST_SAVED_RESENDS) this.#savedResends++;
+  }
+
+  failed(call: Call, on: Link, why: Problem): void {
+    call.note(why);
+    call.failedOn = on;
+    call.copies = 0;
+    if (isRejection(why)) call.rejectedBy = (call.rejectedBy ?? new Set<string>()).add(on.url);
+    const others = this.#links.current.filter((link) => !call.rejectedBy?.has(link.url));
+    const rejections = call.rejectedBy?.size ?? 0;
+    // One rejection may be one node's, or another cluster's. Two do if a third node would have to be waited for.
+    if (
+      others.length === 0 ||
+      rejections >= MOST_REJECTIONS ||
+      (rejections > 1 && !others.some((link) => link.isWell))
+    ) {
+      call.giveUp();
+    } else if (isRejection(why)) {
+      this.#send(call);
+    } else {
+      const backoffMs =
+        (Math.min(LONGEST_BACKOFF_MS, FIRST_BACKOFF_MS * 2 ** call.failures++) * (1 + Math.random())) / 2;
+      const restMs = Math.min(...others.map((link) => link.restUntilMs)) - performance.now();
+      const pauseMs = Math.ceil(backoffMs + Math.max(0, restMs));
+      if (pauseMs < call.timeoutMs) setTimeout(() => this.#retry(call), pauseMs).unref();
+    }
+  }
+
+  #retry(call: Call): void {
+    if (call.ended) return;
+    if (this.#retries.size === 0 && this.#spendResend()) this.#send(call);
+    else this.#retries.add(call);
+  }
+
+  #spendResend(): boolean {
+    if (this.#savedResends === 0) return false;
+    this.#savedResends--;
+    this.resends++;
+    return true;
+  }
+
+  #send(call: Call): void {
+    const target = this.#toLeaders ? call.request.target() : undefined;
+    let best: Link | undefined;
+    for (const link of this.#inUse) {
+      if (drawback(link, call) > 0) continue;
+      const leads = target !== undefined && covers(link.leads, target);
+      if (leads || !best || link.load < best.load) best = link;
+      if (leads) break;
+    }
+    best ??= this.#links.current
+      .map((link) => ({
+        link,
+        cost: drawback(link, call) + (link.restUntilMs > performance.now() ? 4 : 0) + Math.random(),
+      }))
+      .reduce((one, other) => (one.cost < other.cost ? one : other)).link;
+    best.add(call);
+  }
+
+  #review(): void {
+    this.#inUse = this.#links.current.filter((link) => link.isWell).slice(0, MOST_NODES_IN_USE);
+    this.#toLeaders = 4 * this.#inUse.filter((link) => link.leads.length > 0).length >= 3 * this.#inUse.length;
+  }
+
+  #tick(): void {
+    this.#links.tick();
+    this.#review();
+    this.#savedResends = Math.min(MOST_SAVED_RESENDS, this.#savedResends + RESENDS_EARNED_IN_TICK);
+    for (const call of this.#retries) {
+      if (!this.#spendResend()) break;
+      this.#retries.delete(call);
+      this.#send(call);
+    }
+    for (const link of this.#links.all) {
+      if (link.isWell || this.#inUse.length === 0) continue;
+      for (const call of link.surrender(() => this.#spendResend())) {
+        call.copies++;
+        this.#send(call);
+      }
+    }
+    if (this.#pending === 0 && ++this.#idleTicks > IDLE_TICKS) {
+      clearInterval(this.#ticker);
+      this.#ticker = undefined;
+      for (const link of this.#links.all) link.disconnect();
+    }
+  }
+}
+
+/** How much speaks against a node for a call. Each reason outweighs all lesser ones together, and a rest counts 4. */
+function drawback(link: Link, call: Call): number {
+  return (call.rejectedBy?.has(link.url) ? 8 : 0) + (link.isWell ? 0 : 2) + (link === call.failedOn ? 1 : 0);
+}

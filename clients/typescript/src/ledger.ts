@@ -1,0 +1,246 @@
+import { createHmac, randomUUID } from 'node:crypto';
+import type { Request } from './call.js';
+import { Dispatcher } from './dispatcher.js';
+import type * as api from './documents.js';
+import { isRejection, type JsonObject, LedgerError, type Outcome } from './outcome.js';
+import { readAccount, readDocument, readId, readPastAccount, readReceipt } from './readers.js';
+import { accountTarget, idTarget, keyTarget } from './routing.js';
+
+export interface CallOptions {
+  /** How long a call may take, retries included. The default is 30 seconds. */
+  timeoutMs?: number;
+}
+
+export interface LedgerOptions extends CallOptions {
+  /** Any node answers any call. Give several, so that the client can fail over. */
+  urls: string[];
+  apiKey: string;
+  /** The only authorities to trust, as PEM text. By default Node's are trusted. */
+  ca?: string;
+  /** The secret that signs notifications. */
+  webhookSecret?: string;
+  /** How long one attempt may take. The default is 4 seconds. */
+  attemptTimeoutMs?: number;
+  /** How many calls may be pending. Further ones are unsent, and unknown at once. The default is 100,000. */
+  maxPending?: number;
+}
+
+type Reader<T> = (body: JsonObject) => T | undefined;
+
+const SECRET_PREFIX = 'whsec_';
+/** The longest wait that Node's timers take. */
+const LARGEST_SETTING = 2 ** 31 - 1;
+/** A node takes 128 KiB, id included. It cannot say which call a longer line was. */
+const MOST_LINE_BYTES = 127 * 1024;
+
+/** Tags a key with its payer, which saves a commit. The same id under another payer is another key. */
+export function taggedKey(payer: string, id: string): string {
+  return `{${text('a payer', payer)}}${text('an id', id)}`;
+}
+
+/**
+ * A client for one cluster. Make one and share it; it needs no closing.
+ *
+ * Calls that are pending together share packets, and may be applied in any order. Each is retried with its key until it has an
+ * answer or its time is up. A write then gives an `Outcome`. A look-up gives undefined if there is no such thing, and rejects with
+ * a `LedgerError` if it is refused or unanswered. An argument that cannot be sent throws a `TypeError`.
+ */
+export class Ledger {
+  readonly #dispatcher: Dispatcher;
+  readonly #timeoutMs: number;
+  readonly #signingKey: Buffer | undefined;
+
+  constructor({
+    urls,
+    apiKey,
+    ca,
+    webhookSecret,
+    timeoutMs = 30_000,
+    attemptTimeoutMs = 4000,
+    maxPending = 100_000,
+  }: LedgerOptions) {
+    if (!Array.isArray(urls) || urls.length === 0)
+      throw new TypeError('give an array with the URL of at least one node');
+    const key = text('apiKey', apiKey).trim();
+    if (!/^[!-~]+$/.test(key)) throw new TypeError('an API key is printable ASCII without spaces');
+    if (webhookSecret?.startsWith(SECRET_PREFIX) === false)
+      throw new TypeError(`a webhook secret starts with ${SECRET_PREFIX}`);
+    this.#signingKey = webhookSecret ? Buffer.from(webhookSecret.slice(SECRET_PREFIX.length), 'base64') : undefined;
+    this.#timeoutMs = positive('timeoutMs', timeoutMs);
+    this.#dispatcher = new Dispatcher(
+      [...new Set(urls.map(nodeUrl))].map((url) => ({ url, apiKey: key, ca })),
+      positive('attemptTimeoutMs', attemptTimeoutMs),
+      positive('maxPending', maxPending),
+    );
+  }
+
+  /** How many times a call was sent again because a node failed, fell silent or had no room. */
+  get resends(): number {
+    return this.#dispatcher.resends;
+  }
+
+  /** Its id serves as the key: the same definition replays, and another is refused. */
+  createAccount(account: api.NewAccount, options?: CallOptions): Promise<Outcome<api.Account>> {
+    const id = text('an id', account.id);
+    const line = toJson({ path: '/v1/accounts', body: account });
+    return this.#call({ line: () => line, target: () => accountTarget(id), read: readAccount }, options);
+  }
+
+  pay(key: string, payment: api.NewPayment, options?: CallOptions): Promise<Outcome<api.Payment>> {
+    return this.#write('/v1/payments', key, payment, options);
+  }
+
+  /** As `pay`, but only the id comes back, which costs the cluster and the client less. */
+  payForId(key: string, payment: api.NewPayment, options?: CallOptions): Promise<Outcome<string>> {
+    return this.#write('/v1/payments', key, payment, options, readId, { prefer: 'return=minimal' });
+  }
+
+  transfer(key: string, transfer: api.NewTransfer, options?: CallOptions): Promise<Outcome<api.Transfer>> {
+    return this.#write('/v1/transfers', key, transfer, options);
+  }
+
+  transact(key: string, transaction: api.NewTransaction, options?: CallOptions): Promise<Outcome<api.Transaction>> {
+    return this.#write('/v1/transactions', key, transaction, options);
+  }
+
+  reverse(key: string, reversal: api.NewReversal, options?: CallOptions): Promise<Outcome<api.Transaction>> {
+    return this.#write('/v1/reversals', key, reversal, options);
+  }
+
+  refund(key: string, refund: api.NewRefund, options?: CallOptions): Promise<Outcome<api.Refund>> {
+    return this.#write('/v1/refunds', key, refund, options);
+  }
+
+  placeHold(key: string, hold: api.NewHold, options?: CallOptions): Promise<Outcome<api.Hold>> {
+    return this.#write('/v1/holds', key, hold, options);
+  }
+
+  captureHold(key: string, hold: string, capture: api.Capture, options?: CallOptions): Promise<Outcome<api.Payment>> {
+    return this.#write(`/v1/holds/${escaped(hold)}/capture`, key, capture, options);
+  }
+
+  voidHold(key: string, hold: string, options?: CallOptions): Promise<Outcome<api.Hold>> {
+    return this.#write(`/v1/holds/${escaped(hold)}/void`, key, {}, options);
+  }
+
+  /** Passes on what a processor said. It needs `webhookSecret`. */
+  report(notification: api.ProcessorNotification, options?: CallOptions): Promise<Outcome<api.Receipt>> {
+    const signingKey = this.#signingKey;
+    if (!signingKey) throw new TypeError('make the client with a webhookSecret');
+    const body = toJson(notification);
+    const line = () => {
+      const id = `msg_${randomUUID()}`;
+      const seconds = String(Math.floor(Date.now() / 1000));
+      const signature = createHmac('sha256', signingKey).update(`${id}.${seconds}.${body}`).digest('base64');
+      const headers = { 'webhook-id': id, 'webhook-timestamp': seconds, 'webhook-signature': `v1,${signature}` };
+      return JSON.stringify({ path: '/v1/notifications', headers, body });
+    };
+    const { payment, payment_key: key }: { payment?: string; payment_key?: string } = notification;
+    const target = key ? keyTarget(key) : idTarget(payment ?? '');
+    return this.#call({ line, target: () => target, read: readReceipt }, options);
+  }
+
+  account(id: string, options?: CallOptions): Promise<api.Account | undefined> {
+    return this.#lookUp(`/v1/accounts/${escaped(id)}`, accountTarget(id), 'account_not_found', options, readAccount);
+  }
+
+  /** A `Date` has only milliseconds, so give the ledger's own times as the strings that they are. */
+  accountAsOf(id: string, time: Date | string, options?: CallOptions): Promise<api.PastAccount | undefined> {
+    const path = `/v1/accounts/${escaped(id)}?as_of=${escaped(time instanceof Date ? time.toISOString() : time)}`;
+    return this.#lookUp(path, accountTarget(id), 'account_not_found', options, readPastAccount);
+  }
+
+  payment(id: string, options?: CallOptions): Promise<api.Payment | undefined> {
+    return this.#lookUp(`/v1/payments/${escaped(id)}`, idTarget(id), 'payment_not_found', options);
+  }
+
+  /**
+   * Rejects with the key's refusal, if it was refused. Undefined does not settle an unknown outcome, since the request may still
+   * be on its way. Sending it again does.
+   */
+  paymentByKey(key: string, options?: CallOptions): Promise<api.Payment | undefined> {
+    return this.#lookUp(`/v1/payments?key=${escaped(key)}`, keyTarget(key), 'payment_not_found', options);
+  }
+
+  findTransfer(id: string, options?: CallOptions): Promise<api.Transfer | undefined> {
+    return this.#lookUp(`/v1/transfers/${escaped(id)}`, idTarget(id), 'transaction_not_found', options);
+  }
+
+  transaction(id: string, options?: CallOptions): Promise<api.Transaction | undefined> {
+    return this.#lookUp(`/v1/transactions/${escaped(id)}`, idTarget(id), 'transaction_not_found', options);
+  }
+
+  hold(id: string, options?: CallOptions): Promise<api.Hold | undefined> {
+    return this.#lookUp(`/v1/holds/${escaped(id)}`, idTarget(id), 'hold_not_found', options);
+  }
+
+  #write<T>(
+    path: string,
+    key: string,
+    body: object,
+    options?: CallOptions,
+    read: Reader<T> = readDocument,
+    headers?: object,
+  ): Promise<Outcome<T>> {
+    const line = toJson({ path, key: text('a key', key), headers, body });
+    return this.#call({ line: () => line, target: () => keyTarget(key), read }, options);
+  }
+
+  async #lookUp<T>(
+    path: string,
+    target: number,
+    notFound: string,
+    options?: CallOptions,
+    read: Reader<T> = readDocument,
+  ): Promise<T | undefined> {
+    const outcome = await this.#call(
+      { line: () => toJson({ method: 'GET', path }), target: () => target, read },
+      options,
+    );
+    if (outcome.kind === 'applied') return outcome.value;
+    if (outcome.kind === 'refused' && outcome.problem.code === notFound) return undefined;
+    throw new LedgerError(outcome.problem, !isRejection(outcome.problem));
+  }
+
+  #call<T>(request: Request<T>, options?: CallOptions): Promise<Outcome<T>> {
+    if (Buffer.byteLength(request.line()) > MOST_LINE_BYTES) {
+      return Promise.resolve({
+        kind: 'unknown',
+        problem: { status: 413, code: 'too_large', detail: `a call is at most ${MOST_LINE_BYTES} bytes` },
+      });
+    }
+    return this.#dispatcher.call(request, positive('timeoutMs', options?.timeoutMs ?? this.#timeoutMs));
+  }
+}
+
+/** JSON has NaN as null, which the ledger would take for a field that was left out. */
+function toJson(value: object): string {
+  const json = JSON.stringify(value);
+  if (!json.includes('null')) return json;
+  return JSON.stringify(value, (name, field) => {
+    if (typeof field === 'number' && !Number.isFinite(field)) throw new TypeError(`${name} is ${field}`);
+    return field;
+  });
+}
+
+function text(name: string, value: string): string {
+  if (typeof value !== 'string' || value === '') throw new TypeError(`${name} must be a string that is not empty`);
+  return value;
+}
+
+function escaped(part: string): string {
+  return encodeURIComponent(text('an id, a key or a time', part));
+}
+
+function positive(name: string, value: number): number {
+  if (!(value > 0)) throw new TypeError(`${name} must be positive`);
+  return Math.min(value, LARGEST_SETTING);
+}
+
+function nodeUrl(given: string): string {
+  const url = new URL(given);
+  if (!/^https?:$/.test(url.protocol) || url.search || url.hash || url.username || url.password) {
+    throw new TypeError('a URL is like https://host:7400, with no user, query or fragment');
+  }
+  return url.origin + url.pathname.replace(/\/+$/, '');
+}

@@ -1,0 +1,193 @@
+import type { Agent } from 'node:http';
+import type { Call } from './call.js';
+import { type Endpoint, newAgent } from './connection.js';
+import { type JsonObject, noAnswer, type Problem } from './outcome.js';
+import { readRoutes, type SlotRange } from './routing.js';
+import { type Attempt, Stream, type StreamOwner } from './stream.js';
+
+/** Waits are counted in ticks, so that a process whose own event loop was blocked blames no node. */
+export const TICK_MS = 50;
+const TICKS_IN_SECOND = 1000 / TICK_MS;
+const LEAST_SILENCE_TICKS = 250 / TICK_MS;
+const SILENCES_IN_ATTEMPT = 16;
+const LONGEST_REOPEN_TICKS = 60 * TICKS_IN_SECOND;
+const PACKET_GAP_MS = 1;
+const MOST_IN_PACKET = 400;
+const MOST_STREAMS = 5;
+/** Cold nodes fall silent in turn, and would otherwise pass the same backlog round and round. */
+const MOST_COPIES = 2;
+
+export interface LinkOwner {
+  settled(): void;
+  failed(call: Call, link: Link, why: Problem): void;
+}
+
+/**
+ * All that goes to one node. Calls travel on one lasting stream. Until that has opened, as it never does behind a gateway that
+ * buffers, each packet is a short stream of its own.
+ */
+export class Link implements StreamOwner {
+  leads: SlotRange[] = [];
+  /** When its `Retry-After` ends. */
+  restUntilMs = 0;
+  readonly #endpoint: Endpoint;
+  readonly #agent: Agent;
+  readonly #owner: LinkOwner;
+  readonly #attemptTicks: number;
+  readonly #streams = new Set<Stream>();
+  #lasting: Stream | undefined;
+  #unsent: Call[] = [];
+  #unanswered = 0;
+  #flushDue = false;
+  #flushedMs = 0;
+  /** It has failed, and has not answered since. */
+  #down = false;
+  #quietTicks = 0;
+  #ticks = 0;
+  #askedRoutesTick = 0;
+  #reopenTick = 0;
+  #reopenWaitTicks = TICKS_IN_SECOND;
+
+  constructor(endpoint: Endpoint, attemptTimeoutMs: number, owner: LinkOwner) {
+    this.#endpoint = endpoint;
+    this.#agent = newAgent(endpoint);
+    this.#owner = owner;
+    this.#attemptTicks = Math.ceil(attemptTimeoutMs / TICK_MS);
+  }
+
+  get url(): string {
+    return this.#endpoint.url;
+  }
+
+  get address(): string | undefined {
+    return this.#endpoint.address;
+  }
+
+  get load(): number {
+    return this.#unsent.length + this.#unanswered;
+  }
+
+  /** Whether it has neither failed nor fallen silent. */
+  get isWell(): boolean {
+    return !this.#down && this.#quietTicks <= Math.max(LEAST_SILENCE_TICKS, this.#attemptTicks / SILENCES_IN_ATTEMPT);
+  }
+
+  add(call: Call): void {
+    this.#unsent.push(call);
+    this.#flushSoon();
+  }
+
+  #flushSoon(): void {
+    if (this.#flushDue) return;
+    this.#flushDue = true;
+    const flush = () => {
+      this.#flushDue = false;
+      this.flush();
+    };
+    if (this.#unanswered > 0 && performance.now() - this.#flushedMs < PACKET_GAP_MS) setTimeout(flush, PACKET_GAP_MS);
+    else setImmediate(flush);
+  }
+
+  flush(): void {
+    while (this.#unsent.length > 0) {
+      const open = this.#lasting?.opened ? this.#lasting : undefined;
+      if (open ? open.connection.isFull : this.#streams.size >= MOST_STREAMS) return;
+      const calls = this.#unsent.splice(0, MOST_IN_PACKET).filter((call) => !call.ended);
+      if (calls.length === 0) continue;
+      (open ?? this.#open(false)).send(calls, this.#takeTurnToAskRoutes());
+      this.#unanswered += calls.length;
+      this.#flushedMs = performance.now();
+      if (!this.#lasting && !this.#down && this.#ticks >= this.#reopenTick) {
+        this.#lasting = this.#open(true);
+        this.#lasting.send([], true);
+      }
+    }
+  }
+
+  tick(): void {
+    this.#ticks++;
+    if (this.#unanswered > 0) this.#quietTicks++;
+    else if (this.isWell) this.#quietTicks = 0;
+    for (const stream of [...this.#streams]) stream.tick(this.#attemptTicks);
+    const probe = !this.isWell && this.load === 0 && performance.now() >= this.restUntilMs;
+    if (probe && this.#streams.size < MOST_STREAMS && this.#takeTurnToAskRoutes()) this.#open(false).send([], true);
+  }
+
+  /** Gives up calls for other nodes to try: those that are unsent, and the others while `mayCopy` agrees. */
+  surrender(mayCopy: () => boolean): Call[] {
+    const movable = (call: Call) => call.copies < MOST_COPIES && !call.ended;
+    const calls = this.#unsent.filter(movable);
+    this.#unsent = this.#unsent.filter((call) => !movable(call) && !call.ended);
+    for (const stream of this.#streams) {
+      for (const attempt of stream.attempts.values()) {
+        if (attempt.superseded || !movable(attempt.call)) continue;
+        if (!mayCopy()) return calls;
+        attempt.superseded = true;
+        calls.push(attempt.call);
+      }
+    }
+    return calls;
+  }
+
+  disconnect(): void {
+    for (const stream of [...this.#streams]) stream.connection.close(noAnswer('unreachable', 'the stream was closed'));
+    this.#agent.destroy();
+  }
+
+  answered(attempt: Attempt, answer: JsonObject): void {
+    // A node that is cut off from the others still says 503, and that must not count for it.
+    if (answer.status !== 503) this.#quietTicks = 0;
+    const problem = attempt.call.conclude(this.url, answer);
+    if (problem) {
+      this.failed(attempt, problem);
+      return;
+    }
+    this.#unanswered--;
+    this.#recover();
+    this.#owner.settled();
+  }
+
+  failed({ call, superseded }: Attempt, why: Problem): void {
+    this.#unanswered--;
+    if (!superseded && !call.ended) this.#owner.failed(call, this, why);
+  }
+
+  learn(routes: unknown): void {
+    const leads = readRoutes(routes);
+    if (!leads) return;
+    this.leads = leads;
+    this.#recover();
+    if (this.#unanswered === 0) this.#quietTicks = 0;
+  }
+
+  closed(stream: Stream, retryAfterMs: number): void {
+    this.#streams.delete(stream);
+    if (stream.attempts.size > 0) this.#down = true;
+    if (retryAfterMs > 0) this.restUntilMs = performance.now() + retryAfterMs;
+    if (stream.lasting) {
+      this.#lasting = undefined;
+      // A URL that serves but gives no lasting stream is probably a gateway that never will, so it is asked ever less.
+      this.#reopenWaitTicks =
+        stream.opened || this.#down ? TICKS_IN_SECOND : Math.min(LONGEST_REOPEN_TICKS, 2 * this.#reopenWaitTicks);
+      this.#reopenTick = this.#ticks + this.#reopenWaitTicks;
+    }
+    this.#flushSoon();
+  }
+
+  #recover(): void {
+    this.#down = false;
+    this.restUntilMs = 0;
+  }
+
+  #open(lasting: boolean): Stream {
+    const stream = new Stream(this.#endpoint, this.#agent, this, lasting);
+    this.#streams.add(stream);
+    return stream;
+  }
+
+  #takeTurnToAskRoutes(): boolean {
+    if (this.#ticks - this.#askedRoutesTick < TICKS_IN_SECOND) return false;
+    this.#askedRoutesTick = this.#ticks;
+    return true;
+  }
+}

@@ -1,0 +1,97 @@
+import type { Agent } from 'node:http';
+import type { Call } from './call.js';
+import { Connection, type Endpoint } from './connection.js';
+import { type JsonObject, noAnswer, type Problem } from './outcome.js';
+
+const ROUTES_ID = 0;
+const ROUTES = `{"id":${ROUTES_ID},"method":"GET","path":"/v1/routes"}\n`;
+
+export interface Attempt {
+  call: Call;
+  /** Another node has taken over, so only a verdict on this attempt still counts. */
+  superseded: boolean;
+}
+
+export interface StreamOwner {
+  answered(attempt: Attempt, answer: JsonObject): void;
+  failed(attempt: Attempt, why: Problem): void;
+  learn(routes: unknown): void;
+  flush(): void;
+  closed(stream: Stream, retryAfterMs: number): void;
+}
+
+/** A connection, and the attempts that it has not answered. */
+export class Stream {
+  /** By id, from the oldest. */
+  readonly attempts = new Map<number, Attempt>();
+  readonly connection: Connection;
+  /** A line has been answered, which shows that no gateway waits for the end of the request. */
+  opened = false;
+  readonly #owner: StreamOwner;
+  readonly #late: Problem;
+  #lastId = ROUTES_ID;
+  /** The highest id that has been answered. A node reads in order, so it has reached all before that. */
+  #reached = ROUTES_ID;
+  readonly #reachedAtTicks: number[] = [];
+  #quietTicks = 0;
+
+  /** @param lasting whether its request goes on after the first packet */
+  constructor(
+    endpoint: Endpoint,
+    agent: Agent,
+    owner: StreamOwner,
+    readonly lasting: boolean,
+  ) {
+    this.#owner = owner;
+    this.#late = noAnswer('timeout', `${endpoint.url} did not answer in time`);
+    this.connection = new Connection(endpoint, agent, {
+      line: (line) => this.#receive(line),
+      writable: () => owner.flush(),
+      closed: (why, retryAfterMs) => {
+        owner.closed(this, retryAfterMs);
+        this.#failBefore(Number.POSITIVE_INFINITY, why);
+      },
+    });
+  }
+
+  send(calls: Call[], askRoutes: boolean): void {
+    let packet = askRoutes ? ROUTES : '';
+    for (const call of calls) {
+      this.attempts.set(++this.#lastId, { call, superseded: false });
+      packet += `{"id":${this.#lastId},${call.request.line().slice(1)}\n`;
+    }
+    if (this.lasting) this.connection.write(packet);
+    else this.connection.end(packet);
+  }
+
+  /** An attempt's time begins when the node reaches it. Until then it stands in line, which a resend would lengthen. */
+  tick(attemptTicks: number): void {
+    if (this.#reachedAtTicks.push(this.#reached) > attemptTicks)
+      this.#failBefore(this.#reachedAtTicks.shift() ?? 0, this.#late);
+    if (this.lasting && this.opened && this.attempts.size === 0) this.#quietTicks = 0;
+    else if (++this.#quietTicks > attemptTicks) this.connection.close(this.#late);
+  }
+
+  #failBefore(endId: number, why: Problem): void {
+    for (const [id, attempt] of this.attempts) {
+      if (id >= endId) break;
+      this.attempts.delete(id);
+      this.#owner.failed(attempt, why);
+    }
+  }
+
+  #receive(line: JsonObject): void {
+    if (typeof line.id !== 'number') return;
+    const attempt = this.attempts.get(line.id);
+    if (attempt) {
+      this.attempts.delete(line.id);
+      this.#reached = Math.max(this.#reached, line.id);
+      this.#quietTicks = 0;
+      this.#owner.answered(attempt, line);
+    } else if (line.id === ROUTES_ID) {
+      this.opened = true;
+      this.#owner.learn(line.body);
+      this.#owner.flush();
+    }
+  }
+}

@@ -1,0 +1,56 @@
+# Clients for TypeScript and Python
+
+## The problem
+
+A user of either language had to write retries and the rules for "refused" alone, and paid with one HTTP request each. In an earlier trial on two busy cores, Node made
+3,000 payments a second that way, and Python 470. The goal was eight times the plain figure, side by side.
+
+## Choices
+
+| Question | Chosen | Passed over |
+|---|---|---|
+| Transport | `/v1/stream` alone. Until a lasting stream has answered, each packet is a short stream. | Java's three paths of streams, batches and single requests. A short stream passes a gateway that buffers just as a batch does, with no second format. |
+| Python's HTTP | About 100 lines on asyncio's sockets | The standard library cannot read an answer while it writes the request. A dependency would be the user's to keep in step. Not measured. |
+| Python without asyncio | `BlockingLedger` runs a `Ledger` on a thread, one for each process id | A second implementation on threads |
+| A name's addresses | Each counts as a node | The first draft left them to the runtime's own attempts to connect. Those pass an address that refuses, but never one that connects and is then silent. |
+| Rejections | Counted by URL | Counted by address, a bad request to `localhost` would wait until its deadline for a dead `::1`. |
+| Money in TypeScript | `number` for amounts, and `bigint` for sums, read from the `_text` fields | `bigint` throughout needs a JSON parser of our own on Node 20, and no amount is above 2^53 - 1. |
+| Tests | One Java class plays the scenarios, through a short driver in each language | A suite for each language would write the faults and the checks of the books three times. |
+
+## Speed
+
+The caller and three nodes shared two cores of a machine whose other cores were all busy, so compare only within a round. Each run had 5,000 new customers and 200 merchants, of whom the
+busiest got a quarter of the payments. Keys were tagged, and answers were whole payments. Every answer and final balance was right. The numbers of callers were the best of two or three that we tried.
+
+| Payments a second | Round 1 | Round 2 | Round 3 | Caller's CPU for each |
+|---|---|---|---|---|
+| Node, `fetch` | 380 | 839 | 952 | 994-1,538 µs |
+| Node, `node:http` | 2,304 | 3,994 | 4,242 | 137-174 µs |
+| Node, `Ledger` | 18,457 | 28,875 | 28,484 | 30-33 µs |
+| Python, `urllib` | 1,197 | 1,476 | 1,445 | 544-626 µs |
+| Python, `http.client` | 2,323 | 2,608 | 2,666 | 276-320 µs |
+| Python, `BlockingLedger` | 3,552 | 3,470 | 3,301 | 181-239 µs |
+| Python, `Ledger` | 12,634 | 12,299 | 11,612 | 69-78 µs |
+
+Against each language's usual call the goal is met: 30 to 49 times `fetch`, and 8.0 to 10.6 times `urllib`. Against the leanest plain call it is missed: 6.7 to 8.0 times `node:http`, and 4.4 to 5.4
+times `http.client`. `BlockingLedger` gains little, probably because each call wakes two threads, and it is there for the retries. It was tried only with 64.
+
+### Python, step by step
+
+Each step includes those above it. The three rounds alternated, with 1,000 callers.
+
+| Step | CPU for each payment, µs | Payments a second |
+|---|---|---|
+| The first draft | 88, 79, 88 | 10,413, 11,454, 10,573 |
+| One timer for all deadlines in 10 ms | 72, 79, 70 | 11,422, 11,610, 13,232 |
+| One flat list of leaders | 65, 75, 71 | 12,110, 12,122, 13,150 |
+| `raw_decode` in place of `json.loads` | 64, 69, 64 | 12,710, 13,067, 14,524 |
+| No closures for a call's line and target | 60, 69, 63 | 14,035, 13,122, 14,696 |
+
+Together they gain over a quarter, though no step's range clears that of the one before. The floor is 30 µs: that is the load itself, JSON both ways and one future, with no client and no network. Eight times
+`http.client` needs about 45 µs. The shared timer brought a bug, which a test caught: a retry that had been capped at the deadline now ran just before it, against `Retry-After`.
+
+## What it cost
+
+The rules for retries now stand in three languages. The shared scenarios and `vectors.json` keep them alike, and add about two and a half minutes to the suite on three cores. They found two faults of the Java client:
+[it used one address](bugs/client-tries-one-address.md), and it sent the look-up of an `owed:` account to the wrong node, which cost a hop.

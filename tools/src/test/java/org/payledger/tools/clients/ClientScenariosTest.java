@@ -1,0 +1,391 @@
+package org.payledger.tools.clients;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.payledger.client.Json.MAPPER;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.payledger.client.Keys;
+import org.payledger.client.LedgerClient;
+import org.payledger.client.model.Capture;
+import org.payledger.client.model.Entry;
+import org.payledger.client.model.NewAccount;
+import org.payledger.client.model.NewHold;
+import org.payledger.client.model.NewPayment;
+import org.payledger.client.model.NewRefund;
+import org.payledger.client.model.NewReversal;
+import org.payledger.client.model.NewTransaction;
+import org.payledger.client.model.NewTransfer;
+import org.payledger.client.model.Notification;
+import org.payledger.client.model.Payment;
+import org.payledger.tools.chaos.fault.Proxy;
+import org.payledger.tools.cluster.LocalCluster;
+import org.payledger.tools.cluster.TestCluster;
+import org.payledger.tools.everyday.LossyGateway;
+import tools.jackson.databind.JsonNode;
+
+/** Plays the same scenarios with every client, as it is installed from its package, against three real nodes. */
+@Isolated
+@Timeout(600)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ClientScenariosTest {
+    private static final long FUNDS = 1_000_000_000;
+    private static final long LARGEST_AMOUNT = (1L << 53) - 1;
+    private static final Duration BRIEFLY = Duration.ofSeconds(1);
+    private static final int WAVE = 200;
+
+    private final Map<Language, List<String>> commands = new EnumMap<>(Language.class);
+    private final List<Proxy> proxies = new ArrayList<>();
+    /** The results of a scenario's waves of payments. Payment N, from 1, has the amount N. */
+    private final List<CompletableFuture<JsonNode>> payments = new ArrayList<>();
+    private Path dir;
+    private TestCluster cluster;
+    /** Sets the scene and reads the books, past every fault. */
+    private LedgerClient books;
+    private int scenarios;
+    private String customer;
+    private String merchant;
+
+    @BeforeAll
+    void startTheNodes(@TempDir Path temporary) throws IOException, InterruptedException {
+        dir = temporary;
+        cluster = TestCluster.start(dir.resolve("cluster"), 3, 3);
+        books = cluster.client().build();
+    }
+
+    @BeforeEach
+    void openAccounts() {
+        customer = "customer-" + ++scenarios;
+        merchant = "merchant-" + scenarios;
+        books.createAccount(NewAccount.customer(customer, "USD", FUNDS)).join().orThrow();
+        books.createAccount(NewAccount.merchant(merchant, "USD")).join().orThrow();
+    }
+
+    @AfterEach
+    void endTheFaults() throws IOException, InterruptedException {
+        for (Proxy proxy : proxies)
+            proxy.close();
+        proxies.clear();
+        payments.clear();
+        for (int node : cluster.nodes().nodes()) {
+            if (cluster.nodes().started().contains(node)) continue;
+            cluster.nodes().start(node);
+            cluster.nodes().awaitReady();
+            awaitNoProblems();
+        }
+    }
+
+    @AfterAll
+    void stopTheNodes() throws IOException {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aClientPaysReportsRefundsAndFindsAPayment(Language language) throws Exception {
+        try (Driver client = client(language, Map.of())) {
+            String key = Keys.tagged(customer, "a+b &c/\"d\"?%\\");
+            var order = new NewPayment(customer, merchant, 2_500, 75, "USD", Map.of("note", "é\n\"null\" \u2028😀"));
+            JsonNode paid = client.value("pay", key, order);
+            String id = id(paid);
+            assertThat(MAPPER.treeToValue(paid, Payment.class)).isEqualTo(books.payment(id).orElseThrow())
+                    .returns(order.metadata(), Payment::metadata);
+            assertThat(client.value("payForId", key, order).asString()).isEqualTo(id);
+            assertThat(status(client.value("report", Notification.succeeded(key("event"), id)))).isEqualTo("applied");
+            assertThat(client.value("refund", key("refund"), new NewRefund(id, 500)).path("amount").asInt())
+                    .isEqualTo(500);
+            client.value("report", new Notification(key("refunded"), "refund.succeeded", id, null, "re_1", null, 500L));
+
+            JsonNode found = client.value("payment", id);
+            assertThat(MAPPER.treeToValue(found, Payment.class)).isEqualTo(books.payment(id).orElseThrow())
+                    .returns(Payment.Status.SUCCEEDED, Payment::status).returns(500L, Payment::amountRefunded);
+            assertThat(client.value("paymentByKey", key)).isEqualTo(found);
+            assertThat(sum(client.value("account", customer), "balance")).isEqualTo(FUNDS - 2_000);
+            assertThat(sum(client.value("accountAsOf", customer, paid.path("created")), "balance"))
+                    .isEqualTo(FUNDS - 2_500);
+            assertThat(verdict(client.call("paymentByKey", key("unused")))).isEqualTo("absent");
+            assertThat(verdict(client.call("account", "nobody"))).isEqualTo("absent");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aClientOpensAccountsTransfersReversesAndHolds(Language language) throws Exception {
+        try (Driver client = client(language, Map.of())) {
+            String saver = key("saver");
+            JsonNode opened = client.value("createAccount",
+                    new NewAccount(saver, NewAccount.Kind.CUSTOMER, "USD", 1_000, 50));
+            assertThat(sum(opened, "available")).isEqualTo(1_050);
+            JsonNode transfer = client.value("transfer", key("transfer"), new NewTransfer(saver, merchant, 100, "USD"));
+            assertThat(client.value("findTransfer", id(transfer))).isEqualTo(transfer);
+            String legs = id(client.value("transact", key("legs"),
+                    new NewTransaction(List.of(new Entry(saver, -7, "USD"), new Entry(merchant, 7, "USD")))));
+            String reversal = id(client.value("reverse", key("reversal"), new NewReversal(legs)));
+            assertThat(client.value("transaction", reversal).path("reverses").asString()).isEqualTo(legs);
+
+            var hold = new NewHold(saver, merchant, 300, "USD");
+            String captured = id(client.value("placeHold", key("first"), hold));
+            String voided = id(client.value("placeHold", key("second"), hold));
+            assertThat(sum(client.value("account", saver), "held")).isEqualTo(600);
+            String payment = id(client.value("captureHold", key("capture"), captured, new Capture(200, 0)));
+            assertThat(client.value("hold", captured).path("payment").asString()).isEqualTo(payment);
+            assertThat(status(client.value("voidHold", key("void"), voided))).isEqualTo("voided");
+            assertThat(balance(merchant)).isEqualTo(300);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aClientSaysRefusedOnlyOfARefusalThatTheLedgerHasRecorded(Language language) throws Exception {
+        try (Driver client = client(language, Map.of());
+                Driver stranger = client(language, Map.of("api_key", "plk_" + "0".repeat(48)))) {
+            assertThat(verdict(client.call("pay", key("paid"), order(1)))).isEqualTo("applied");
+            assertThat(client.call("pay", key("paid"), order(1)).path("replayed").asBoolean()).isTrue();
+            assertThat(verdict(client.call("pay", key("paid"), order(2)))).isEqualTo("unknown idempotency_key_reused");
+            assertThat(verdict(client.call("pay", key("paid"), order(-1)))).isEqualTo("unknown invalid_request");
+            assertThat(verdict(stranger.call("pay", key("paid"), order(1)))).isEqualTo("unknown unauthorized");
+            var huge = new NewPayment(customer, merchant, 1, 0, "USD", Map.of("note", "x".repeat(200_000)));
+            assertThat(verdict(client.call("pay", key("paid"), huge))).isIn("unknown too_large",
+                    "unknown invalid_request");
+
+            assertThat(verdict(client.call("pay", key("dear"), order(FUNDS)))).isEqualTo("refused insufficient_funds");
+            assertThat(verdict(client.call("paymentByKey", key("dear")))).isEqualTo("refused insufficient_funds");
+            assertThat(verdict(client.call("createAccount", NewAccount.merchant(customer, "USD"))))
+                    .isEqualTo("refused account_exists");
+            assertThat(balance(merchant)).isEqualTo(1);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aClientReadsSumsBeyond64BitsExactlyAndRoundsNoAmount(Language language) throws Exception {
+        try (Driver client = client(language, Map.of())) {
+            var largest = new NewTransfer("funding:USD", merchant, LARGEST_AMOUNT, "USD");
+            for (var result : IntStream.range(0, 2_049).mapToObj(i -> client.start("transfer", key(i), largest))
+                    .toList())
+                assertThat(result.join().at("/value/amount").asLong()).isEqualTo(LARGEST_AMOUNT);
+            var tooLarge = new NewTransfer("funding:USD", merchant, LARGEST_AMOUNT + 2, "USD");
+            assertThat(verdict(client.call("transfer", key("more"), tooLarge))).isEqualTo("unknown invalid_request");
+            var total = new BigInteger("18455751272964290559");
+            JsonNode account = client.value("account", merchant);
+            assertThat(List.of(sum(account, "balance"), sum(account, "available"))).containsOnly(total);
+            assertThat(sum(client.value("accountAsOf", merchant, books.snapshot().asOf()), "balance")).isEqualTo(total);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aPaymentWhoseAnswersAreLostIsUnknownUntilARetryReplaysIt(Language language) throws Exception {
+        try (Driver client = client(language, Map.of("urls", proxyEachNode()))) {
+            proxies.forEach(proxy -> proxy.fromTarget().setBlocked(true));
+            var patient = client.start("pay", key("lost"), order(5));
+            while (books.paymentByKey(key("lost")).isEmpty())
+                Thread.sleep(20);
+            assertThat(verdict(client.start(BRIEFLY, "pay", key("lost"), order(5)).join()))
+                    .isEqualTo("unknown timeout");
+            assertThat(verdict(client.start(BRIEFLY, "paymentByKey", key("lost")).join())).isEqualTo("unknown timeout");
+            proxies.forEach(proxy -> proxy.heal(true));
+            assertThat(patient.join().path("replayed").asBoolean()).isTrue();
+            assertThat(id(patient.join().path("value"))).isEqualTo(books.paymentByKey(key("lost")).orElseThrow().id());
+            assertThat(balance(merchant)).isEqualTo(5);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aClientPaysOnceWhileItsConnectionsBreakAtRandomBytes(Language language) throws Exception {
+        try (Driver client = client(language, Map.of("urls", proxyEachNode()))) {
+            payWaves(client, 2);
+            proxies.forEach(proxy -> proxy.setCutShare(0.1));
+            payWaves(client, 5);
+            assertEachPaidOnce();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aClientPaysOnceWhenANodeIsKilledUnderItOrWasDeadBeforeIt(Language language) throws Exception {
+        awaitNoProblems();
+        try (Driver client = client(language, Map.of()); Driver latecomer = client(language, Map.of())) {
+            payWaves(client, 2);
+            IntStream.range(0, 5).mapToObj(_ -> startWave(client)).toList().getFirst().getFirst().join();
+            cluster.nodes().kill(books.get("/v1/status").at("/shards/0/leader").intValue());
+            payWaves(client, 2);
+            payWaves(latecomer, 2);
+            assertEachPaidOnce();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aClientPaysOnceThroughWhicheverNodeIsNotSilent(Language language) throws Exception {
+        try (Driver client = client(language, Map.of("urls", proxyEachNode()))) {
+            payThroughEachProxyInTurn(client);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aClientPaysOnceThroughWhicheverAddressOfANameIsNeitherClosedNorSilent(Language language) throws Exception {
+        int port = LocalCluster.freePorts(1);
+        List<String> addresses = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
+        for (int node : cluster.nodes().nodes())
+            proxies.add(new Proxy(new InetSocketAddress(addresses.get(node), port),
+                    cluster.nodes().urls().get(node).getPort()));
+        proxies.removeFirst().close();
+        try (Driver client = client(language,
+                Map.of("urls", List.of("http://localhost:" + port), "addresses", addresses))) {
+            payThroughEachProxyInTurn(client);
+            assertThat(verdict(client.call("pay", key("bad"), order(-1)))).isEqualTo("unknown invalid_request");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aClientPaysOnceThroughAGatewayThatBuffersAndLosesEachFirstAnswer(Language language) throws Exception {
+        try (var gateway = new LossyGateway(cluster.nodes().urls().getFirst(), LossyGateway.Resender.CLIENT);
+                Driver client = client(language, Map.of("urls", List.of(gateway.url())))) {
+            payWaves(client, 3);
+            assertEachPaidOnce();
+            assertThat(payments).allMatch(payment -> payment.join().path("replayed").asBoolean());
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aClientChecksTheAuthorityAndTheNameAtEachAddress(Language language, @TempDir Path secured) throws Exception {
+        int port = LocalCluster.freePorts(3);
+        assertThat(TestCluster.command("init", "--tls", "--dir", secured.toString(), "localhost:" + port).status())
+                .isZero();
+        proxies.add(new Proxy(new InetSocketAddress("127.0.0.2", port + 2), port));
+        List<String> byName = List.of("https://localhost:" + (port + 2));
+        List<String> addresses = List.of("127.0.0.1", "127.0.0.2");
+        String authority = secured.resolve("ca.pem").toString();
+        try (var node = TestCluster.start(secured)) {
+            String apiKey = node.nodes().apiKey();
+            try (Driver client = client(language,
+                    Map.of("urls", byName, "addresses", addresses, "api_key", apiKey, "ca", authority));
+                    Driver untrusting = client(language,
+                            Map.of("urls", byName, "addresses", addresses, "api_key", apiKey));
+                    Driver misnaming = client(language, Map.of("urls", List.of("https://127.0.0.2:" + (port + 2)),
+                            "api_key", apiKey, "ca", authority))) {
+                assertThat(id(client.value("createAccount", NewAccount.merchant("shop", "USD")))).isEqualTo("shop");
+                for (Driver wary : List.of(untrusting, misnaming)) {
+                    // A cold client may not finish a handshake in one call's time.
+                    assertThat(Stream.generate(() -> verdict(wary.start(BRIEFLY, "account", "shop").join())).limit(30)
+                            .filter(verdict -> !verdict.matches("unknown (timeout|unreachable)")).findFirst())
+                            .contains("unknown tls_failed");
+                }
+            }
+        }
+    }
+
+    private Driver client(Language language, Map<String, Object> changes) throws IOException, InterruptedException {
+        if (!commands.containsKey(language))
+            commands.put(language, language.install(Files.createTempDirectory(dir, "client")));
+        Map<String, Object> settings = new HashMap<>(Map.of("urls", cluster.nodes().urls(), "api_key",
+                cluster.nodes().apiKey(), "webhook_secret", cluster.nodes().webhookSecret()));
+        settings.putAll(changes);
+        return new Driver(requireNonNull(commands.get(language)), dir, settings);
+    }
+
+    private void awaitNoProblems() throws InterruptedException {
+        cluster.awaitStatus(status -> status.path("problems").isEmpty());
+    }
+
+    /** Returns the proxies' URLs. */
+    private List<String> proxyEachNode() throws IOException {
+        for (var url : cluster.nodes().urls())
+            proxies.add(new Proxy(url.getPort()));
+        return proxies.stream().map(proxy -> "http://127.0.0.1:" + proxy.port()).toList();
+    }
+
+    private void payThroughEachProxyInTurn(Driver client) {
+        payWaves(client, 2);
+        for (Proxy speaking : proxies) {
+            proxies.forEach(proxy -> proxy.fromTarget().setBlocked(!proxy.equals(speaking)));
+            payWaves(client, 2);
+        }
+        assertEachPaidOnce();
+    }
+
+    private List<CompletableFuture<JsonNode>> startWave(Driver client) {
+        var wave = IntStream.rangeClosed(payments.size() + 1, payments.size() + WAVE)
+                .mapToObj(number -> client.start("pay", key(number), order(number))).toList();
+        payments.addAll(wave);
+        return wave;
+    }
+
+    private void payWaves(Driver client, int waves) {
+        for (int i = 0; i < waves; i++)
+            assertApplied(startWave(client));
+    }
+
+    private static void assertApplied(List<CompletableFuture<JsonNode>> results) {
+        assertThat(results.stream().map(result -> verdict(result.join())).distinct()).containsOnly("applied");
+    }
+
+    private void assertEachPaidOnce() {
+        assertApplied(payments);
+        var recorded = IntStream.rangeClosed(1, payments.size())
+                .mapToObj(number -> books.paymentByKeyAsync(key(number))).toList();
+        for (int i = 0; i < payments.size(); i++) {
+            assertThat(MAPPER.treeToValue(payments.get(i).join().path("value"), Payment.class))
+                    .isEqualTo(recorded.get(i).join().orElseThrow()).returns(i + 1L, Payment::amount);
+        }
+        long total = payments.size() * (payments.size() + 1L) / 2;
+        assertThat(balance(merchant)).isEqualTo(total);
+        assertThat(balance(customer)).isEqualTo(FUNDS - total);
+    }
+
+    private String key(Object name) {
+        return scenarios + "-" + name;
+    }
+
+    private NewPayment order(long amount) {
+        return new NewPayment(customer, merchant, amount, 0, "USD");
+    }
+
+    private BigInteger balance(String account) {
+        return books.account(account).orElseThrow().balance();
+    }
+
+    private static BigInteger sum(JsonNode account, String field) {
+        return new BigInteger(account.required(field).asString());
+    }
+
+    private static String id(JsonNode document) {
+        return document.required("id").asString();
+    }
+
+    private static String status(JsonNode document) {
+        return document.required("status").asString();
+    }
+
+    private static String verdict(JsonNode result) {
+        return (result.path("outcome").asString() + " " + result.path("code").asString("")).strip();
+    }
+}

@@ -1,0 +1,75 @@
+package org.payledger.tools.clients;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.payledger.client.Json.MAPPER;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.lang.reflect.Method;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.payledger.client.ClientBuilder;
+import org.payledger.client.LedgerClient;
+import org.payledger.client.LedgerException;
+import org.payledger.client.Outcome;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The program behind a {@link Driver} of the Java client. */
+final class JavaDriver {
+    private JavaDriver() {}
+
+    public static void main(String[] arguments) throws IOException {
+        JsonNode settings = MAPPER.readTree(System.getenv("SETTINGS"));
+        if (settings.has("addresses")) {
+            System.setProperty("jdk.net.hosts.file", Files.write(Path.of("hosts"), settings.path("addresses")
+                    .valueStream().map(address -> address.asString() + " localhost").toList()).toString());
+        }
+        ClientBuilder builder = LedgerClient
+                .builder(settings.path("urls").valueStream().map(url -> URI.create(url.asString())).toList(),
+                        settings.path("api_key").asString())
+                .webhookSecret(settings.path("webhook_secret").asString());
+        LedgerClient ledger = (settings.has("ca") ? builder.trust(Path.of(settings.path("ca").asString())) : builder)
+                .build();
+        new BufferedReader(new InputStreamReader(System.in, UTF_8)).lines().map(MAPPER::readTree)
+                .forEach(order -> Thread.startVirtualThread(() -> System.out
+                        .println(MAPPER.<ObjectNode>valueToTree(make(ledger, order)).set("id", order.path("id")))));
+    }
+
+    private static Map<String, Object> make(LedgerClient ledger, JsonNode order) {
+        String name = order.path("call").asString().replace("accountAsOf", "account");
+        JsonNode args = order.path("args");
+        Method method = Stream.of(LedgerClient.class.getMethods())
+                .filter(each -> each.getName().equals(name) && each.getParameterCount() == args.size()).findFirst()
+                .orElseThrow();
+        try {
+            return describe(method.invoke(ledger.withTimeout(Duration.ofMillis(order.path("timeout_ms").longValue())),
+                    IntStream.range(0, args.size())
+                            .mapToObj(i -> MAPPER.treeToValue(args.get(i), method.getParameterTypes()[i])).toArray()));
+        } catch (ReflectiveOperationException e) {
+            if (!(e.getCause() instanceof LedgerException error)) throw new IllegalStateException(e);
+            return Map.of("outcome", error.retryable() ? "unknown" : "refused", "code", error.problem().code());
+        }
+    }
+
+    private static Map<String, Object> describe(Object result) {
+        return switch (result) {
+            case CompletableFuture<?> future -> describe(future.join());
+            case Optional<?> found ->
+                found.isPresent() ? Map.of("outcome", "found", "value", found.get()) : Map.of("outcome", "absent");
+            case Outcome.Applied<?> applied ->
+                Map.of("outcome", "applied", "value", applied.value(), "replayed", applied.replayed());
+            case Outcome.Refused<?> refused -> Map.of("outcome", "refused", "code", refused.problem().code());
+            case Outcome.Unknown<?> unknown -> Map.of("outcome", "unknown", "code", unknown.lastProblem().code());
+            default -> throw new IllegalArgumentException("not a call's result: " + result);
+        };
+    }
+}
