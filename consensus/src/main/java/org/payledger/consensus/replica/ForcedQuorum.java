@@ -155,6 +155,9 @@ final class ForcedQuorum {
             decline("node " + run.raft.leader() + " leads it");
         } else if (run.raft.log().last().index() == 0 && !open.order.unused()) {
             decline("this replica holds nothing, so give the order on another or restore a backup");
+        } else if (lacksOwnForcing(run) && !open.order.unused()) {
+            decline("this copy lacks an earlier forced quorum, since it was still being rebuilt after that. Forcing it could"
+                    + " pay twice, so force a later copy, or restore a backup");
         } else if (open.order.map() != null && !open.informed) {
             if (now >= open.endsAt) decline("it has not been able to save the cluster map that came with the order");
         } else if (now >= open.endsAt || jury.isEmpty() || isSettledEarly(open, run, now)) {
@@ -323,6 +326,16 @@ final class ForcedQuorum {
         decline("the nodes " + silent + " do not answer, but may be running and hold the shard. Repair the"
                 + " network, stop them, or name those that are down for good with --gone");
         return false;
+    }
+
+    /**
+     * Whether its log ends before the entries that began its lineage: the survivor as the only member, and then the state
+     * machine's record. It would take a deposed leader's last entries for ones that the group had committed.
+     */
+    private boolean lacksOwnForcing(Run<?> run) {
+        long since = run.raft.log().last().index() - run.lineage.fromIndex();
+        boolean isSurvivor = run.raft.log().members().voters().equals(List.of(site.self()));
+        return run.lineage.forcedQuorums() > 0 && since < (isSurvivor ? 1 : 2);
     }
 
     /** Whether its directory may have been copied afresh from the first set-up, long after the group began to serve. */

@@ -15,6 +15,8 @@ import org.payledger.consensus.Consensus;
 import org.payledger.consensus.Examination;
 import org.payledger.consensus.Examination.Ruling;
 import org.payledger.consensus.ForceOrder;
+import org.payledger.consensus.core.Message;
+import org.payledger.consensus.core.Raft;
 
 /** The peers of node 0 have agreed to its order, or are gone, and its state machine has the last word. */
 final class ExaminedOrderTest {
@@ -79,6 +81,29 @@ final class ExaminedOrderTest {
     }
 
     @Test
+    void aReplicaThatHasCopiedOnlyWhatCameBeforeAForcedQuorumDeclines() {
+        for (int entry = 0; entry < 8; entry++)
+            group.await(group.propose(group.leader(), 100_000));
+        losePeers();
+        long kept = group.status(0).appliedIndex();
+        order(() -> OBEY);
+        group.leader();
+        group.lost = letter -> letter.message() instanceof Message.Append append
+                && append.entries().stream().anyMatch(entry -> entry.index() > kept);
+        group.machine(1).disk().erase();
+        group.start(1);
+        group.replica(0).addMember(1);
+        group.await("its first entries", () -> lastIndexOf(1) > 1);
+        group.losePower(0);
+        group.runFor(2_000);
+        assertThat(lastIndexOf(1)).isLessThanOrEqualTo(kept);
+
+        group.order(1);
+        group.assertNoLeader();
+        assertThat(group.status(1).problem()).contains(ForceOrder.DECLINED + "this copy lacks an earlier forced quorum");
+    }
+
+    @Test
     void anOrderIsDeclinedWhileANodeRunsAnOlderRelease() {
         group.bystanders.add(5);
         group.outdated.add(5);
@@ -113,6 +138,11 @@ final class ExaminedOrderTest {
         group.start(0);
         group.runFor(2_000);
         Consensus.forceQuorum(group.data(0), Group.NUMBER, new ForceOrder(gone, true, null, Group.MAP));
+    }
+
+    private long lastIndexOf(int node) {
+        Raft raft = group.raft(node);
+        return raft == null ? 0 : raft.log().last().index();
     }
 
     private void losePeers() {
