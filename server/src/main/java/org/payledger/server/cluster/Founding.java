@@ -57,6 +57,10 @@ final class Founding {
         opened.set(shard);
     }
 
+    boolean wasOpened(int shard) {
+        return opened.get(shard);
+    }
+
     /** Does what the map asks of this node. Completes with false if something has to wait for a peer. */
     CompletableFuture<Boolean> advance(ClusterMap map) {
         CompletableFuture<?> named = withFounders(map).equals(map) ? DONE : node.register().change(this::withFounders);

@@ -148,16 +148,23 @@ public final class NodeReconciler {
         }));
     }
 
-    /** A replica that the map has elsewhere may still be a voter, or the last copy, so it runs until it is deleted. */
     private CompletableFuture<?> sweep() {
-        if (listed) return openOrdered().thenCompose(_ -> leftovers.sweep());
+        if (listed) return openOrdered().thenRun(this::openLeftovers).thenCompose(_ -> leftovers.sweep());
         return loop.offload(Workers.BACKGROUND, directory::shardsHeld).thenAccept(shards -> {
             listed = true;
             shards.forEach(leftovers::hold);
-            ClusterMap map = node.map();
-            leftovers.by(map).stream().filter(shard -> map.isFounded(shard) && hosts.get(shard) == null)
-                    .forEach(this::open);
+            openLeftovers();
         });
+    }
+
+    /**
+     * A replica that the map has elsewhere may still be a voter, or the last copy, and an order needs its word. So it runs until
+     * it is deleted.
+     */
+    private void openLeftovers() {
+        ClusterMap map = node.map();
+        leftovers.by(map).stream().filter(shard -> !map.holdersOf(shard).isEmpty() && !founding.wasOpened(shard))
+                .forEach(this::open);
     }
 
     /** A new shard whose nodes are all lost can be forced to begin on one that it is meant to move to. */

@@ -179,6 +179,36 @@ final class ReshapingTest {
         }
     }
 
+    @Test
+    void aFounderThatWasReplacedHoldsUpNoOrderForTheNewShard() {
+        try (var script = new Script(1)) {
+            script.addACell();
+            script.awaitWell();
+            script.change(0, map -> map.withShards(2));
+            Cluster cluster = script.cluster;
+            cluster.demand("its founders", () -> cluster.map().isFounding(1));
+            List<Integer> founders = cluster.map().holdersOf(1);
+            int replaced = founders.getLast();
+            cluster.demand("the last founder's start", () -> cluster.status(replaced, 1).isPresent());
+            cluster.demand("the first's", () -> cluster.status(founders.getFirst(), 1).isPresent());
+            script.kill(replaced, founders.get(1));
+            script.forceWithMap(founders.getFirst(), 1);
+            script.add(0, 6, replaced);
+            cluster.demand("the next founder", () -> cluster.map().holdersOf(1).contains(6) && cluster.map().isFounding(1));
+            script.kill(founders.getFirst(), 6);
+            // It saves the map that has the shard elsewhere.
+            script.start(replaced);
+            script.runFor(10);
+            script.kill(replaced);
+            script.start(replaced, founders.getFirst());
+            cluster.demand("the survivor's start", () -> cluster.status(founders.getFirst(), 1).isPresent());
+            script.forceWithMap(founders.getFirst(), 1);
+            script.start(founders.get(1), 6);
+            script.awaitWell();
+            assertThat(script.cluster.map().slots().shards()).isEqualTo(2);
+        }
+    }
+
     private static void loseEveryFounderOnceStarted(Script script) {
         script.addACell();
         script.awaitWell();
