@@ -28,6 +28,7 @@ import org.payledger.server.host.ClusterVersions;
 import org.payledger.server.process.PidFile;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.cli.Housekeeping;
 
 /**
  * Gives a node the orders to force quorums. Its replicas cannot tell a dead peer from one that is cut off, so this looks at
@@ -96,7 +97,7 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
             throw new CommandFailure(
                     "--gone takes the numbers of other nodes, from 0 to " + (map.members().size() - 1));
         }
-        if (RollCall.mayPassBy(map, node)) say.accept(makeReachable(directory, map.member(node)));
+        if (RollCall.mayPassBy(map, node)) makeReachable(directory, map.member(node), say);
         var orders = new ForcedQuorumOrders(directory, node, map, operators.map(Maps::text).orElse(null), shards,
                 named);
         List<Integer> gone = orders.gone();
@@ -123,11 +124,12 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
     }
 
     /** Clients no longer have the URL of a node that was leaving. Lists it in the {@code cluster.json} beside it, if any. */
-    private static String makeReachable(NodeDirectory directory, Member member) throws IOException {
+    private static void makeReachable(NodeDirectory directory, Member member, Consumer<String> say) {
         var beside = new ClusterDirectory(directory.root().resolveSibling(""));
-        if (beside.holdsCluster()) beside.publishUrl(member.url());
-        return "Node " + member.id() + " was leaving the cluster. Give " + member.url() + " to your clients"
-                + (beside.holdsCluster() ? "." : ", and add it to the urls in cluster.json.");
+        say.accept("Node " + member.id() + " was leaving the cluster. Give " + member.url() + " to your clients"
+                + (beside.holdsCluster() ? "." : ", and add it to the urls in cluster.json."));
+        if (beside.holdsCluster())
+            Housekeeping.attempt("add " + member.url() + " to cluster.json", say, () -> beside.publishUrl(member.url()));
     }
 
     @Override
