@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.payledger.client.LedgerClient;
+import org.payledger.consensus.ForceOrder;
+import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
 import org.payledger.storage.files.Disk;
@@ -79,6 +81,51 @@ class LastCopyTest {
             cluster.turnRootOn(TestCluster.keyIn(forced.out()));
             cluster.awaitStatus(status -> status.path("shards").path(0).path("leader").asInt(-1) == 2);
         }
+    }
+
+    @Test
+    void aCopyThatMissedAGrowthIsDeclinedAndNoPaymentIsLost() throws Exception {
+        int port = LocalCluster.freePorts(14);
+        try (var cluster = startThreeNodes(port)) {
+            LocalCluster nodes = cluster.nodes();
+            var shoppers = new Shoppers(cluster.client().build());
+            shoppers.awaitProgress();
+            replaceNodeTwoWhileItIsDown(cluster, port);
+            cluster.run("cluster", "add", "127.0.0.1:" + (port + 8), "127.0.0.1:" + (port + 10), "127.0.0.1:" + (port + 12));
+            start(cluster, List.of(4, 5, 6));
+            cluster.run("cluster", "wait");
+            cluster.run("cluster", "shards", "2");
+            cluster.run("cluster", "wait");
+            shoppers.awaitProgress();
+            shoppers.stop();
+            ClusterMap grown = Maps.read(nodes.root().resolve(OperatorsMap.FILE_NAME));
+            List.of(0, 1, 3, 4, 5, 6).forEach(nodes::kill);
+            cluster.restartUntilItListens(2);
+
+            assertDeclined(force(nodes), "no replica of shard 1 does");
+            for (int node : grown.holdersOf(1))
+                cluster.restartUntilItListens(node);
+            assertDeclined(forceUntilDecided(nodes), "lacks the handover of slots");
+
+            start(cluster, grown.holdersOf(0));
+            shoppers.verify(cluster.client().build());
+        }
+    }
+
+    private static void start(TestCluster cluster, List<Integer> nodes) throws IOException, InterruptedException {
+        for (int node : nodes)
+            cluster.nodes().start(node);
+    }
+
+    private static void assertDeclined(TestCluster.Run order, String why) {
+        assertThat(order.status()).as(order.out()).isNotZero();
+        assertThat(order.err()).contains(why, "restore a backup");
+    }
+
+    /** The other shard may still be electing when the command returns. */
+    private static TestCluster.Run forceUntilDecided(LocalCluster nodes) {
+        TestCluster.Run order = force(nodes);
+        return order.out().contains(ForceOrder.WAITS) ? forceUntilDecided(nodes) : order;
     }
 
     private TestCluster startThreeNodes(int port) throws IOException, InterruptedException {

@@ -119,11 +119,18 @@ record OrderScripts(Stage stage, Testbed bed) {
         Thread.sleep(2000);
         for (int node : survivors)
             bed.setPaused(node, false);
+        boolean accepted = false;
         for (Process order : orders)
-            stage.commands().exitCode(order);
+            accepted |= stage.commands().exitCode(order) == 0;
         Thread.sleep(3000);
         for (int node : survivors)
             bed.machine(node).set(SYNC_DELAY_MILLIS, 0);
+        if (accepted) {
+            for (int node : survivors) {
+                stage.await("node " + node + " to take the root key",
+                        () -> !stage.status(node).isMissingNode() && stage.acceptsRoot(node));
+            }
+        }
         stage.offer(survivors, TO_TAKE_EFFECT);
         for (String account : accounts) {
             long payouts = survivors.stream().filter(node -> stage.attempt(node,
