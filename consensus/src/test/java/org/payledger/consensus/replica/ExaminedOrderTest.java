@@ -100,7 +100,8 @@ final class ExaminedOrderTest {
 
         group.order(1);
         group.assertNoLeader();
-        assertThat(group.status(1).problem()).contains(ForceOrder.DECLINED + "this copy lacks an earlier forced quorum");
+        assertThat(group.status(1).problem())
+                .contains(ForceOrder.DECLINED + "this copy lacks an earlier forced quorum");
     }
 
     @Test

@@ -129,7 +129,8 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
         say.accept("Node " + member.id() + " was leaving the cluster. Give " + member.url() + " to your clients"
                 + (beside.holdsCluster() ? "." : ", and add it to the urls in cluster.json."));
         if (beside.holdsCluster())
-            Housekeeping.attempt("add " + member.url() + " to cluster.json", say, () -> beside.publishUrl(member.url()));
+            Housekeeping.attempt("add " + member.url() + " to cluster.json", say,
+                    () -> beside.publishUrl(member.url()));
     }
 
     @Override

@@ -91,7 +91,8 @@ class LastCopyTest {
             var shoppers = new Shoppers(cluster.client().build());
             shoppers.awaitProgress();
             replaceNodeTwoWhileItIsDown(cluster, port);
-            cluster.run("cluster", "add", "127.0.0.1:" + (port + 8), "127.0.0.1:" + (port + 10), "127.0.0.1:" + (port + 12));
+            cluster.run("cluster", "add", "127.0.0.1:" + (port + 8), "127.0.0.1:" + (port + 10),
+                    "127.0.0.1:" + (port + 12));
             start(cluster, List.of(4, 5, 6));
             cluster.run("cluster", "wait");
             cluster.run("cluster", "shards", "2");

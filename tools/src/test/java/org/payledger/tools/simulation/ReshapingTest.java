@@ -194,7 +194,8 @@ final class ReshapingTest {
             script.kill(replaced, founders.get(1));
             script.forceWithMap(founders.getFirst(), 1);
             script.add(0, 6, replaced);
-            cluster.demand("the next founder", () -> cluster.map().holdersOf(1).contains(6) && cluster.map().isFounding(1));
+            cluster.demand("the next founder",
+                    () -> cluster.map().holdersOf(1).contains(6) && cluster.map().isFounding(1));
             script.kill(founders.getFirst(), 6);
             // It saves the map that has the shard elsewhere.
             script.start(replaced);
