@@ -38,11 +38,13 @@ record HoldClock(long seen, long dated, long lead, long feared, long date, long 
                 stopUnmeasured && nextLead > 0);
     }
 
-    /** The counts at the next log entry, if no stopwatch ran until then. */
-    HoldClock afterStop(Dates dates) {
+    /** The counts at the next log entry, after a stop that some replica saw to last so long, or 0 if none did. */
+    HoldClock afterStop(long lapsedMicros, Dates dates) {
         // A clock that has gone back has measured nothing, which leaves the later one, if that has not.
-        long next = dates.micros() < surelyPast && !dates.ignored() ? dates.latest() : nearest(surelyPast, dates);
-        long step = wentBack(surelyPast, dates) ? LONGER_THAN_ANY_HOLD : Math.max(0, next - surelyPast);
+        long next = dates.micros() < surelyPast && !dates.ignored()
+                ? dates.latest()
+                : nearest(surelyPast + lapsedMicros, dates);
+        long step = wentBack(surelyPast, dates) ? LONGER_THAN_ANY_HOLD : Math.max(lapsedMicros, next - surelyPast);
         long nextLead = dates.latest() - next;
         // The lead may be another than the one before the stop, so all of it is new.
         return new HoldClock(seen, dated + step, nextLead, feared + step + nextLead, next, surelyPast(next, dates),

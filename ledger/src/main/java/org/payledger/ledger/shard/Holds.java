@@ -32,6 +32,7 @@ final class Holds {
     private final TwoAges twoAges;
     /** How many more holds this log entry may expire. */
     private int allowance;
+    private long lapsedMicros;
     /** False only if no hold is open. No entry's outcome depends on it. */
     private boolean mayBeOpen = true;
     private boolean placedSinceTick;
@@ -59,11 +60,16 @@ final class Holds {
         return ages().expiryWalk().isComplete() && !mayBeOpen;
     }
 
+    /** Says how long the stop before the next log entry has lasted at least, if there was one. */
+    void noteLapsed(long micros) {
+        lapsedMicros = micros;
+    }
+
     /** Starts a log entry, which is about to take the shard's clock to a time. */
     void enter(@Nullable Stopwatch stopwatch, long time) {
         allowance = EXPIRIES_PER_ENTRY;
         if (twoAges.hasBegun()) {
-            twoAges.enter(stopwatch, leaps.dates());
+            twoAges.enter(stopwatch, lapsedMicros, leaps.dates());
             return;
         }
         oldAges.leaps.enter(stopwatch, time, leaps.dates());

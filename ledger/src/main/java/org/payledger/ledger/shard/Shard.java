@@ -191,6 +191,14 @@ public final class Shard {
         leaps.doubt(micros);
     }
 
+    /**
+     * Before {@link #begin}: says what a stopwatch would read that the leader could not carry on. That is too unsure to
+     * expire anything by, but no hold is taken to be younger.
+     */
+    public void noteLapsed(@Nullable Stopwatch reading) {
+        holds.noteLapsed(header.ageing.seenUntil(reading));
+    }
+
     /** Applies a frame of commands. Returns the frame of replies, or no bytes if nobody waits for it here. */
     public byte[] apply(byte[] frame, boolean reply) {
         return apply(new Decoder(frame), reply, Resends.NO_ID);

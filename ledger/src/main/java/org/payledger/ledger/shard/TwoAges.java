@@ -53,10 +53,10 @@ final class TwoAges implements HoldAges {
     }
 
     /** Starts a later one. */
-    void enter(@Nullable Stopwatch stopwatch, Dates dates) {
+    void enter(@Nullable Stopwatch stopwatch, long lapsedMicros, Dates dates) {
         set(header.ageing.watchedUntil(stopwatch)
                 ? clock().after(header.ageing.seenUntil(stopwatch), dates)
-                : clock().afterStop(dates));
+                : clock().afterStop(lapsedMicros, dates));
     }
 
     @Override

@@ -339,7 +339,7 @@ public final class ShardHost {
     private @Nullable Consumer<StoreReader> readsOf(Frame frame) {
         Shard shard = state.get().shard();
         long now = dateFor(replica.status()).map(EntryDate::micros).orElse(shard.clock());
-        var batch = new Batch(rulesFor(shard), now, 0, null, replica.status().forcedQuorums(), -1, 0,
+        var batch = new Batch(rulesFor(shard), now, 0, null, null, replica.status().forcedQuorums(), -1, 0,
                 List.of(Batch.Part.of(frame)));
         return shard.prefetcher().prefetch(batch.calls(), batch::beginOn);
     }
@@ -350,7 +350,7 @@ public final class ShardHost {
         ShardState.Open open = state.ifOpen();
         if (!leads() || now == null || open == null || crossCheck.inDispute()) return null;
         return new Batch(rulesFor(open.shard()), now.micros(), now.doubtedMicros(),
-                timekeeper.read(loop.nanoTime() / 1000, now.micros()),
+                timekeeper.read(loop.nanoTime() / 1000, now.micros()), timekeeper.readLapsed(loop.nanoTime() / 1000),
                 replica.status().forcedQuorums(), open.shard().clock(), open.shard().digest(),
                 frames.stream().map(Batch.Part::of).toList());
     }
@@ -361,7 +361,8 @@ public final class ShardHost {
                 .orElseThrow(() -> new Unavailable("too few of its nodes have told their time", false));
         kept.forEach(this::follow);
         return new Batch(RuleVersion.LATEST, now.micros(), now.doubtedMicros(),
-                timekeeper.read(loop.nanoTime() / 1000, now.micros()), replica.status().forcedQuorums() + 1, -1, 0,
+                timekeeper.read(loop.nanoTime() / 1000, now.micros()), timekeeper.readLapsed(loop.nanoTime() / 1000),
+                replica.status().forcedQuorums() + 1, -1, 0,
                 List.of(Batch.Part.of(frame)));
     }
 

@@ -9,7 +9,7 @@ import org.payledger.ledger.shard.Stopwatch;
  * One replica's copy of its shard's stopwatch. Within a <b>run</b> the stopwatch keeps real time, to within a round trip,
  * whoever leads. So a replica carries a run on only if it is <b>in step</b>: it has led in that run, or has had a prompt
  * answer from a replica that is in step. Log entries alone are not enough, since it cannot tell how old they are. Any
- * other leader starts a new run, and what anyone saw of the old one then counts no more. No date decides anything here.
+ * other leader starts a new run, and what anyone saw of the old one then only bars late captures. No date decides anything here.
  * It reads no clock itself. Thread-safe.
  */
 final class Timekeeper {
@@ -48,6 +48,8 @@ final class Timekeeper {
     private final LongSupplier random;
     /** Null unless this replica is in step. */
     private @Nullable Step step;
+    /** The log's run, as far as is known, if this replica is not in step with it. */
+    private @Nullable Step lapsed;
     private @Nullable Stopwatch applied;
 
     Timekeeper(int shard, LongSupplier random) {
@@ -69,6 +71,7 @@ final class Timekeeper {
         boolean isNew = reading != null && !isOfTheLog(reading)
                 && (step == null || step.written.run() != reading.run());
         applied = reading;
+        if (step != null && isOfTheLog(step.written)) lapsed = null;
         return isNew;
     }
 
@@ -78,9 +81,13 @@ final class Timekeeper {
                 && step.microsAt(nowMicros) - applied.micros() <= RECENT_MICROS;
     }
 
-    /** What this replica can tell the others, if it is in step. */
+    /** What this replica can tell the others, if it is in step, or if that is too old to put them in step. */
     synchronized @Nullable Sighting sighting(long nowMicros) {
         Step known = stepAt(nowMicros);
+        if (known == null && lapsed != null && lapsed.ageAt(nowMicros) > LONGEST_STEP_MICROS) {
+            return new Sighting(shard, lapsed.written, lapsed.dateMicros, lapsed.ageAt(nowMicros), false,
+                    Sighting.Role.FOLLOWER);
+        }
         return known == null
                 ? null
                 : new Sighting(shard, known.written, known.dateMicros, known.ageAt(nowMicros), false,
@@ -91,16 +98,20 @@ final class Timekeeper {
         Step known = stepAt(nowMicros);
         Stopwatch reading = theirs.reading();
         long least = reading.micros() + theirs.ageMicros();
+        boolean isOld = theirs.ageMicros() > LONGEST_STEP_MICROS;
         if (known != null && known.written.run() == reading.run()) {
             long beyond = reading.micros() - known.written.micros();
-            if (known.own && beyond <= 0) return;
+            if (isOld || (known.own && beyond <= 0)) return;
             // The latest leader's stopwatch is the shard's, so its word also takes back what has run ahead.
             long most = !theirs.isSecondHand() && beyond >= 0 ? least + roundTripMicros : Long.MAX_VALUE;
             step = known.with(reading, theirs.dateMicros(), Math.max(least, Math.min(known.microsAt(nowMicros), most)),
                     nowMicros);
-        } else if (roundTripMicros <= PROMPT_MICROS && (known == null || !(known.own || isOfTheLog(known.written)))) {
+        } else if (!isOld && roundTripMicros <= PROMPT_MICROS
+                && (known == null || !(known.own || isOfTheLog(known.written)))) {
             step = new Step(reading, theirs.dateMicros(), least, nowMicros, false);
             if (applied != null) follow(applied, theirs.dateMicros(), nowMicros);
+        } else if (known == null || !isOfTheLog(known.written)) {
+            noteLapsed(new Step(reading, theirs.dateMicros(), least, nowMicros, false));
         }
     }
 
@@ -113,9 +124,24 @@ final class Timekeeper {
         return next;
     }
 
+    /** What the stopwatch would read now in a run that this replica does not carry on. */
+    synchronized @Nullable Stopwatch readLapsed(long nowMicros) {
+        stepAt(nowMicros);
+        return lapsed == null ? null : new Stopwatch(lapsed.written.run(), lapsed.microsAt(nowMicros));
+    }
+
     private @Nullable Step stepAt(long nowMicros) {
-        if (step != null && Math.abs(step.ageAt(nowMicros)) > LONGEST_STEP_MICROS) step = null;
+        if (step != null && Math.abs(step.ageAt(nowMicros)) > LONGEST_STEP_MICROS) {
+            noteLapsed(step);
+            step = null;
+        }
         return step;
+    }
+
+    /** It is kept as this replica's own, so that nothing is left out for drift. */
+    private void noteLapsed(Step old) {
+        if (lapsed == null || !isOfTheLog(lapsed.written))
+            lapsed = new Step(old.written, old.dateMicros, old.micros, old.atMicros, true);
     }
 
     private boolean isOfTheLog(Stopwatch reading) {

@@ -90,7 +90,11 @@ class TimekeeperTest {
     void aReplicaThatHasHeardNothingForAMinuteIsOutOfStep() {
         keeper.heard(ofLeader(3, 0), 0, 0);
         assertThat(Objects.requireNonNull(keeper.sighting(59 * SECOND)).isSecondHand()).isTrue();
-        assertThat(keeper.sighting(61 * SECOND)).isNull();
+        var other = new Timekeeper(0, () -> 9);
+        other.heard(Objects.requireNonNull(keeper.sighting(61 * SECOND)), 0, 0);
+        assertThat(keeper.read(61 * SECOND, 0)).isEqualTo(new Stopwatch(7, 0));
+        assertThat(other.read(SECOND, 0)).isEqualTo(new Stopwatch(9, 0));
+        assertThat(other.readLapsed(SECOND)).isEqualTo(new Stopwatch(3, 62 * SECOND));
     }
 
     @Test

@@ -19,7 +19,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
@@ -127,6 +129,35 @@ final class HoldTimingTest {
         assertThat(judged).isGreaterThan(20);
     }
 
+    /** The last replica runs throughout. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clocksThatGoBackHideNoLongOutageThatAReplicaRanThrough(boolean othersRestart) {
+        startWithFunds(10);
+        Order late = captureOf(cluster, "brief", 25);
+        Order timely = captureOf(cluster, "long", 200);
+        List<Integer> others = cluster.ids().subList(0, cluster.ids().size() - 1);
+        for (int id : others) {
+            if (othersRestart) cluster.machine(id).kill();
+            else
+                setCutOff(id, true);
+        }
+        cluster.scheduler.runFor(Duration.ofSeconds(70));
+        cluster.ids().forEach(id -> cluster.machine(id).shiftClock(Duration.ofSeconds(-70)));
+        for (int id : others) {
+            if (othersRestart) cluster.start(id);
+            else
+                setCutOff(id, false);
+        }
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        List<Outcome<Recorded>> answers = new ArrayList<>();
+        send(cluster.running().getFirst(), "late", late, answers::add);
+        assertApplied(cluster, "capture", timely);
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(answers).isEmpty();
+        assertThat(held(cluster)).isEqualTo(10);
+    }
+
     private void startWithFunds(long more) {
         openAccounts(started(cluster));
         assertApplied(cluster, "more", new Order.Transfer("funding:USD", "ann", more, "USD", Metadata.NONE));
@@ -179,8 +210,11 @@ final class HoldTimingTest {
     private void send(Order order, Consumer<Outcome<Recorded>> whenDecided) {
         String key = "key" + keys++;
         List<NodeProcess> running = cluster.running();
-        if (running.isEmpty()) return;
-        running.get(random.nextInt(running.size())).enter(random, gateway -> gateway.submit(key, order)
+        if (!running.isEmpty()) send(running.get(random.nextInt(running.size())), key, order, whenDecided);
+    }
+
+    private void send(NodeProcess node, String key, Order order, Consumer<Outcome<Recorded>> whenDecided) {
+        node.enter(random, gateway -> gateway.submit(key, order)
                 .thenAccept(outcome -> cluster.scheduler.after(Duration.ZERO, () -> whenDecided.accept(outcome))));
     }
 
