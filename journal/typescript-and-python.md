@@ -35,6 +35,9 @@ busiest got a quarter of the payments. Keys were tagged, and answers were whole 
 Against each language's usual call the goal is met: 30 to 49 times `fetch`, and 8.0 to 10.6 times `urllib`. Against the leanest plain call it is missed: 6.7 to 8.0 times `node:http`, and 4.4 to 5.4
 times `http.client`. `BlockingLedger` gains little, probably because each call wakes two threads, and it is there for the retries. It was tried only with 64.
 
+We guessed that Node's hash in `BigInt` and its timer for each call would be worth replacing. In a profile they took 1.2% and 0.6%, while JSON took 22%, the collector 16%, and waiting for the nodes 20%.
+So we left the TypeScript client as it was.
+
 ### Python, step by step
 
 Each step includes those above it. The three rounds alternated, with 1,000 callers.
@@ -50,7 +53,12 @@ Each step includes those above it. The three rounds alternated, with 1,000 calle
 Together they gain over a quarter, though no step's range clears that of the one before. The floor is 30 µs: that is the load itself, JSON both ways and one future, with no client and no network. Eight times
 `http.client` needs about 45 µs. The shared timer brought a bug, which a test caught: a retry that had been capped at the deadline now ran just before it, against `Retry-After`.
 
+## Checks
+
+We planted three bugs, and the scenarios caught each: a new key on every retry and `idempotency_key_reused` as a refusal, in both clients, and a balance that passes through a double in TypeScript.
+The suite runs Node 20 and Python 3.11. Python's own tests also passed once on 3.12 and 3.13.
+
 ## What it cost
 
-The rules for retries now stand in three languages. The shared scenarios and `vectors.json` keep them alike, and add about two and a half minutes to the suite on three cores. They found two faults of the Java client:
+The rules for retries now stand in three languages. The shared scenarios and `vectors.json` keep them alike, and add three minutes to the suite on two cores. They found two faults of the Java client:
 [it used one address](bugs/client-tries-one-address.md), and it sent the look-up of an `owed:` account to the wrong node, which cost a hop.
