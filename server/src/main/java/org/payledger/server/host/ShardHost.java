@@ -118,8 +118,12 @@ public final class ShardHost {
 
     /** Whether nothing is known against this replica's state. */
     public boolean isTrusted() {
-        return !suspect && !crossCheck.inDispute() && !polls.wasOutvoted() && !replica.isDamaged()
-                && merges.problem() == null;
+        return !isAtFault() && !crossCheck.inDispute();
+    }
+
+    /** Whether this replica should give up the lead. An open dispute is no reason, since the heir may be the one that is wrong. */
+    public boolean isAtFault() {
+        return suspect || polls.wasOutvoted() || replica.isDamaged() || merges.problem() != null;
     }
 
     /** What is wrong with this replica, as a sentence for an operator. */
