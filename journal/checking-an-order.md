@@ -55,3 +55,27 @@ now does in every case.
 - A declined order may leave a password on other shards, which makes each gateway repeat a call once.
 - The search reads every result that the other shards have made since the tail began. It is skipped if the tail decides no key.
 - A move's pause includes two waits for the slowest voter, of at most 250 ms each. A voter that is down is not waited for.
+
+Three nodes with 100,000 accounts grew from one shard to four. Two were then killed, and all four shards were forced on the third. The releases took turns on six cores of a busy machine, and each
+cell has the three runs in order. No payments ran during the growth, so this does not show what dropping its second log entry gains.
+
+| | 0.5.0 | With the check |
+|---|---|---|
+| The growth | 18.7, 11.6, 18.4 s | 21.0, 19.0, 11.2 s |
+| A move's median pause | 86, 67, 84 ms | 88, 84, 60 ms |
+| The longest pause | 170, 207, 188 ms | 170, 125, 158 ms |
+| From the command's start until all four have obeyed | 7.4, 7.2, 7.6 s | 11.7, 8.4, 8.1 s |
+| Until the first payment, which includes the mending | 20.7, 18.7, 21.8 s | 24.7, 22.4, 22.4 s |
+
+So an order took about a second longer, and once four. The wait for all voters is lost in the machine's noise.
+
+## What we got wrong
+
+- We dated the record of a forced quorum like any other entry, so [a lone copy could wait for a second clock](bugs/lone-copy-needs-two-clocks.md).
+- We held a leader to the id of an order that its copy had never obeyed, and so declined a sound copy of the other shard for ever. A leader is now held only to forcings that were logged.
+- We took a replica's lineage to mean that it [holds the entry which began it](bugs/half-rebuilt-copy-is-forced.md).
+
+## What is left
+
+Copies that are ordered together can still be parted by a crash between their writes. If the lost nodes of the second then return, against the operator's word, they may hold a handover that the first never
+got, and those slots get 503 until a restore. The runbook says to force the same copy again.

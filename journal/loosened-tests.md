@@ -105,6 +105,7 @@ Another reviewer that wrote none of them, a model, read each change to an existi
 | `ForcedAtVersion4Test`, now `ForcedBeforeFinalizingTest` | Every order finalizes, so the case that stayed at the old version is reversed. The case of a missed move is gone, and `ReplacedSurvivorTest` checks that opening balance |
 | `UnknownSurvivorTest`, two cases | The orders are given together, and one case grows before the survivor stops |
 | `ReshapingTest` and `LostTargetTest`, one expected failure each | They pass, with an order from the operator. Nothing else can tell lost founders from ones that are cut off |
+| A tester's script, `forced-map-forgets-shard` | It demands that a copy which missed a whole growth is obeyed in the end. `LastCopyTest.aCopyThatMissedAGrowthIsDeclinedAndNoPaymentIsLost` plays it on real processes, demands both refusals, and checks every payment once the lost nodes are back |
 | `ForcedTailTest` | Rewritten for the new check. Stories in which the payer had moved are declined |
 
 ## 0.6.0: no payment is chosen by a guess
