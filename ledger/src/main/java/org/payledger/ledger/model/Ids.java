@@ -2,6 +2,7 @@ package org.payledger.ledger.model;
 
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,11 @@ public final class Ids {
     public static String partThatSurvivesALoss(String text) {
         int digits = text.length() - text.indexOf('_') - 1;
         return digits == KEYED_DIGITS ? text.substring(text.length() - (KEYED_DIGITS - DIGITS)) : text;
+    }
+
+    /** The {@link #partThatSurvivesALoss} of every id that this key has made since 0.4.0. */
+    public static String partThatShows(KeyHash key) {
+        return HexFormat.of().toHexDigits(key.prefix());
     }
 
     /** The id, whatever its prefix, or null if this ledger did not issue it. */

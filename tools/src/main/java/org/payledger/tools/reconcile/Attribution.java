@@ -12,8 +12,9 @@ import org.payledger.tools.reconcile.Clue.Row;
 
 /**
  * Finds each row's payment. Stripe's report gives a row the present label of its intent, while the ledger follows the label
- * of its charge. So a row goes to the payment that has its source, if it has no label, or if that charge has failed,
- * after which the intent may have gone to another. Any other row stays with its label. Any thread may add.
+ * of its charge. So a row goes to the payment that has its source if it has no label, if its key may have made that
+ * payment, or if that charge has failed, after which the intent may have gone to another. Any other row stays with its
+ * label. Any thread may add.
  */
 final class Attribution implements AutoCloseable {
     /** What is known of one of the processor's ids. */
@@ -25,23 +26,32 @@ final class Attribution implements AutoCloseable {
     @Tag(1)
     public record Followed(String source, String payment, String charge) implements Mention {}
 
-    /** @param isId false if the row has no label, or words in its place that name a key with no payment */
+    /**
+     * @param isId false if the row has no label, or words in its place that name a key with no payment
+     * @param keyFamily if its label is a key, the {@linkplain Clue#family family} of the ids that show that key; else empty
+     */
     @Tag(2)
-    public record Booked(Row row, boolean isId) implements Mention {
+    public record Booked(Row row, boolean isId, String keyFamily) implements Mention {
         @Override
         public String source() {
             return row.source();
+        }
+
+        /** An id from before 0.4.0 does not show its key, so any may be that. */
+        private boolean hasKeyOf(String payment) {
+            String family = Ids.partThatSurvivesALoss(payment);
+            return !keyFamily.isEmpty() && (family.equals(keyFamily) || family.equals(payment));
         }
     }
 
     private final Spill<Mention> mentions;
     private final Workers lookUps;
     private final Function<String, List<Clue>> timelines;
-    private final Consumer<Row> placed;
+    private final Consumer<Clue> placed;
     private final Consumer<Row> unplaced;
 
     /** @param timelines gives the clues of a payment, and blocks */
-    Attribution(int maxLoaded, Workers lookUps, Function<String, List<Clue>> timelines, Consumer<Row> placed,
+    Attribution(int maxLoaded, Workers lookUps, Function<String, List<Clue>> timelines, Consumer<Clue> placed,
             Consumer<Row> unplaced) throws IOException {
         mentions = new Spill<>(Codec.of(Mention.class), Mention::source, maxLoaded);
         this.lookUps = lookUps;
@@ -82,12 +92,12 @@ final class Attribution implements AutoCloseable {
 
     private void place(Booked booked, Followed owner) {
         Row row = booked.row;
-        if (row.payment().isEmpty()) {
+        if (row.payment().isEmpty() || booked.hasKeyOf(owner.payment)) {
             placed.accept(row.of(owner.payment));
         } else if (row.family().equals(Ids.partThatSurvivesALoss(owner.payment))) {
             placed.accept(row);
         } else {
-            lookUps.run(() -> byLabel(hasFailed(owner) ? new Booked(row.of(owner.payment), true) : booked));
+            lookUps.run(() -> byLabel(hasFailed(owner) ? new Booked(row.of(owner.payment), true, "") : booked));
         }
     }
 
@@ -97,7 +107,14 @@ final class Attribution implements AutoCloseable {
     }
 
     private void byLabel(Booked booked) {
-        (booked.isId ? placed : unplaced).accept(booked.row);
+        Row row = booked.row;
+        if (booked.isId ? row.family().equals(booked.keyFamily) : !booked.keyFamily.isEmpty()) {
+            placed.accept(new Clue.Keyed(row, booked.keyFamily, booked.isId));
+        } else if (booked.isId) {
+            placed.accept(row);
+        } else {
+            unplaced.accept(row);
+        }
     }
 
     @Override

@@ -95,6 +95,23 @@ public sealed interface Clue {
             long amount, long reinstated,
             String charge, long claimed, long captured, long charged, List<Net> entries, long time) implements Clue {}
 
+    /**
+     * A row that names a key, and whose source does not show which of that key's payments it means.
+     *
+     * @param isRetained whether the key has a payment now, which the row then names
+     */
+    @Tag(4)
+    record Keyed(Row row, String family, boolean isRetained) implements Clue {
+        @Override
+        public String payment() {
+            return row.payment;
+        }
+    }
+
+    /** The ledger has news of the payment from just outside the period. */
+    @Tag(5)
+    record Nearby(String payment) implements Clue {}
+
     /** What a transaction says, if it bears on settlement. */
     static Optional<Clue> of(Transaction transaction) {
         long time = micros(transaction.time());

@@ -49,7 +49,18 @@ record Difference(Finding finding, String payment, Part part, String subject, @N
 
     /** A row that the ledger has nothing for. */
     static Difference of(Clue.Row row, String reason) {
-        return new Difference(Finding.MISSING_IN_LEDGER, row.payment(), row.category().part, row.subject(),
+        return of(Finding.MISSING_IN_LEDGER, row, reason);
+    }
+
+    /** A row whose key has made each of these payments. */
+    static Difference ofOneAmong(List<String> payments, Clue.Row row) {
+        return of(Finding.UNDECIDED, row.of(payments.getFirst()), "its key also made "
+                + String.join(" and ", payments.subList(1, payments.size()))
+                + ", so give the row its payment's id, or reconcile their periods apart");
+    }
+
+    private static Difference of(Finding finding, Clue.Row row, String reason) {
+        return new Difference(finding, row.payment(), row.category().part, row.subject(),
                 new Amount(row.amount(), row.currency()), null, List.of(row.place()), reason);
     }
 

@@ -1,6 +1,10 @@
 package org.payledger.tools.reconcile;
 
 import java.io.IOException;
+import java.security.MessageDigest;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.Ids;
+import org.payledger.ledger.model.KeyHash;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -102,8 +106,9 @@ final class Reconciliation {
                 };
                 readFeed(from, end, sources.andThen(spill::add));
                 // A row at an edge may have its fact beyond that.
-                readFeed(earliest, from, sources);
-                readFeed(end, latest, sources);
+                Consumer<Clue> nearby = sources.andThen(clue -> spill.add(new Clue.Nearby(clue.payment())));
+                readFeed(earliest, from, nearby);
+                readFeed(end, latest, nearby);
             });
             for (int number = 0; number < files.size(); number++) {
                 try (var report = new Report(files.get(number), number)) {
@@ -113,24 +118,26 @@ final class Reconciliation {
             }
             sides.awaitAll();
             attribution.finish();
-            spill.forEachGroup(this::judgeFamily);
+            spill.forEachGroup(family -> judgeFamily(KeyUses.place(family, found)));
             lookUps.awaitAll();
         }
     }
 
     private void readReport(Report report, PaymentKeys keys, Attribution attribution) {
+        MessageDigest sha256 = Hashes.sha256();
         var byKey = new Workers(KEY_LOOK_UPS);
         for (Report.Line line = report.next(); line != null; line = report.next()) {
             Row row = line.row();
             String key = line.key();
             if (!row.payment().isEmpty()) {
-                attribution.add(new Booked(row, true));
+                attribution.add(new Booked(row, true, ""));
             } else if (key.isEmpty()) {
-                attribution.add(new Booked(row, false));
+                attribution.add(new Booked(row, false, ""));
             } else {
+                String family = Ids.partThatShows(KeyHash.of(sha256, key));
                 byKey.start(
                         () -> keys.find(key).thenAccept(
-                                id -> attribution.add(new Booked(row.of(id.orElse("key " + key)), id.isPresent()))));
+                                id -> attribution.add(new Booked(row.of(id.orElse("key " + key)), id.isPresent(), family))));
             }
             rows++;
             progress.add(1);

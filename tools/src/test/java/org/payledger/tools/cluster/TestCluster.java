@@ -2,7 +2,14 @@ package org.payledger.tools.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Instant;
+import java.util.HexFormat;
+import org.payledger.server.auth.Hmac;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -64,6 +71,18 @@ public record TestCluster(LocalCluster nodes) implements AutoCloseable {
                 .toArray(String[]::new));
         assertThat(run.status()).as("%s: %s", List.of(arguments), run).isZero();
         return run.out();
+    }
+
+    /** Signs one of Stripe's events, delivers it, and returns the answer's body. */
+    public String sendFromStripe(String event) throws IOException, InterruptedException {
+        byte[] body = event.getBytes(UTF_8);
+        long second = Instant.now().getEpochSecond();
+        byte[] signature = new Hmac(nodes.webhookSecret().getBytes(UTF_8)).of(second + ".", body);
+        try (var http = HttpClient.newHttpClient()) {
+            return http.send(HttpRequest.newBuilder(nodes.urls().getFirst().resolve("/v1/notifications/stripe"))
+                    .header("Stripe-Signature", "t=" + second + ",v1=" + HexFormat.of().formatHex(signature))
+                    .POST(HttpRequest.BodyPublishers.ofByteArray(body)).build(), HttpResponse.BodyHandlers.ofString()).body();
+        }
     }
 
     /** A builder for a client of all the nodes, which retries for a minute. */

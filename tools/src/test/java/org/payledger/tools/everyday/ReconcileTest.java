@@ -78,17 +78,9 @@ class ReconcileTest {
 
     /** Sends an event of Stripe's about the payment. Write single quotes for double ones. */
     private void stripe(String type, String fields) throws IOException, InterruptedException {
-        byte[] body = ("{'id':'evt','type':'" + type + "','data':{'object':{'currency':'nok','metadata':"
-                + "{'payledger_payment':'#'}," + fields + "}}}").replace("#", id).replace('\'', '"').getBytes(UTF_8);
-        long second = Instant.now().getEpochSecond();
-        byte[] signature = new Hmac(cluster.nodes().webhookSecret().getBytes(UTF_8)).of(second + ".", body);
-        try (var http = HttpClient.newHttpClient()) {
-            assertThat(http.send(
-                    HttpRequest.newBuilder(cluster.nodes().urls().getFirst().resolve("/v1/notifications/stripe"))
-                            .header("Stripe-Signature", "t=" + second + ",v1=" + HexFormat.of().formatHex(signature))
-                            .POST(HttpRequest.BodyPublishers.ofByteArray(body)).build(),
-                    HttpResponse.BodyHandlers.ofString()).body()).contains("applied");
-        }
+        String event = "{'id':'evt','type':'" + type + "','data':{'object':{'currency':'nok','metadata':"
+                + "{'payledger_payment':'#'}," + fields + "}}}";
+        assertThat(cluster.sendFromStripe(event.replace("#", id).replace('\'', '"'))).contains("applied");
     }
 
     private String file(String... rows) throws IOException {
@@ -278,6 +270,7 @@ class ReconcileTest {
 
     @Test
     void aDisputeMayComeBackInPart() throws IOException, InterruptedException {
+        stripe("charge.captured", "'id':'ch_#','amount':10000,'amount_captured':10000,'captured':true");
         stripe("charge.dispute.closed", "'id':'du_#','charge':'ch_#','amount':10000,'status':'lost',"
                 + "'balance_transactions':[{'amount':-10000},{'amount':4000}]");
         String taken = "dispute,du_#,-100.00,nok,#";

@@ -1,0 +1,133 @@
+package org.payledger.tools.reconcile;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.client.Json;
+import org.payledger.client.LedgerClient;
+import org.payledger.client.model.NewAccount;
+import org.payledger.client.model.NewPayment;
+import org.payledger.client.model.Notification;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.tools.cluster.ClusterDirectory;
+import org.payledger.tools.cluster.LocalCluster;
+import org.payledger.tools.cluster.Site;
+import org.payledger.tools.cluster.TestCluster;
+
+/** Reports whose rows name keys, on a ledger that forgets a key after three seconds. In a row, # is the key. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(120)
+class ExpiredKeysTest {
+    private static final long SECOND_MICROS = 1_000_000;
+
+    private final Path dir;
+    private final TestCluster cluster;
+    private final LedgerClient ledger;
+
+    ExpiredKeysTest(@TempDir Path dir) throws IOException, InterruptedException {
+        this.dir = dir;
+        var rules = new LedgerRules(1, SECOND_MICROS, SECOND_MICROS, LedgerRules.FOR_EVER, LedgerRules.FOR_EVER);
+        new ClusterDirectory(dir.resolve("nodes")).found(ClusterMap.empty(1, rules, SlotMap.even(1), SlotMap.even(1)),
+                List.of(Site.parse("127.0.0.1:" + LocalCluster.freePorts(2))),
+                new ClusterDirectory.Security(false, null), "", null);
+        cluster = TestCluster.start(dir.resolve("nodes"));
+        ledger = cluster.client().build();
+        ledger.createAccount(NewAccount.customer("ann", "USD", 100_000)).join().orThrow();
+        ledger.createAccount(NewAccount.merchant("shop", "USD")).join().orThrow();
+    }
+
+    @AfterAll
+    void stop() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void aRowUnderAnExpiredKeyMatchesThePaymentOfItsPeriod() throws Exception {
+        String key = UUID.randomUUID().toString();
+        Instant start = now();
+        succeed(pay(key));
+        awaitExpiry(key);
+        assertThat(reconcile(key, start, now(), "charge,ch,10.00,usd,#")).isEqualTo("0");
+        assertThat(reconcile(key, start, now(), "charge,ch,9.00,usd,#")).isEqualTo("4 differs");
+        assertThat(reconcile(key, start, now(), "charge,ch,10.00,usd,mistyped"))
+                .isEqualTo("4 missing_in_ledger missing_in_report");
+    }
+
+    @Test
+    void aRowUnderAReusedKeyIsUndecidedOnlyIfBothPaymentsAreInItsPeriod() throws Exception {
+        String key = UUID.randomUUID().toString();
+        String row = "charge,ch,10.00,usd,#";
+        Instant start = now();
+        succeed(pay(key));
+        Instant edge = now();
+        awaitExpiry(key);
+        succeed(pay(key));
+        assertThat(reconcile(key, start, edge, row)).isEqualTo("0");
+        assertThat(reconcile(key, edge, now(), row)).isEqualTo("0");
+        assertThat(reconcile(key, start, now(), row, row)).isEqualTo("3 undecided undecided");
+    }
+
+    @Test
+    void aRowUnderAReusedKeyFollowsItsSource() throws Exception {
+        String key = UUID.randomUUID().toString();
+        Instant start = now();
+        collect(pay(key), "ch_first");
+        awaitExpiry(key);
+        collect(pay(key), "ch_second");
+        String first = "charge,ch_first,10.00,usd,#";
+        assertThat(reconcile(key, start, now(), first, "charge,ch_second,10.00,usd,#")).isEqualTo("0");
+        assertThat(reconcile(key, start, now(), first)).isEqualTo("4 missing_in_report");
+    }
+
+    private Instant now() {
+        return ledger.snapshot().asOf().plus(1, ChronoUnit.MICROS);
+    }
+
+    private String pay(String key) {
+        return ledger.payForId(key, new NewPayment("ann", "shop", 1000, 0, "USD")).join().orThrow();
+    }
+
+    private void succeed(String payment) {
+        ledger.report(Notification.succeeded("evt", payment)).join().orThrow();
+    }
+
+    private void collect(String payment, String charge) throws IOException, InterruptedException {
+        assertThat(cluster.sendFromStripe("""
+                {"id": "evt", "type": "charge.succeeded", "data": {"object": {"id": "%s", "currency": "usd",
+                 "amount": 1000, "captured": true, "amount_captured": 1000, "status": "succeeded",
+                 "metadata": {"payledger_payment": "%s"}}}}""".formatted(charge, payment))).contains("applied");
+    }
+
+    private void awaitExpiry(String key) throws InterruptedException {
+        while (ledger.paymentByKey(key).isPresent())
+            Thread.sleep(100);
+    }
+
+    /** The exit code, and then the findings in alphabetical order. */
+    private String reconcile(String key, Instant from, Instant to, String... rows) throws IOException {
+        Path report = Files.writeString(dir.resolve("report.csv"),
+                "category,source_id,gross,currency,payment_key\n" + String.join("\n", rows).replace("#", key));
+        var run = TestCluster.command("reconcile", report.toString(), "--json", "--dir",
+                cluster.nodes().root().toString(), "--from", from.toString(), "--to", to.toString(), "--lateness", "0");
+        return run.status() + run.out().lines().map(Json.MAPPER::readTree).filter(line -> line.has("part"))
+                .map(line -> " " + line.path("finding").asString("excused")).sorted().collect(Collectors.joining());
+    }
+}
