@@ -167,13 +167,6 @@
       <version>3.27.7</version>
       <scope>test</scope>
     </dependency>
-    <!-- For @ExpectedToFail, which marks the test of each known issue. -->
-    <dependency>
-      <groupId>org.junit-pioneer</groupId>
-      <artifactId>junit-pioneer</artifactId>
-      <version>2.3.0</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>

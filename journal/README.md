@@ -93,4 +93,5 @@ its test. Those that are still open say so.
 | [Removed fixes](removed-fixes.md) | Scripted tests find all 27 fixes to forced quorums when they are taken out, and the seeds 10 |
 | [Power loss](power-loss.md) | Why a request waited 155 s after every node lost power |
 | [What the fixes of 0.5.0 cost](cost-of-0.5.0.md) | A payment's CPU and latency beside 0.4.0 |
+| [What the rules of version 6 cost](cost-of-0.6.0.md) | A payment's CPU and latency beside 0.5.0, below its peak and past it |
 | [Seeds on the way to 0.5.0](seeds-of-0.5.0.md) | The large runs of each simulation, and what failed |

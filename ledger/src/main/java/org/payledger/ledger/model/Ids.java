@@ -2,7 +2,6 @@ package org.payledger.ledger.model;
 
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
-import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**

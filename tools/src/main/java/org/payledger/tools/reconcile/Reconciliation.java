@@ -1,11 +1,8 @@
 package org.payledger.tools.reconcile;
 
 import java.io.IOException;
-import java.security.MessageDigest;
-import org.payledger.ledger.model.Hashes;
-import org.payledger.ledger.model.Ids;
-import org.payledger.ledger.model.KeyHash;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -29,6 +26,9 @@ import org.payledger.client.model.Payment;
 import org.payledger.client.model.Snapshot;
 import org.payledger.client.model.Transaction;
 import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.Ids;
+import org.payledger.ledger.model.KeyHash;
 import org.payledger.tools.cli.Progress;
 import org.payledger.tools.reconcile.Attribution.Booked;
 import org.payledger.tools.reconcile.Clue.Row;
@@ -137,7 +137,8 @@ final class Reconciliation {
                 String family = Ids.partThatShows(KeyHash.of(sha256, key));
                 byKey.start(
                         () -> keys.find(key).thenAccept(
-                                id -> attribution.add(new Booked(row.of(id.orElse("key " + key)), id.isPresent(), family))));
+                                id -> attribution
+                                        .add(new Booked(row.of(id.orElse("key " + key)), id.isPresent(), family))));
             }
             rows++;
             progress.add(1);

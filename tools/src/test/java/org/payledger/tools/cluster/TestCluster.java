@@ -1,20 +1,19 @@
 package org.payledger.tools.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.time.Instant;
-import java.util.HexFormat;
-import org.payledger.server.auth.Hmac;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
@@ -23,6 +22,7 @@ import java.util.stream.Stream;
 import org.payledger.client.ClientBuilder;
 import org.payledger.client.LedgerClient;
 import org.payledger.server.auth.ApiKey;
+import org.payledger.server.auth.Hmac;
 import org.payledger.server.auth.Secrets;
 import org.payledger.tools.Main;
 import tools.jackson.databind.JsonNode;
@@ -81,7 +81,8 @@ public record TestCluster(LocalCluster nodes) implements AutoCloseable {
         try (var http = HttpClient.newHttpClient()) {
             return http.send(HttpRequest.newBuilder(nodes.urls().getFirst().resolve("/v1/notifications/stripe"))
                     .header("Stripe-Signature", "t=" + second + ",v1=" + HexFormat.of().formatHex(signature))
-                    .POST(HttpRequest.BodyPublishers.ofByteArray(body)).build(), HttpResponse.BodyHandlers.ofString()).body();
+                    .POST(HttpRequest.BodyPublishers.ofByteArray(body)).build(), HttpResponse.BodyHandlers.ofString())
+                    .body();
         }
     }
 

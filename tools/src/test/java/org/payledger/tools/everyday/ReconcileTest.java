@@ -1,21 +1,16 @@
 package org.payledger.tools.everyday;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.Writer;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -26,7 +21,6 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.model.Notification;
-import org.payledger.server.auth.Hmac;
 import org.payledger.tools.Main;
 import org.payledger.tools.cluster.TestCluster;
 import tools.jackson.databind.JsonNode;
