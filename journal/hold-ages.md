@@ -22,6 +22,9 @@ wrong clock can only widen the wait between them. The old rules stay in `OldAges
 - It refused new holds while the clocks had a lead, as after a stop of over a week, or with one node down and another's clock ahead. They are served instead. A further count leaves out the part of a lead that is older than the hold.
 - It took a stop's length from the date's step, which is nothing if the date went back. Clocks that are earlier after a stop than before have measured nothing, so every hold from before that stop now waits.
 - It kept `Timekeeper` as it was. But a later leader could add an outage that the log had left out, so the stopwatch was no lower bound. A replica now carries it on only if it is in step with one that led.
+- It carried each open hold's two ages over from version 5. An independent tester, a model, then captured 20 holds of 50 s at 58 s, since those rules had taken a step back for the undoing of a stop.
+  A carried hold's greatest age now counts every leap and every step ahead in its life, with no correction. That alone left wrong answers in 13 of 3,000 random stories, since version 5 did not note whether a step back came in a stop.
+  So a hold that has lived through any step back waits, and none of the 3,000 fails. One that was placed while ledger time lagged may wait too, if that time caught up before the upgrade.
 - Ledger time is a count apart from the clocks'. Adding them would count a stop twice, once as the date's step and once as another shard's time.
 
 **A wrong guess.** At first any lag of ledger time let a capture be dated after `expires`. Whole-node seed 62000016 then had one dated 0.2 s late, though in time by its real age. As in 0.5.0, making up less than a second now excuses nothing.

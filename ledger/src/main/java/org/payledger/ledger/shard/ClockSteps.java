@@ -47,7 +47,7 @@ final class ClockSteps {
     long microsSince(long time, long leapt) {
         long then = offsets.at(noted(time));
         long now = offsets.at(Long.MAX_VALUE);
-        long ahead = after(time).values().stream().mapToLong(step -> Math.max(0, step)).sum();
+        long ahead = aheadSince(time);
         // Steps ahead that the clocks have taken back were no time. If they are now much further back, that proves nothing.
         long unseen = Math.min(Math.max(ahead, leapt), Math.abs(now - then));
         for (long earlier : offsets.upTo(noted(time)).values()) {
@@ -55,6 +55,10 @@ final class ClockSteps {
                 unseen = Math.min(unseen, Math.abs(now - earlier));
         }
         return unseen;
+    }
+
+    long aheadSince(long time) {
+        return after(time).values().stream().mapToLong(step -> Math.max(0, step)).sum();
     }
 
     /** The first note stands for all earlier times. */

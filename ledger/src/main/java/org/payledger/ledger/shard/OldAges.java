@@ -93,7 +93,8 @@ final class OldAges implements HoldAges {
         Cause.Hold terms = (Cause.Hold) hold.cause();
         OldLeaps.End end = leaps.end();
         long seen = seenDueAt(hold);
-        long byStops = Math.min(seen, earliestDueAt(hold));
+        long byStops = Math.min(seen,
+                dueAt(hold) - leaps.mostUnseenSince(hold.time()) - Math.max(0, leaps.slowing.microsSince(hold)));
         long clocksAhead = leaps.latestDateAt(end.time()) - end.time();
         long feared = Math.min(byStops, terms.expires() + leaps.lagThatExcuses(hold.time(), end.time()) - clocksAhead);
         boolean hasLead = HoldClock.startingAt(end.time(), end.dates()).lead() > 0;

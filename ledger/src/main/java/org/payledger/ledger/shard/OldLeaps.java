@@ -143,6 +143,17 @@ final class OldLeaps {
         return Math.max(hidden, witnessed.microsSince(time));
     }
 
+    /**
+     * The most unseen time that can have passed since a time. A step back may have hidden a stop of any length. While
+     * ledger time ran slow, a leap and a step of the clocks may have been two stops.
+     */
+    long mostUnseenSince(long time) {
+        if (steps.after(time).values().stream().anyMatch(step -> step < 0))
+            return LONGEST_HOLD_MICROS + microsSince(time);
+        long ahead = steps.aheadSince(time);
+        return ranSlowSince(time) ? ahead + microsSince(time) : Math.max(ahead, microsSince(time));
+    }
+
     /** Forgets a little of what happened before any open hold was placed. All holds that are due must have been released. */
     void forgetSome() {
         if (!header.follows(RuleVersion.V0_5)) return;

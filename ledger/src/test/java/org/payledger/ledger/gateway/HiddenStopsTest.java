@@ -231,6 +231,19 @@ final class HiddenStopsTest extends LedgerScript {
     }
 
     @Test
+    void clocksThatGoBackBeforeAnUpgradeHideNoEarlierStop() {
+        var old = new SmallLedger(RuleVersion.V0_5);
+        Order late = old.captureOf("brief", 50);
+        old.stop(20 * SECOND, 0);
+        old.world.setDate(0, -20 * SECOND);
+        old.world.await(old.caller.tick(0));
+        old.finalizeUpgrade();
+        old.world.pass(31 * SECOND);
+        assertWaitsUntilVoided(old.world, old.caller, late);
+        old.assertApplied(old.captureOf("again", 50));
+    }
+
+    @Test
     void holdsWaitIfClocksThatWereAheadAtAnUpgradeComeBackFromBehind() {
         var old = new SmallLedger(RuleVersion.V0_5);
         old.stop(0, 365 * DAY);

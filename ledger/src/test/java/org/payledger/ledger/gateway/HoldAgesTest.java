@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.payledger.ledger.shard.RuleVersion;
 
 final class HoldAgesTest {
-    private static final int SEEDS = Integer.getInteger("holds.seeds", 300);
+    private static final int SEEDS = Integer.getInteger("holds.seeds", 400);
 
     @Test
     void noAnswerAboutAHoldContradictsItsRealAge() {
@@ -25,6 +25,15 @@ final class HoldAgesTest {
             var story = new HoldStory(seed, RuleVersion.V0_5);
             story.play(story::stop).stop();
             story.follow(RuleVersion.V0_6);
+            story.play(story::anyFault);
+        });
+    }
+
+    @Test
+    void wrongClocksBeforeVersion6CauseNoWrongAnswerAfterIt() {
+        forEachSeed(seed -> {
+            var story = new HoldStory(seed, RuleVersion.V0_5);
+            story.play(story::anyFault).follow(RuleVersion.V0_6);
             story.play(story::anyFault);
         });
     }
