@@ -1,5 +1,6 @@
 package org.payledger.ledger.gateway;
 
+import org.jspecify.annotations.Nullable;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -40,6 +41,7 @@ final class Lacks {
     }
 
     Optional<String> first(List<Milestones> others) {
+        if (own.older().hasUnsureMove()) return Optional.of("proof that its last move of slots was committed");
         return others.stream().flatMap(other -> Stream
                 .of(forcings(other), namedHandovers(other), sidesOfMoves(other)).flatMap(missing -> missing)
                 .map(missing -> rememberedBy(other, missing))).findFirst();
@@ -48,6 +50,12 @@ final class Lacks {
     /** Release 0.3.0 kept so little of its moves that only all answers together tell of them. */
     Optional<String> ofFirstMoves(List<Milestones> all) {
         if (own.older().areAllHeld()) return Optional.empty();
+        for (Milestones source : all) {
+            Move move = onItsWayFrom(source, all);
+            if (move == null || move.target() != shard) continue;
+            Optional<String> missing = holderBeside(move, all).map(third -> rememberedBy(third, arrival(move)));
+            if (missing.isPresent()) return missing;
+        }
         List<MoveHistory> histories = all.stream().map(Milestones::moves).toList();
         Doubt lost = new Doubt(shard, 0, own.recovery().soundMicros(), own.moves().slots(), null);
         List<OldMoves.Range> stranded = OldMoves.stranded(histories);
@@ -61,6 +69,24 @@ final class Lacks {
                                 arrival(new Move(range.from(), range.to(), other.shard(), shard, 0)))
                                 + otherSuspects(range.from(), all, histories))))
                 .findFirst();
+    }
+
+    private static @Nullable Move onItsWayFrom(Milestones source, List<Milestones> all) {
+        Move move = source.handedOver();
+        if (move == null) return null;
+        MoveHistory target = all.get(move.target()).moves();
+        return target.oldArrivals().contains(move.started()) || target.steps().contains(new Step(move, Stage.RECEIVED))
+                ? null
+                : move;
+    }
+
+    /** A third shard that has any of a move's slots, or is sending them. The target must then have passed them on. */
+    private static Optional<Milestones> holderBeside(Move move, List<Milestones> all) {
+        return all.stream().filter(third -> third.shard() != move.source()).filter(third -> {
+            Move onward = onItsWayFrom(third, all);
+            return (onward != null && onward.overlaps(move))
+                    || slotsOf(move).anyMatch(slot -> third.moves().slots().shardOf(slot) == third.shard());
+        }).findFirst();
     }
 
     /** Where shards name each other as a slot's owner, any of their copies may be the one that is behind. */

@@ -25,8 +25,9 @@ final class LostOpenings {
 
     private final Calls calls;
     private final int shard;
-    /** Accounts that are older than this lost no opening here. The shard's own homes may have lost the word of another's loss. */
+    /** Accounts that are older than this lost no opening here. */
     private long after = Long.MAX_VALUE;
+    private long ownHomesAfter = Long.MAX_VALUE;
 
     LostOpenings(Calls calls, int shard) {
         this.calls = calls;
@@ -38,15 +39,23 @@ final class LostOpenings {
         LostTime lostTime = new LostTime(calls, shard);
         return lostTime.exists()
                 .thenCompose(applies -> applies ? lostTime.start() : completedFuture(Long.MAX_VALUE))
-                .thenAccept(start -> after = start);
+                .thenAccept(start -> after = start).thenCompose(_ -> calls.hasVersion6(shard))
+                .thenCompose(has -> has ? Survey.take(calls, shard).thenAccept(this::repeatChecksOf) : CompletableFuture.allOf());
+    }
+
+    /**
+     * Adds the shard's own homes that other shards' mendings have checked, since it may have lost their word. It adds no older
+     * ones, whose opening an operator may have made good by a transfer.
+     */
+    void repeatChecksOf(Survey shards) {
+        ownHomesAfter = shards.oldLossMicros();
     }
 
     /** @param since when the gateway began to read the home */
     CompletableFuture<Reply> check(HomeView home, long since) {
         long created = home.home().created();
-        if (home.home().openingBalance() == 0 || (home.home().opened() <= after && home.shard() != shard)) {
-            return completedFuture(Reply.OK);
-        }
+        long from = home.shard() == shard ? Math.min(after, ownHomesAfter) : after;
+        if (home.home().openingBalance() == 0 || home.home().opened() <= from) return completedFuture(Reply.OK);
         List<Integer> linked = Stream.concat(Stream.of(home.shard()), home.links().stream().map(Link::shard)).toList();
         // A home that is being mended may have yet to hear of some part.
         return isOnAny(home, linked)

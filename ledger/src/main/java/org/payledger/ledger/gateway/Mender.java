@@ -25,7 +25,6 @@ final class Mender implements AccountWalk.Extras {
     private List<Reply.MoveHistory> movesWalked = List.of();
     private long versionWalked;
     private @Nullable Long passwordWalked;
-    private boolean followsOldOrder;
     private boolean done;
 
     Mender(Gateway gateway, int shard, int forcedQuorums) {
@@ -98,16 +97,15 @@ final class Mender implements AccountWalk.Extras {
             if (!before.areHomesSettled()) return completedFuture(false);
             if (!before.moves().equals(movesWalked)) walk.startAgain();
             movesWalked = before.moves();
-            followsOldOrder = before.tellsOfOldOrder();
+            openings.repeatChecksOf(before);
             return walk.over(before.shards()).thenCompose(_ -> Survey.take(calls, shard))
                     .thenApply(after -> after.moves().equals(before.moves()));
         });
     }
 
-    /** The shard may have lost what an {@link OldMending} found out about its homes. */
     @Override
     public CompletableFuture<Reply> check(HomeView home, long since) {
-        return followsOldOrder ? openings.check(home, since) : completedFuture(Reply.OK);
+        return openings.check(home, since);
     }
 
     /** Release 0.3.0 kept no record of the homes that an unfinished move had brought, so no order could be declined for them. */

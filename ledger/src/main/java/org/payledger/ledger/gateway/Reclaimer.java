@@ -1,5 +1,6 @@
 package org.payledger.ledger.gateway;
 
+import org.payledger.ledger.model.Anomaly;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -119,12 +120,29 @@ final class Reclaimer {
             return Survey.take(calls, shard).thenCompose(survey -> {
                 List<Forcing> all = Survey.forcingsIn(survey.answers());
                 var unaware = survey.answers().stream().filter(each -> each.forcings().size() < all.size()).toList();
-                if (unaware.isEmpty()) return completedFuture(survey.shards());
+                if (unaware.isEmpty()) return requireMilestones(survey).thenApply(_ -> survey.shards());
                 // A shard that has only now reached cluster version 6 may have named some more.
                 return Futures.all(unaware, each -> calls.relay(each.shard(), since, new Command.NoteForcings(all))
                         .thenApply(this::requireTaken)).thenCompose(_ -> spreadForcings());
             }).exceptionallyCompose(
                     failure -> Unavailable.isOutdated(failure) ? spreadForcings() : failedFuture(failure));
+        }
+
+        /** A shard that answered the order through a copy may since have got its lost replicas back, and remember more. */
+        private CompletableFuture<?> requireMilestones(Survey survey) {
+            if (scope.isOld) return completedFuture(Reply.OK);
+            var others = survey.answers().stream().filter(other -> other.shard() != shard).toList();
+            return calls.milestones(shard).thenCompose(own -> new Lacks(own).first(others).map(this::refuse)
+                    .orElseGet(() -> completedFuture(Reply.OK)));
+        }
+
+        /** With a new password, the survey may be from before a further loss. */
+        private CompletableFuture<Reply> refuse(String missing) {
+            return calls.doubts(shard).thenCompose(now -> !Objects.equals(now.password(), scope.password)
+                    ? completedFuture(Reply.LATER)
+                    : calls.write(shard, new Command.Flag(Anomaly.Kind.STRANDED_SLOTS, "the slots of shard " + shard,
+                    "a forced quorum lost " + missing + "; restore a backup")))
+                    .thenCompose(_ -> failedFuture(Unavailable.whileMending(shard)));
         }
 
         private CompletableFuture<Reply> end(long since) {

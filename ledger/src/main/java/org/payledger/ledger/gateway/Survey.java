@@ -33,8 +33,9 @@ record Survey(List<Milestones> answers) {
         return answers.stream().noneMatch(answer -> answer.recovery().inDoubt() || answer.moves().leaving() != null);
     }
 
-    boolean tellsOfOldOrder() {
-        return answers.stream().anyMatch(answer -> answer.older().hadOldOrder());
+    /** The earliest of the shards' {@link Milestones.Older#oldLossMicros}. */
+    long oldLossMicros() {
+        return answers.stream().flatMap(answer -> Stream.ofNullable(answer.older().oldLossMicros())).reduce(Long.MAX_VALUE, Math::min);
     }
 
     private CompletableFuture<Survey> extendTo(int shards, Calls calls) {

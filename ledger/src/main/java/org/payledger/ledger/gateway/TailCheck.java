@@ -70,6 +70,7 @@ final class TailCheck {
     /** A second step shows that its claim was committed, so the key's shard did not commit another in one step. */
     private boolean yields(Deed deed, Deed rival) {
         if (Math.abs(deed.time() - rival.time()) > keyLifeMicros) return false;
+        if (deed.wasForced() != rival.wasForced()) return rival.wasForced();
         return deed.withClaim() == rival.withClaim() ? deed.time() <= rival.time() : deed.withClaim();
     }
 

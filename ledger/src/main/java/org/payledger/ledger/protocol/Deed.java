@@ -8,5 +8,6 @@ import org.payledger.ledger.model.KeyHash;
  * @param entry its place in the tail, from 0
  * @param time when the key was claimed
  * @param withClaim whether the same entry made the claim. If not, that claim had been committed
+ * @param wasForced whether a later entry of the tail is that of a forced quorum, which committed this one
  */
-public record Deed(int entry, KeyHash key, long time, boolean withClaim) {}
+public record Deed(int entry, KeyHash key, long time, boolean withClaim, boolean wasForced) {}

@@ -38,13 +38,16 @@ public record Milestones(int shard, boolean isCopy, Recovery recovery, List<Forc
      *
      * @param areAllHeld whether the shard is known to have committed an entry of that version, or to have been
      *        forced at it, and so has all that came before
-     * @param hadOldOrder whether a release before 0.6.0 has ever forced it
+     * @param oldLossMicros where the earliest loss began that an {@link Duty#OLD_MENDING} has searched for openings. It is null
+     *        if no release before 0.6.0 has forced the shard
      * @param forcedMicros when it was last forced or ended a doubt, or 0
      * @param unsure its handovers of that time which it does not know to be committed
+     * @param hasUnsureMove whether it has such an arrival, which a deposed leader may have logged without all its pages, or such a
+     *        handover of release 0.3.0, which noted none
      */
-    public record Older(boolean areAllHeld, boolean hadOldOrder, int forcedQuorums, long forcedMicros,
+    public record Older(boolean areAllHeld, @Nullable Long oldLossMicros, int forcedQuorums, long forcedMicros,
             List<Fence> fences,
-            List<Move> unsure) {}
+            List<Move> unsure, boolean hasUnsureMove) {}
 
     /** What a fence tells of the {@link Doubt} that it was put up for. Other shards may have dropped one that has expired. */
     public record Fence(int shard, int forcedQuorums, long after, @Nullable Long id, boolean hasExpired) {}
@@ -62,28 +65,39 @@ public record Milestones(int shard, boolean isCopy, Recovery recovery, List<Forc
      * Makes the answer of a copy from its milestones at the end of its log.
      *
      * @param committed its milestones after the last entry that it knows to be committed
+     * @param unupgraded the same, or those after the last entry from before cluster version 6, if that is later
      * @param orders the ids of all orders under which it has answered
      * @param replacedMicros the time of the earliest claim that the later entries replaced
      */
-    public Milestones asCopy(Milestones committed, List<Long> orders, long replacedMicros) {
+    public Milestones asCopy(Milestones committed, Milestones unupgraded, List<Long> orders, long replacedMicros) {
         boolean isOld = recovery.duty == Duty.OLD_MENDING || committed.recovery.duty == Duty.OLD_MENDING;
         // Other orders read only the committed rows, which cannot vouch for any claim of slots that arrived after them.
-        boolean gainsSlots = moves.steps().stream()
-                .anyMatch(step -> step.stage() == Stage.RECEIVED && !committed.moves.steps().contains(step))
-                || !moves.oldArrivals().equals(committed.moves.oldArrivals());
-        long sound = gainsSlots
+        long sound = hasArrivalsBeyond(committed)
                 ? 0
                 : Math.min(Math.min(recovery.soundMicros, committed.recovery.soundMicros), replacedMicros - 1);
         List<Move> unsure = moves.steps().stream()
                 .filter(step -> step.stage() == Stage.SENT && !committed.moves.steps().contains(step)).map(Step::move)
-                .filter(move -> !names(move)).toList();
+                .filter(move -> !names(move) && !move.equals(committed.handedOver())).toList();
+        boolean hasUnsureMove = unupgraded.hasArrivalsBeyond(committed)
+                || (unupgraded.moves.steps().isEmpty() && !unupgraded.moves.slots().equals(committed.moves.slots()));
         boolean wasJudged = forcings.stream().anyMatch(forcing -> forcing.shard() == shard && forcing.isOrder());
         return new Milestones(shard, true, new Recovery(isOld ? Duty.OLD_MENDING : Duty.KEYS_AND_ACCOUNTS, true, sound),
                 Stream.concat(forcings.stream(), orders.stream().map(id -> new Forcing(shard, id, true))).distinct()
                         .toList(),
                 handovers, moves, isEnding,
-                new Older(committed.older.areAllHeld || wasJudged, older.hadOldOrder, older.forcedQuorums,
-                        older.forcedMicros, older.fences, unsure));
+                new Older(committed.older.areAllHeld || wasJudged, older.oldLossMicros, older.forcedQuorums,
+                        older.forcedMicros, older.fences, unsure, hasUnsureMove));
+    }
+
+    /** The move whose slots it has handed over, and which it has yet to end. */
+    public @Nullable Move handedOver() {
+        Move leaving = moves.leaving();
+        return leaving != null && moves.slots().shardOf(leaving.from()) != shard ? leaving : null;
+    }
+
+    private boolean hasArrivalsBeyond(Milestones earlier) {
+        return !moves.oldArrivals().equals(earlier.moves.oldArrivals()) || moves.steps().stream()
+                .anyMatch(step -> step.stage() == Stage.RECEIVED && !earlier.moves.steps().contains(step));
     }
 
     /** Whether it knows which entry handed a move's slots over. */

@@ -71,14 +71,14 @@ final class Fences {
     }
 
     /** What the fences, and the shard's own doubt, tell of forced quorums. */
-    Milestones.Older testimony(boolean hadOldOrder, int forcedQuorums, @Nullable Doubt open) {
+    Milestones.Older testimony(@Nullable Long oldLossMicros, int forcedQuorums, @Nullable Doubt open) {
         Stream<Fence> all = Stream.concat(state.all.stream(),
                 Stream.ofNullable(open).map(doubt -> new Fence(doubt, header.clock)));
-        return new Milestones.Older(header.follows(RuleVersion.V0_6), hadOldOrder, forcedQuorums,
+        return new Milestones.Older(header.follows(RuleVersion.V0_6), oldLossMicros, forcedQuorums,
                 state.everyClaimBefore,
                 all.map(fence -> new Milestones.Fence(fence.doubt.shard(), fence.doubt.forcedQuorums(),
                         fence.doubt.after(), fence.doubt.id(), keys.forgotten(fence.until))).toList(),
-                List.of());
+                List.of(), false);
     }
 
     /** Gives a password to the fences that were put up before there were any. */

@@ -1,5 +1,6 @@
 package org.payledger.ledger.shard;
 
+import java.util.stream.Stream;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
@@ -30,8 +31,8 @@ import org.payledger.ledger.store.Table;
 public final class LostClaims {
     private record Stored(int forcedQuorums, @Nullable Doubt doubt) {}
 
-    /** @param followsOldOrder whether an older release had forced the shard before this duty arose */
-    private record Due(Duty duty, boolean followsOldOrder) {}
+    /** @param oldLossMicros as it was before this duty arose */
+    private record Due(Duty duty, @Nullable Long oldLossMicros) {}
 
     /** The register with the time of the earliest backup that the shard's rows were restored from. */
     private static final String RESTORED = "restored";
@@ -59,7 +60,7 @@ public final class LostClaims {
         this.registers = registers;
         milestones = new MilestoneBook(territory.shard, store, header);
         dues = new Rows<>(store, Table.REGISTERS, Due.class);
-        due = Objects.requireNonNullElse(dues.get(RowKeys.DUTY), new Due(Duty.OLD_MENDING, false)).duty;
+        due = Objects.requireNonNullElse(dues.get(RowKeys.DUTY), new Due(Duty.OLD_MENDING, null)).duty;
         state = read(rows);
         mended = Mended.count(registers.get(Mended.REGISTER));
     }
@@ -132,7 +133,7 @@ public final class LostClaims {
         if (reply instanceof Reply.Value(Register set) && command.name().equals(Mended.REGISTER)) {
             boolean wasSound = isSound();
             mended = Mended.count(set);
-            if (wasSound && !isSound()) setDue(new Due(Duty.ACCOUNTS, hadOldOrder()));
+            if (wasSound && !isSound()) setDue(new Due(Duty.ACCOUNTS, oldLossMicros()));
         }
         return reply;
     }
@@ -145,12 +146,12 @@ public final class LostClaims {
      */
     void noteForcedQuorums(int count, long dateMicros, boolean reachesVersion6) {
         if (reachesVersion6 && wasForced()) {
-            setDue(new Due(Duty.OLD_MENDING, true));
+            setDue(new Due(Duty.OLD_MENDING, oldLossMicros()));
             milestones.force();
         }
         awaitsRecord = count == state.forcedQuorums + 1;
         if (count > state.forcedQuorums) {
-            setDue(new Due(Duty.OLD_MENDING, hadOldOrder()));
+            setDue(new Due(Duty.OLD_MENDING, oldLossMicros()));
             beginDoubt(count, Hashes.mix(dateMicros) + count);
             milestones.force();
         } else if (count < state.forcedQuorums) {
@@ -178,8 +179,9 @@ public final class LostClaims {
 
     /** Takes the record of an order that every shard has answered. A forced quorum that has none is an older release's. */
     Reply record(Command.Forced order) {
-        if (awaitsRecord && header.follows(RuleVersion.V0_6) && order.recovery().duty() != Duty.OLD_MENDING) {
-            setDue(new Due(Duty.KEYS_AND_ACCOUNTS, Objects.requireNonNull(dues.get(RowKeys.DUTY)).followsOldOrder));
+        if (awaitsRecord && header.follows(RuleVersion.V0_6)) {
+            setDue(new Due(order.recovery().duty() == Duty.OLD_MENDING ? Duty.OLD_MENDING : Duty.KEYS_AND_ACCOUNTS,
+                    Objects.requireNonNull(dues.get(RowKeys.DUTY)).oldLossMicros));
             registers.set(Mended.setSound(registers.get(Mended.SOUND_REGISTER), order.recovery().soundMicros()));
         }
         awaitsRecord = false;
@@ -203,7 +205,7 @@ public final class LostClaims {
     }
 
     Milestones.Older olderMilestones() {
-        return fences.testimony(hadOldOrder(), state.forcedQuorums, state.doubt);
+        return fences.testimony(oldLossMicros(), state.forcedQuorums, state.doubt);
     }
 
     /** A restore sets the count back. */
@@ -211,10 +213,16 @@ public final class LostClaims {
         return state.forcedQuorums > 0 || fences.wasForcedAfter(1);
     }
 
-    private boolean hadOldOrder() {
-        if (!header.follows(RuleVersion.V0_6)) return wasForced();
+    /** See {@link Milestones.Older#oldLossMicros}. A mending by 0.4.0 left neither the register nor a fence with an id. */
+    private @Nullable Long oldLossMicros() {
         Due last = dues.get(RowKeys.DUTY);
-        return last != null && (last.followsOldOrder || last.duty == Duty.OLD_MENDING);
+        if (last != null && last.duty != Duty.OLD_MENDING) return last.oldLossMicros;
+        if (last == null && !wasForced()) return null;
+        Register sound = registers.get(Mended.SOUND_REGISTER);
+        Stream<Long> fenced = fences.doubts().stream()
+                .filter(doubt -> doubt.shard() == territory.shard && doubt.id() != null).map(Doubt::after);
+        return Stream.concat(fenced, Stream.ofNullable(last == null ? null : last.oldLossMicros))
+                .reduce(sound.version() == 0 ? Long.MAX_VALUE : Mended.soundMicros(sound), Math::min);
     }
 
     private void setDue(Due next) {

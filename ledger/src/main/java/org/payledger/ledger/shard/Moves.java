@@ -362,6 +362,8 @@ final class Moves {
     Reply end(Move move) {
         if (header.follows(RuleVersion.V0_4) && territory.owns(move.from())) return Reply.LATER;
         milestones.beginToEnd(move);
+        // Release 0.3.0 noted no handover, and the source must remember the arrival.
+        if (header.follows(RuleVersion.V0_6) && !log.hasSent(move)) log.note(move, Stage.SENT);
         Rows.Page<Parcel> page = packedPage(RowKeys.FIRST);
         page.rows().forEach(row -> packed.delete(row.key()));
         if (page.next().length > 0) return new Reply.More(page.next());

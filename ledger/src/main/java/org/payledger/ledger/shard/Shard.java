@@ -283,8 +283,8 @@ public final class Shard {
     }
 
     /** The answer of a copy that was opened where its milestones were {@code committed}. See {@link Milestones#asCopy}. */
-    public Milestones milestonesAsCopy(Milestones committed, List<Long> orders) {
-        return milestones().asCopy(committed, orders, keyed.earliestReplaced());
+    public Milestones milestonesAsCopy(Milestones committed, Milestones unupgraded, List<Long> orders) {
+        return milestones().asCopy(committed, unupgraded, orders, keyed.earliestReplaced());
     }
 
     /** Whether slots have been handed over or have arrived since the last call. A replica that lacks that cannot be forced. */

@@ -1,5 +1,6 @@
 package org.payledger.ledger.shard;
 
+import org.payledger.ledger.protocol.Claim;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ public final class TailRehearsal {
     private final Shard copy;
     private final Set<Deed> deeds = new LinkedHashSet<>();
     private final List<Tail.Lapse> lapses = new ArrayList<>();
+    private int lastForcing;
 
     private TailRehearsal(Shard copy) {
         this.copy = copy;
@@ -47,24 +49,44 @@ public final class TailRehearsal {
     private Tail run(List<Entry> entries, List<Long> orders) {
         long after = copy.clock();
         Milestones committed = copy.milestones();
-        List<Milestones> milestones = new ArrayList<>(List.of(copy.milestonesAsCopy(committed, orders)));
+        List<Milestones> milestones = new ArrayList<>(List.of(copy.milestonesAsCopy(committed, committed, orders)));
+        Milestones unupgraded = committed;
         for (int number = 0; number < entries.size(); number++) {
-            apply(number, entries.get(number));
-            milestones.add(copy.milestonesAsCopy(committed, orders));
+            if (!apply(number, entries.get(number))) break;
+            if (!copy.rulesFor(RuleVersion.V0_5).atLeast(RuleVersion.V0_6)) unupgraded = copy.milestones();
+            milestones.add(copy.milestonesAsCopy(committed, unupgraded, orders));
         }
-        return new Tail(orders.getLast(), after, List.copyOf(deeds), lapses, milestones);
+        return new Tail(orders.getLast(), after, deeds.stream().map(this::withForcing).toList(), lapses, milestones);
     }
 
-    private void apply(int number, Entry entry) {
+    private Deed withForcing(Deed deed) {
+        return new Deed(deed.entry(), deed.key(), deed.time(), deed.withClaim(), deed.entry() < lastForcing);
+    }
+
+    /** Returns false if the entry shows by itself that it was never committed. */
+    private boolean apply(int number, Entry entry) {
         long before = copy.clock();
         List<Attempt> undecided = attemptsOf(entry).stream().filter(attempt -> decidedClaim(attempt) == 0).toList();
+        int forcedQuorums = copy.forcedQuorums();
         entry.begin.accept(copy);
+        if (copy.forcedQuorums() > forcedQuorums) lastForcing = number;
         entry.frames.forEach(frame -> copy.apply(frame.restart(), false, Resends.NO_ID));
         copy.end();
+        List<Deed> made = new ArrayList<>();
         for (Attempt attempt : undecided) {
             long time = decidedClaim(attempt);
-            if (time != 0) deeds.add(new Deed(number, attempt.key, time, attempt.claimTime == 0 && time > before));
+            if (time != 0) made.add(new Deed(number, attempt.key, time, attempt.claimTime == 0 && time > before, false));
         }
+        if (made.stream().anyMatch(this::lacksItsClaim)) return false;
+        deeds.addAll(made);
+        return true;
+    }
+
+    /** A deposed leader may be sent the second step of a claim that its successor made. */
+    private boolean lacksItsClaim(Deed deed) {
+        int slot = deed.key().slot();
+        Claim claim = copy.keys.claim(RowKeys.key(deed.key()));
+        return copy.territory.owns(slot) && (claim == null || claim.time() != deed.time());
     }
 
     /** It notes the entry's lapses on the way. */

@@ -1,5 +1,7 @@
 package org.payledger.ledger.simulation;
 
+import java.util.TreeSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -274,9 +276,28 @@ final class JudgedStory extends LossStory {
 
     private void lose() {
         losses++;
-        survivors.lose(losers(), () -> {
+        Set<Integer> losers = new TreeSet<>(losers());
+        if (kind != Kind.STILL && random.nextBoolean()) moveUpToAMilestone(losers);
+        survivors.lose(losers, () -> {
             if (random.nextBoolean()) step();
         });
+    }
+
+    /** Adds the shard that has just handed slots over or taken them, if that comes to pass. */
+    private void moveUpToAMilestone(Set<Integer> losers) {
+        world.shards.forEach(shard -> shard.shard().takeMilestone());
+        startMove(gateway);
+        List<Integer> passed = new ArrayList<>();
+        int wanted = random.nextInt(1, 3);
+        for (int orders = 0; orders < 10 && passed.size() < wanted; orders++) {
+            Order order = order();
+            send(gateway, remember(order), order);
+            world.scheduler.runUntil(() -> {
+                IntStream.range(0, shards).filter(shard -> world.shard(shard).takeMilestone()).forEach(passed::add);
+                return passed.size() >= wanted;
+            }, 3000);
+        }
+        if (!passed.isEmpty()) losers.add(passed.getLast());
     }
 
     private List<Integer> losers() {

@@ -1,5 +1,7 @@
 package org.payledger.ledger.simulation;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -60,6 +62,7 @@ final class SimulatedShard {
             Stopwatch watch = itsLog.getLast().stopwatch;
             Circumstances last = itsCircumstances.getLast();
             itsLog.add(new LogEntry(date, new Stopwatch(watch.run(), watch.micros() + 1), frames));
+            loggedAlone.add(itsLog.getLast());
             itsCircumstances.add(new Circumstances(last.version, last.forcedQuorums, last.ended, last.ended, false));
         }
 
@@ -71,6 +74,10 @@ final class SimulatedShard {
 
         boolean hasLoggedAlone() {
             return itsLog.size() > committed;
+        }
+
+        boolean endsBeforeVersion6() {
+            return !itsCircumstances.getLast().version.atLeast(RuleVersion.V0_6);
         }
 
         /** Puts it in place of the shard. */
@@ -106,6 +113,7 @@ final class SimulatedShard {
     /** How many entries the log had at each restore. */
     private final List<Integer> restores = new ArrayList<>();
     private int forcedQuorums;
+    private final Set<LogEntry> loggedAlone = new HashSet<>();
     private int wentBackTo;
     private long soundMicros;
 
@@ -207,9 +215,20 @@ final class SimulatedShard {
                 .filter(frame -> isStampedWithin(frame, Math.max(1, began - ON_ITS_WAY_MICROS), began));
     }
 
+    /** The frames of some entries, but for the records of forced quorums and others that bear no time. */
+    Stream<byte[]> framesOf(int first, int entries) {
+        return log.stream().skip(first).limit(entries).flatMap(entry -> entry.frames.stream())
+                .filter(frame -> isStampedWithin(frame, 1, Long.MAX_VALUE));
+    }
+
     /** A replica that has the first entries of the log. */
     Copy copy(int entries) {
         return new Copy(entries);
+    }
+
+    /** Whether only a forced quorum committed an entry. No replica takes an order while its log ends with such a one. */
+    boolean wasLoggedAlone(int index) {
+        return loggedAlone.contains(log.get(index));
     }
 
     /** Cuts the leader off while something happens. It logs all that it is sent, and then another takes over without that. */
@@ -263,6 +282,12 @@ final class SimulatedShard {
             forcedQuorums = itsForcedQuorums;
             force();
         };
+    }
+
+    /** The replicas that were taken for lost come back with this log. */
+    void returnUnforced(Copy copy) {
+        copy.takeOver();
+        forcedQuorums = shard.forcedQuorums();
     }
 
     boolean wasForced() {

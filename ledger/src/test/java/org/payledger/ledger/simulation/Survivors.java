@@ -1,5 +1,6 @@
 package org.payledger.ledger.simulation;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ final class Survivors {
     private final LongSupplier clockError;
     private final Consumer<String> tally;
     private final List<Stray> strays = new ArrayList<>();
+    private final Map<Integer, Integer> entriesAfterLastLoss = new TreeMap<>();
     private int losses;
 
     /** @param tally hears what came of the first order after each loss */
@@ -69,6 +71,7 @@ final class Survivors {
             refusal = order(candidates, meanwhile);
         }
         losses++;
+        IntStream.range(0, world.shards.size()).forEach(shard -> entriesAfterLastLoss.put(shard, world.shards.get(shard).entries()));
     }
 
     private List<Candidate> stop(int number) {
@@ -91,20 +94,24 @@ final class Survivors {
         for (Stray stray : copies) {
             int known = Math.max(stray.equals(copies.getLast()) ? unnamed : shard.restoredEntries(),
                     stray.copy.committed - random.nextInt(12));
-            boolean mayRememberTooMuch = stray.losses < losses && stray.copy.hasLoggedAlone();
+            boolean mayRememberTooMuch = stray.copy.hasLoggedAlone()
+&& (stray.copy.endsBeforeVersion6() || stray.losses < losses || stray.copy.committed < entriesAfterLastLoss.getOrDefault(number, 0));
             candidates.add(new Candidate(stray.copy, known,
                     known >= unnamed && !mayRememberTooMuch && stray.copy.lacksNoMilestone()));
         }
         return candidates;
     }
 
-    /** A follower, or a leader that went on to log some of the frames that were on their way. */
+    /** A follower, or a leader that went on to log some of the frames that were on their way, or that were sent later. */
     private Copy behind(SimulatedShard shard, int mostLost) {
         int entries = Math.max(shard.restoredEntries(), shard.entries() - random.nextInt(mostLost + 1));
+        while (entries > 0 && shard.wasLoggedAlone(entries - 1)) {
+            entries++;
+        }
         Copy copy = shard.copy(entries);
         if (entries < shard.entries() && random.nextBoolean()) {
             long date = shard.log.get(entries).clock() + clockError.getAsLong();
-            shard.onTheirWayAfter(entries).filter(_ -> random.nextInt(4) > 0)
+            (random.nextBoolean() ? shard.onTheirWayAfter(entries) : shard.framesOf(entries, 12)).filter(_ -> random.nextInt(4) > 0)
                     .gather(Gatherers.windowFixed(random.nextInt(1, 6))).forEach(frames -> copy.logAlone(frames, date));
             copy.logAlone(List.of(), date);
         }

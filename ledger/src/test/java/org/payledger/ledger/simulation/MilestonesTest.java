@@ -1,0 +1,185 @@
+package org.payledger.ledger.simulation;
+
+import org.payledger.ledger.protocol.Mended;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.Move;
+import org.payledger.ledger.model.Register;
+import java.util.Objects;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Forcing;
+import org.payledger.ledger.shard.RuleVersion;
+
+/** Rare orders of events around a judged order, which the random stories need many seeds for, or are too small for. */
+final class MilestonesTest extends ForcedLedger {
+    private final SimulatedShard survivor = world.shards.get(SURVIVOR);
+    private final SimulatedShard third = world.shards.get(THIRD);
+
+    @Test
+    void aCommittedTailIsKeptThoughItsKeysSlotArrivedInAnotherCopysTail() {
+        open(RuleVersion.LATEST);
+        int unpaid = survivor.entries();
+        TransactionId paid = applied(key, payment);
+        world.await(gateway.tick(THIRD));
+        int unmoved = third.entries();
+        move(slot(), THIRD);
+        assertThat(world.order(Map.of(SURVIVOR, unpaid, THIRD, unmoved))).isEmpty();
+        mend();
+        assertThat(balance(shop)).isEqualTo(100);
+        assertThat(applied(key, payment)).isEqualTo(paid);
+    }
+
+    @Test
+    void aPausedNodeCannotTellOfAForcedQuorumThatHasSinceBeenLost() {
+        open(RuleVersion.LATEST);
+        loser.loseAllBut(surviving);
+        List<Forcing> lost = loser.shard().milestones().forcings();
+        loser.loseAllBut(surviving);
+        world.send(SURVIVOR, new Command.NoteForcings(lost));
+        mend();
+        assertThat(world.order(Map.of(LOSER, loser.entries()))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeposedLeaderPaysNoClaimOfItsSuccessor(boolean claimsTheKeyToo) {
+        open(RuleVersion.LATEST);
+        applied(key, deposit);
+        SimulatedShard.Copy deposed = loser.copy(loser.entries());
+        String tagged = "{" + shop + "}order";
+        node.takesTwoSteps = true;
+        applied(tagged, deposit);
+        deposed.logAlone(loser.framesOf(deposed.committed, 2).skip(claimsTheKeyToo ? 0 : 1).toList(), loser.date());
+        deposed.takeOver();
+        assertThat(world.order(Map.of(LOSER, deposed.committed))).isEmpty();
+        mend();
+        applied(tagged, deposit);
+        assertThat(balance(shop)).isEqualTo(10);
+    }
+
+    @Test
+    void anArrivalOfAnOlderReleaseMustBeKnownToBeCommitted() {
+        open(RuleVersion.V0_5);
+        move(SlotMap.slotOf(ann), LOSER);
+        assertThat(world.order(Map.of(LOSER, surviving)).orElse("obeyed")).contains("its last move");
+        assertThat(world.order(Map.of(LOSER, loser.entries()))).isEmpty();
+    }
+
+    @Test
+    void aShardServesNothingIfLostReplicasOfAnotherReturnWithAMoveThatItLacks() {
+        open(RuleVersion.LATEST);
+        int unmoved = third.entries();
+        move(SlotMap.slotOf(shop), THIRD);
+        SimulatedShard.Copy returning = third.copy(third.entries());
+        loser.goBackTo(surviving);
+        third.goBackTo(unmoved);
+        assertThat(world.order(Map.of(LOSER, surviving, THIRD, unmoved))).isEmpty();
+        third.returnUnforced(returning);
+        mend();
+        assertUnavailable(gateway.submit(key, deposit));
+        assertThat(world.await(gateway.anomalies(true, null, 10)).toString()).contains("lost the handover");
+    }
+
+    /** The first survivor puts up no fence, but the key's shard searches it and finds nothing. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRivalOfAnOlderReleasesSurvivorPaysNoKeyTwice(boolean isSearchedAfterTheUpgrade) {
+        open(RuleVersion.V0_5);
+        String foreignKey = "{" + ann + "}order";
+        int unclaimed = survivor.entries();
+        applied(foreignKey, deposit);
+        SimulatedShard.Copy rival = loser.copy(loser.entries());
+        loser.loseAllBut(surviving);
+        if (isSearchedAfterTheUpgrade) upgrade();
+        survivor.loseAllBut(unclaimed);
+        tend(List.of(janitors().get(SURVIVOR)));
+        upgrade();
+        if (isSearchedAfterTheUpgrade) {
+            assertDeclined(rival, "lacks an earlier forced quorum");
+        } else {
+            rival.takeOver();
+            loser.force();
+            mend();
+        }
+        applied(foreignKey, deposit);
+        assertThat(balance(shop)).isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOpeningThatAnOlderReleaseLostIsPaidThoughItsNewHomeLosesThatMending(boolean isMendedAfterTheUpgrade) {
+        open(RuleVersion.V0_5);
+        world.await(gateway.createAccount(bob));
+        move(SlotMap.slotOf(bob.id()), THIRD);
+        applied("{" + ann + "}gift", new Order.Transfer(ann, bob.id(), 7, USD, Metadata.NONE));
+        mend();
+        loser.loseAllBut(surviving);
+        if (isMendedAfterTheUpgrade) upgrade();
+        int unmended = third.entries();
+        mend();
+        upgrade();
+        third.loseAllBut(unmended);
+        mend();
+        assertThat(world.await(gateway.createAccount(bob))).isEqualTo(new Outcome.Applied<>(bob, false));
+        assertThat(balance(bob.id())).isEqualTo(57);
+    }
+
+    /** Release 0.4.0 repeated the move and looked for no opening, so the operator paid it by a transfer. */
+    @Test
+    void anOpeningThatWasMadeGoodIsNotPaidAgainAfterALaterLoss() {
+        open(RuleVersion.V0_4);
+        world.await(gateway.createAccount(bob));
+        move(SlotMap.slotOf(bob.id()), THIRD);
+        Move lost = loser.shard().milestones().moves().steps().getFirst().move();
+        loser.loseAllBut(surviving);
+        Doubt doubt = Objects.requireNonNull(((Reply.Doubting) world.ask(LOSER, new Query.Doubts())).doubt());
+        world.send(LOSER, new Command.ResumeMove(lost, Reply.MoveHistory.Stage.RECEIVED),
+                new Command.Reclaim(doubt, List.of(), true), new Command.EndMove(lost), Mended.set(Register.UNSET, 1));
+        applied(key, new Order.Transfer("funding:USD", bob.id(), 50, USD, Metadata.NONE));
+        mend();
+        third.loseAllBut(third.entries());
+        mend();
+        assertThat(world.await(gateway.createAccount(bob))).isEqualTo(new Outcome.Applied<>(bob, true));
+    }
+
+    @Test
+    void aHomeThatAnUnfinishedMoveOfTheFirstReleasesLeftBehindIsGivenUp() {
+        open(RuleVersion.V0_3);
+        int slot = SlotMap.slotOf(shop);
+        OldMover.move(world, slot, slot + 1, SURVIVOR);
+        survivor.goBackTo(survivor.entries() - 1);
+        upgrade();
+        loser.loseAllBut(surviving);
+        mend();
+        applied(key, payment);
+        assertThat(balance(shop)).isEqualTo(100);
+    }
+
+    /** Their old claims fill several pages. */
+    @Test
+    void slotsThatComeBackKeepEveryKey() {
+        open(RuleVersion.LATEST);
+        Order topUp = new Order.Transfer("funding:USD", ann, 1, USD, Metadata.NONE);
+        List<String> keys = IntStream.range(0, 2500).mapToObj(i -> "{" + shop + "}" + i).toList();
+        keys.forEach(each -> applied(each, topUp));
+        move(SlotMap.slotOf(shop), THIRD);
+        move(SlotMap.slotOf(shop), LOSER);
+        assertThat(loser.commands().filter(Command.Expect.class::isInstance)).hasSize(3);
+        keys.forEach(each -> applied(each, topUp));
+        assertThat(balance(ann)).isEqualTo(FUNDS + keys.size());
+    }
+}
