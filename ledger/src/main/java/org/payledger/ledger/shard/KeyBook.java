@@ -121,6 +121,11 @@ final class KeyBook {
         adopt(REBUILT, new Claim(REBUILT.digest(), territory.shard, header.clock));
     }
 
+    /** From cluster version 6, whether a key may have expired between two of its claims. */
+    boolean areOfTwoUses(Claim one, Claim other) {
+        return header.follows(RuleVersion.V0_6) && Math.abs(one.time() - other.time()) > rules.keyLifeMicros();
+    }
+
     /** Whether the search for a doubt's claims has already brought that of the key's next use. The shard made none so late. */
     boolean hasNextUse(Doubt doubt, KeyHash key, Claim claim) {
         Claim known = header.follows(RuleVersion.V0_6) ? stored(RowKeys.key(key)) : null;

@@ -34,7 +34,7 @@ final class KeyUses {
      * Where a key's uses are looked for. It never changes, so any thread may use it.
      *
      * @param periods those that have rows, in the order of their first. A row names its period by the index here
-     * @param backfilled when a use of an old period was last added, from version 6; otherwise 0
+     * @param backfilled when a backfill or a mending last showed an ended use, from version 6; otherwise 0
      */
     record Past(LedgerRules rules, List<Long> periods, long backfilled) {
         /** @param claim the key's present one */
@@ -111,11 +111,14 @@ final class KeyUses {
             }
             latest = past.periods.indexOf(period);
         }
-        if (period < 0 && past.backfilled < header.clock && header.follows(RuleVersion.V0_6)) {
-            save(past.periods, header.clock);
-        }
+        if (period < 0) outdateFindings();
         write(rowWriter.clear(), latest, slot, keyHigh);
         rows.putEncoded(row);
+    }
+
+    /** Says that some key has an ended use which {@link EarlierUses} may have missed. */
+    void outdateFindings() {
+        if (past.backfilled < header.clock && header.follows(RuleVersion.V0_6)) save(past.periods, header.clock);
     }
 
     Past past() {

@@ -13,6 +13,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Consignment;
+import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.Handover;
 import org.payledger.ledger.protocol.Home;
@@ -170,15 +171,24 @@ final class Moves {
     }
 
     /** Takes a claim that a forced quorum lost. If its slot is leaving, it goes too. */
-    boolean reclaim(KeyHash key, Claim claim) {
+    boolean reclaim(Doubt doubt, KeyHash key, Claim claim) {
+        if (key.slot() != KeyHash.UNKNOWN_SLOT) reclaimUse(key, claim);
+        if (keys.hasNextUse(doubt, key, claim)) return true;
         if (key.slot() == KeyHash.UNKNOWN_SLOT) {
             keys.adoptRebuilt(key, claim);
             return true;
         }
-        if (keys.claim(RowKeys.key(key)) == null) used(key.slot(), key.digest().high(), claim.time());
         boolean taken = keys.adoptExecuted(key, claim);
         if (header.follows(RuleVersion.V0_4)) claimed(key, claim);
         return taken;
+    }
+
+    /** A copy that has lost the order to forget a key still has the claim of its earlier use. */
+    private void reclaimUse(KeyHash key, Claim claim) {
+        Claim known = keys.claim(RowKeys.key(key));
+        boolean isAnotherUse = known != null && keys.areOfTwoUses(known, claim);
+        if (known == null || isAnotherUse) used(key.slot(), key.digest().high(), claim.time());
+        if (isAnotherUse) uses.outdateFindings();
     }
 
     void noteCopying(Move move) {

@@ -459,7 +459,7 @@ public final class Shard {
             case Command.CloseAnomaly(Digest digest, String note) -> anomalies.close(digest, note);
             case Command.SetRegister set -> lost.setRegister(set);
             case Command.Reclaim reclaim -> lost.reclaim(reclaim,
-                    (key, claim) -> keys.hasNextUse(reclaim.doubt(), key, claim) || moves.reclaim(key, claim));
+                    (key, claim) -> moves.reclaim(reclaim.doubt(), key, claim));
             case Command.Fence(Doubt doubt) -> {
                 backfill.allowFor(doubt);
                 yield fences.putUp(doubt);

@@ -12,6 +12,8 @@ import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.gateway.Delivery;
+import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
@@ -29,6 +31,7 @@ import org.payledger.ledger.store.Table;
 /** A key lasts until every shard has run for 32 days since. Its claim is on shard 0, and its result on shard 1. */
 final class SharedHorizonTest extends ForcedLedger {
     private static final long DAY = 86_400 * SECOND;
+    private static final Fact REFUND = new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 40);
 
     @ParameterizedTest
     @ValueSource(ints = {LOSER, SURVIVOR, THIRD})
@@ -132,7 +135,25 @@ final class SharedHorizonTest extends ForcedLedger {
         TransactionId paid = applied(key, second);
         loser.loseAllBut(surviving);
         mend();
+        assertThat(world.await(gateway.notifyByKey(key, REFUND))).isEqualTo(Delivery.UNKNOWN_PAYMENT);
         assertLasts(paid, 32);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyThatMissedAKeysExpiryGivesNoRefundToItsNextPayment(boolean aNoticeNamedTheFirst) {
+        open(RuleVersion.LATEST);
+        world.age(40 * DAY);
+        applied(key, payment);
+        if (aNoticeNamedTheFirst) world.await(gateway.notifyByKey(key, Fact.SUCCEEDED));
+        world.age(32 * DAY - 30 * SECOND);
+        surviving = loser.entries();
+        world.age(60 * SECOND);
+        applied(key, payment);
+        loser.loseAllBut(surviving);
+        mend();
+        assertThat(world.await(gateway.notifyByKey(key, REFUND))).isEqualTo(Delivery.UNKNOWN_PAYMENT);
+        assertThat(balance(shop)).isEqualTo(200);
     }
 
     @Test
