@@ -29,12 +29,12 @@ final class OtherBodyTailTest extends ForcedLedger {
         TransactionId acknowledged = applied(key("first"), deposit);
         surviving = loser.entries();
         applied(key, deposit);
-        Runnable returnToTheDeposedLeader = loser.keepRival();
+        SimulatedShard.Copy deposed = loser.copy(loser.entries());
         loser.goBackTo(surviving);
         int beforeThePayment = world.shards.get(SURVIVOR).entries();
         TransactionId paid = applied(key, payment);
 
-        returnToTheDeposedLeader.run();
+        deposed.takeOver();
         assertThat(world.order(switch (answers) {
             case THROUGH_ITS_LEADER -> Map.of(LOSER, known);
             case THROUGH_A_COPY -> Map.of(LOSER, known, SURVIVOR, world.shards.get(SURVIVOR).entries());
