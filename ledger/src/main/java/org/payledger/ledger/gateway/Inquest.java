@@ -93,7 +93,8 @@ public final class Inquest {
     }
 
     private static Candidacy candidacy(Tail tail, @Nullable Milestones kept, List<Long> accepted) {
-        return new Candidacy(tail.order(), tail.deeds(), tail.lapses(), tail.milestones().getLast(), kept, accepted);
+        return new Candidacy(tail.order(), tail.deeds(), tail.lapses(), tail.rows(), tail.milestones().getLast(), kept,
+                accepted);
     }
 
     private final class Hearing {

@@ -1,6 +1,5 @@
 package org.payledger.ledger.gateway;
 
-import org.jspecify.annotations.Nullable;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Handover;

@@ -40,7 +40,9 @@ final class LostOpenings {
         return lostTime.exists()
                 .thenCompose(applies -> applies ? lostTime.start() : completedFuture(Long.MAX_VALUE))
                 .thenAccept(start -> after = start).thenCompose(_ -> calls.hasVersion6(shard))
-                .thenCompose(has -> has ? Survey.take(calls, shard).thenAccept(this::repeatChecksOf) : CompletableFuture.allOf());
+                .thenCompose(has -> has
+                        ? Survey.take(calls, shard).thenAccept(this::repeatChecksOf)
+                        : CompletableFuture.allOf());
     }
 
     /**

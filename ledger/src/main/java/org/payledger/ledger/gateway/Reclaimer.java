@@ -1,6 +1,5 @@
 package org.payledger.ledger.gateway;
 
-import org.payledger.ledger.model.Anomaly;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -13,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Forcing;
@@ -141,7 +141,7 @@ final class Reclaimer {
             return calls.doubts(shard).thenCompose(now -> !Objects.equals(now.password(), scope.password)
                     ? completedFuture(Reply.LATER)
                     : calls.write(shard, new Command.Flag(Anomaly.Kind.STRANDED_SLOTS, "the slots of shard " + shard,
-                    "a forced quorum lost " + missing + "; restore a backup")))
+                            "a forced quorum lost " + missing + "; restore a backup")))
                     .thenCompose(_ -> failedFuture(Unavailable.whileMending(shard)));
         }
 

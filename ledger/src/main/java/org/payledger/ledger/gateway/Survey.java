@@ -35,7 +35,8 @@ record Survey(List<Milestones> answers) {
 
     /** The earliest of the shards' {@link Milestones.Older#oldLossMicros}. */
     long oldLossMicros() {
-        return answers.stream().flatMap(answer -> Stream.ofNullable(answer.older().oldLossMicros())).reduce(Long.MAX_VALUE, Math::min);
+        return answers.stream().flatMap(answer -> Stream.ofNullable(answer.older().oldLossMicros()))
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     private CompletableFuture<Survey> extendTo(int shards, Calls calls) {

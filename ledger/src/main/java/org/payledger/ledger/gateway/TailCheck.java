@@ -11,22 +11,27 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.protocol.Candidacy;
 import org.payledger.ledger.protocol.Deed;
+import org.payledger.ledger.protocol.Milestones;
+import org.payledger.ledger.protocol.NewRow;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Tail;
 
 /**
  * Finds where a copy's {@link Tail} must be cut. If the lost replicas went on without an entry, its keys may have been decided
- * elsewhere. A tail may also have been acknowledged, so it is cut only on proof that one of its {@link Deed}s was never committed.
+ * elsewhere. A tail may also have been acknowledged, so it is cut only on proof that one of its {@link Deed}s or {@link NewRow}s was never committed.
  * Then nothing after that was either.
  */
 final class TailCheck {
     /** Who answers for a shard: the copy with this order, or with 0 its leader. */
     private record Speaker(int shard, long order) {}
+
+    private static final int ROWS_PER_QUERY = 500;
 
     private final Calls calls;
     private final long keyLifeMicros;
@@ -46,12 +51,14 @@ final class TailCheck {
     /** How many of the entries may be committed. The leaders must have put up their fences. The count never rises. */
     CompletableFuture<Integer> countKept(List<Integer> led, Collection<Candidacy> copies, Verdict.Obey verdict) {
         copies.forEach(this::compare);
+        copies.forEach(this::compareRows);
         List<Speaker> unasked = Stream
                 .concat(led.stream().map(shard -> new Speaker(shard, 0)),
                         copies.stream().map(copy -> new Speaker(copy.shard(), copy.order())))
                 .filter(speaker -> !asked.contains(speaker)).toList();
         return Futures.all(unasked, speaker -> askForClaims(speaker.shard, verdict)
-                .thenCompose(_ -> searchResults(speaker)).thenRun(() -> asked.add(speaker))).thenApply(_ -> kept);
+                .thenCompose(_ -> askForRows(speaker.shard)).thenCompose(_ -> searchResults(speaker))
+                .thenRun(() -> asked.add(speaker))).thenApply(_ -> kept);
     }
 
     /** Of two tails that decide one key, both copies cut the same. */
@@ -89,6 +96,38 @@ final class TailCheck {
                 }));
     }
 
+    /** An account that was opened twice, and differently, would add up amounts of two currencies. */
+    private CompletableFuture<?> askForRows(int shard) {
+        return Futures.all(tail.rows().stream().gather(Gatherers.windowFixed(ROWS_PER_QUERY)).toList(),
+                rows -> calls.read(shard, new Query.RivalRows(rows)).thenAccept(reply -> {
+                    Set<String> rivalled = new HashSet<>(((Reply.Names) reply).names());
+                    rows.stream().filter(row -> rivalled.contains(row.account())).forEach(this::cutBefore);
+                }));
+    }
+
+    private void compareRows(Candidacy other) {
+        Map<String, List<NewRow>> theirs = other.rows().stream().collect(Collectors.groupingBy(NewRow::account));
+        Milestones own = tail.milestones().getLast();
+        for (NewRow row : tail.rows()) {
+            for (NewRow rival : theirs.getOrDefault(row.account(), List.of())) {
+                if (row.differsFrom(rival.kind(), rival.currency()) && !prevails(row, own, rival, other.whole())) {
+                    cutBefore(row);
+                }
+            }
+        }
+    }
+
+    /** A part shows that its account's opening was committed. Only a forced quorum that it has missed can have lost that. */
+    private static boolean prevails(NewRow row, Milestones its, NewRow rival, Milestones theirs) {
+        if (row.isHome() == rival.isHome()) return its.forcings().size() > theirs.forcings().size();
+        return row.isHome() ? !knowsForcingsOf(theirs, its) : knowsForcingsOf(its, theirs);
+    }
+
+    private static boolean knowsForcingsOf(Milestones part, Milestones home) {
+        return home.forcings().stream().filter(forcing -> forcing.shard() == home.shard() && !forcing.isOrder())
+                .allMatch(part.forcings()::contains);
+    }
+
     /** Results are filed by the time of their claims, so it goes through all since the tail began. */
     private CompletableFuture<Boolean> searchResults(Speaker speaker) {
         List<Deed> deeds = keptDeeds();
@@ -105,6 +144,10 @@ final class TailCheck {
 
     private List<Deed> keptDeeds() {
         return tail.deeds().stream().filter(deed -> deed.entry() < kept).toList();
+    }
+
+    private void cutBefore(NewRow row) {
+        kept = Math.min(kept, row.entry());
     }
 
     private void cutBefore(Deed deed) {

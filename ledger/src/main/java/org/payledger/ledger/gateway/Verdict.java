@@ -32,7 +32,8 @@ public sealed interface Verdict {
         public Command.Forced recordOf(int shard) {
             Milestones own = answers.get(shard);
             boolean mayHaveHadARival = !own.older().areAllHeld()
-                    && answers.stream().anyMatch(other -> other.shard() != shard && other.older().oldLossMicros() != null);
+                    && answers.stream()
+                            .anyMatch(other -> other.shard() != shard && other.older().oldLossMicros() != null);
             return new Command.Forced(Survey.forcingsIn(answers), mayHaveHadARival
                     ? new Recovery(Duty.OLD_MENDING, true, own.recovery().soundMicros())
                     : own.recovery());

@@ -19,7 +19,7 @@ public sealed interface Query {
     /** Whether the reply can be long, so that the query should have a frame to itself. */
     default boolean bulky() {
         return switch (this) {
-            case Homes _,Entries _,Records _,Anomalies _,ParkedNotices _,Referrals _,Claims _,Packed _,FormerHomes _,ImpliedClaims _,MilestonesOf _,RivalResults _,NextToDiscard _ ->
+            case Homes _,Entries _,Records _,Anomalies _,ParkedNotices _,Referrals _,Claims _,Packed _,FormerHomes _,ImpliedClaims _,MilestonesOf _,RivalResults _,NextToDiscard _,RivalRows _ ->
                 true;
             default -> false;
         };
@@ -204,6 +204,11 @@ public sealed interface Query {
     @Tag(182)
     @Since(6)
     record NextToDiscard(Move move) implements Query {}
+
+    /** The {@link Reply.Names} of those accounts that this shard has in another kind or currency. */
+    @Tag(183)
+    @Since(6)
+    record RivalRows(List<NewRow> rows) implements Query {}
 
     /** Whether this shard may have lost claims. */
     @Tag(90)

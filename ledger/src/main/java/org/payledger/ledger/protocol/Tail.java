@@ -10,7 +10,8 @@ import org.payledger.ledger.model.KeyHash;
  * @param after the shard's time before them
  * @param milestones the copy's, if it keeps none of the entries, one of them, and so on
  */
-public record Tail(long order, long after, List<Deed> deeds, List<Lapse> lapses, List<Milestones> milestones) {
+public record Tail(long order, long after, List<Deed> deeds, List<Lapse> lapses, List<NewRow> rows,
+        List<Milestones> milestones) {
     /** A claim that an entry asks to replace, since its executor had answered that it would give it no result. */
     public record Lapse(KeyHash key, long time) {}
 

@@ -29,6 +29,15 @@ import org.payledger.ledger.store.Table;
  * again after {@link #save} or {@link #forget}, so no caller may hold one across those.
  */
 final class AccountBook {
+    /** Hears of each new home and part. */
+    interface Watcher {
+        void created(String id, AccountKind kind, String currency, boolean isHome);
+    }
+
+    /** Only a {@link TailRehearsal} sets one. */
+    @Nullable
+    Watcher watcher;
+
     /**
      * This many stay in the processor's nearest caches, with the store's copies. It decides which rows are written, and so
      * a shard's digest: it may change only with the {@link RuleVersion}.
@@ -107,6 +116,7 @@ final class AccountBook {
     }
 
     Account create(String id, AccountKind kind, String currency, AccountRow.Role role) {
+        if (watcher != null) watcher.created(id, kind, currency, role instanceof AccountRow.AtHome);
         byte[] text = id.getBytes(StandardCharsets.UTF_8);
         Account account = spare(text, 0, text.length);
         account.open(kind, currency, role);

@@ -1,9 +1,9 @@
 package org.payledger.ledger.shard;
 
-import java.util.stream.Stream;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.Hashes;

@@ -9,10 +9,11 @@ import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Deed;
+import org.payledger.ledger.protocol.NewRow;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Tail;
-/** Searches a shard's results for the keys that another shard's {@link Tail} decides too. */
+/** Searches a shard for the keys and accounts that another shard's {@link Tail} decides too. */
 final class RivalResults {
     /** Only their keys are looked at, and each page's query carries all the deeds. */
     private static final int RESULTS_PER_PAGE = 20_000;
@@ -42,6 +43,13 @@ final class RivalResults {
                     .forEach(deed -> meet.accept(deed, ImpliedClaims.claimTimeOf(row.key())));
         }
         return new Reply.Rivalled(rivalled, page.next());
+    }
+
+    static Reply accounts(AccountBook book, Query.RivalRows query) {
+        return new Reply.Names(query.rows().stream().filter(row -> {
+            Account own = book.find(row.account());
+            return own != null && row.differsFrom(own.kind, own.currency);
+        }).map(NewRow::account).toList(), RowKeys.FIRST);
     }
 
     /** The time of the claim that the shard has for a key, if it has that claim's result too, and otherwise 0. */

@@ -50,7 +50,7 @@ public final class Shard {
     final Territory territory;
     final Journal journal;
     private final Recount recount;
-    private final AccountBook book;
+    final AccountBook book;
     private final Postings postings;
     private final Spans spans;
     private final Mending mending;
@@ -540,6 +540,7 @@ public final class Shard {
             case Query.Doubts _ -> lost.doubts();
             case Query.ImpliedClaims search -> implied.page(search);
             case Query.RivalResults search -> RivalResults.page(keys, keyLifeMicros, search);
+            case Query.RivalRows search -> RivalResults.accounts(book, search);
             case Query.Ties(int other, byte[] cursor) -> mending.ties(other, cursor);
         };
     }

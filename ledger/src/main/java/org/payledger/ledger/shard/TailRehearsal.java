@@ -1,6 +1,5 @@
 package org.payledger.ledger.shard;
 
-import org.payledger.ledger.protocol.Claim;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,10 +8,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Deed;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Milestones;
+import org.payledger.ledger.protocol.NewRow;
 import org.payledger.ledger.protocol.Tail;
 import org.payledger.ledger.store.StoreReader;
 /** Tries a shard's next log entries on a copy of it, to find what a forced quorum would commit. */
@@ -26,6 +27,7 @@ public final class TailRehearsal {
     private final Shard copy;
     private final Set<Deed> deeds = new LinkedHashSet<>();
     private final List<Tail.Lapse> lapses = new ArrayList<>();
+    private final List<NewRow> rows = new ArrayList<>();
     private int lastForcing;
 
     private TailRehearsal(Shard copy) {
@@ -56,7 +58,8 @@ public final class TailRehearsal {
             if (!copy.rulesFor(RuleVersion.V0_5).atLeast(RuleVersion.V0_6)) unupgraded = copy.milestones();
             milestones.add(copy.milestonesAsCopy(committed, unupgraded, orders));
         }
-        return new Tail(orders.getLast(), after, deeds.stream().map(this::withForcing).toList(), lapses, milestones);
+        return new Tail(orders.getLast(), after, deeds.stream().map(this::withForcing).toList(), lapses,
+                rows.stream().filter(row -> row.entry() < milestones.size() - 1).toList(), milestones);
     }
 
     private Deed withForcing(Deed deed) {
@@ -67,6 +70,7 @@ public final class TailRehearsal {
     private boolean apply(int number, Entry entry) {
         long before = copy.clock();
         List<Attempt> undecided = attemptsOf(entry).stream().filter(attempt -> decidedClaim(attempt) == 0).toList();
+        copy.book.watcher = (id, kind, currency, isHome) -> rows.add(new NewRow(number, id, kind, currency, isHome));
         int forcedQuorums = copy.forcedQuorums();
         entry.begin.accept(copy);
         if (copy.forcedQuorums() > forcedQuorums) lastForcing = number;
@@ -75,7 +79,8 @@ public final class TailRehearsal {
         List<Deed> made = new ArrayList<>();
         for (Attempt attempt : undecided) {
             long time = decidedClaim(attempt);
-            if (time != 0) made.add(new Deed(number, attempt.key, time, attempt.claimTime == 0 && time > before, false));
+            if (time != 0)
+                made.add(new Deed(number, attempt.key, time, attempt.claimTime == 0 && time > before, false));
         }
         if (made.stream().anyMatch(this::lacksItsClaim)) return false;
         deeds.addAll(made);

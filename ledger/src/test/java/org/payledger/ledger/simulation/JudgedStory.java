@@ -1,15 +1,16 @@
 package org.payledger.ledger.simulation;
 
-import java.util.TreeSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
@@ -23,6 +24,8 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Link;
+import org.payledger.ledger.protocol.NewRow;
+import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.RuleVersion;
 
@@ -218,7 +221,21 @@ final class JudgedStory extends LossStory {
         if (latecomers.isEmpty() || random.nextBoolean()) {
             latecomers.add(new AccountDefinition("late-" + random.nextInt(), AccountKind.CUSTOMER, USD, 40, 30));
         }
-        return latecomers.getLast();
+        return random.nextInt(3) == 0 ? asMerchant(latecomers.getLast()) : latecomers.getLast();
+    }
+
+    private static AccountDefinition asMerchant(AccountDefinition late) {
+        return new AccountDefinition(late.id(), AccountKind.MERCHANT, USD, late.openingBalance(), 0);
+    }
+
+    /** Exactly one of its two definitions stands, on every shard. */
+    private void checkLatecomer(AccountDefinition late) {
+        List<AccountDefinition> standing = Stream.of(late, asMerchant(late))
+                .filter(each -> world.await(gateway.createAccount(each)) instanceof Outcome.Applied).toList();
+        assertThat(standing).hasSize(1);
+        var asked = new Query.RivalRows(List.of(new NewRow(0, late.id(), standing.getFirst().kind(), USD, true)));
+        IntStream.range(0, shards)
+                .forEach(shard -> assertThat(((Reply.Names) world.ask(shard, asked)).names()).isEmpty());
     }
 
     /** Several debits, refunds, and any order from a node with an old map need spending rights away from home. */
@@ -325,8 +342,7 @@ final class JudgedStory extends LossStory {
         sweepUntil(this::isSettled);
         if (random.nextBoolean()) node.knownMap = world.map;
         openAccounts();
-        latecomers.forEach(
-                late -> assertThat(world.await(gateway.createAccount(late))).isInstanceOf(Outcome.Applied.class));
+        latecomers.forEach(this::checkLatecomer);
         checkKeys();
         sweep(2);
         checkRights();

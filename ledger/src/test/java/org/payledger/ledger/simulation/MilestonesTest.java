@@ -1,27 +1,30 @@
 package org.payledger.ledger.simulation;
 
-import org.payledger.ledger.protocol.Mended;
-import org.payledger.ledger.protocol.Query;
-import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.protocol.Doubt;
-import org.payledger.ledger.protocol.Move;
-import org.payledger.ledger.model.Register;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Forcing;
+import org.payledger.ledger.protocol.Mended;
+import org.payledger.ledger.protocol.Move;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.RuleVersion;
 
 /** Rare orders of events around a judged order, which the random stories need many seeds for, or are too small for. */
@@ -69,6 +72,47 @@ final class MilestonesTest extends ForcedLedger {
         mend();
         applied(tagged, deposit);
         assertThat(balance(shop)).isEqualTo(10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"EUR,false", "EUR,true", "USD,false"})
+    void aDeposedLeadersOpeningIsCutIfTheOthersOpenedTheAccountDifferently(String currency, boolean isPaidInATail) {
+        open(RuleVersion.LATEST);
+        world.await(gateway.createAccount(new AccountDefinition(bob.id(), AccountKind.MERCHANT, currency, 1000, 0)));
+        SimulatedShard.Copy deposed = loser.copy(loser.entries());
+        loser.goBackTo(surviving);
+        int unpaid = survivor.entries();
+        openAndPayBob();
+        deposed.takeOver();
+        assertThat(world.order(isPaidInATail ? Map.of(LOSER, surviving, SURVIVOR, unpaid) : Map.of(LOSER, surviving)))
+                .isEmpty();
+        mend();
+        assertThat(world.await(gateway.createAccount(bob))).isEqualTo(new Outcome.Applied<>(bob, false));
+        assertThat(balance(bob.id())).isEqualTo(57);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeposedLeadersCreditIsCutIfItsAccountWasLostAndOpenedDifferently(boolean isOpenedInATail) {
+        open(RuleVersion.LATEST);
+        int unpaid = survivor.entries();
+        openAndPayBob();
+        SimulatedShard.Copy deposed = survivor.copy(survivor.entries());
+        survivor.goBackTo(unpaid);
+        loser.loseAllBut(surviving);
+        mend();
+        int unopened = loser.entries();
+        world.await(gateway.createAccount(new AccountDefinition(bob.id(), AccountKind.CUSTOMER, "EUR", 1000, 0)));
+        deposed.takeOver();
+        assertThat(world.order(isOpenedInATail ? Map.of(LOSER, unopened, SURVIVOR, unpaid) : Map.of(SURVIVOR, unpaid)))
+                .isEmpty();
+        mend();
+        assertThat(balance(bob.id())).isEqualTo(1000);
+    }
+
+    private void openAndPayBob() {
+        world.await(gateway.createAccount(bob));
+        applied("{" + ann + "}gift", new Order.Transfer(ann, bob.id(), 7, USD, Metadata.NONE));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package org.payledger.ledger.simulation;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.simulation.SimulatedShard.Copy;
 
@@ -71,7 +71,8 @@ final class Survivors {
             refusal = order(candidates, meanwhile);
         }
         losses++;
-        IntStream.range(0, world.shards.size()).forEach(shard -> entriesAfterLastLoss.put(shard, world.shards.get(shard).entries()));
+        IntStream.range(0, world.shards.size())
+                .forEach(shard -> entriesAfterLastLoss.put(shard, world.shards.get(shard).entries()));
     }
 
     private List<Candidate> stop(int number) {
@@ -95,7 +96,8 @@ final class Survivors {
             int known = Math.max(stray.equals(copies.getLast()) ? unnamed : shard.restoredEntries(),
                     stray.copy.committed - random.nextInt(12));
             boolean mayRememberTooMuch = stray.copy.hasLoggedAlone()
-&& (stray.copy.endsBeforeVersion6() || stray.losses < losses || stray.copy.committed < entriesAfterLastLoss.getOrDefault(number, 0));
+                    && (stray.copy.endsBeforeVersion6() || stray.losses < losses
+                            || stray.copy.committed < entriesAfterLastLoss.getOrDefault(number, 0));
             candidates.add(new Candidate(stray.copy, known,
                     known >= unnamed && !mayRememberTooMuch && stray.copy.lacksNoMilestone()));
         }
@@ -111,7 +113,8 @@ final class Survivors {
         Copy copy = shard.copy(entries);
         if (entries < shard.entries() && random.nextBoolean()) {
             long date = shard.log.get(entries).clock() + clockError.getAsLong();
-            (random.nextBoolean() ? shard.onTheirWayAfter(entries) : shard.framesOf(entries, 12)).filter(_ -> random.nextInt(4) > 0)
+            (random.nextBoolean() ? shard.onTheirWayAfter(entries) : shard.framesOf(entries, 12))
+                    .filter(_ -> random.nextInt(4) > 0)
                     .gather(Gatherers.windowFixed(random.nextInt(1, 6))).forEach(frames -> copy.logAlone(frames, date));
             copy.logAlone(List.of(), date);
         }
