@@ -147,8 +147,12 @@ final class ForcedTailTest extends ForcedLedger {
         SlotMap before = world.map;
         move(isTheKey ? slot() : SlotMap.slotOf(shop), THIRD);
         world.await(world.newGateway().submit(key, deposit));
+        SimulatedShard.Copy whole = loser.copy(loser.entries());
         logOnDeposedLeader(before);
         assertDeclinedForAHandover(surviving);
+        forceInstead(whole);
+        applied(key, deposit);
+        assertThat(balance(shop)).isEqualTo(10);
     }
 
     @Test
@@ -162,8 +166,11 @@ final class ForcedTailTest extends ForcedLedger {
         move(SlotMap.slotOf(shop), THIRD);
         world.await(world.newGateway().submit(key, deposit));
         letKeysExpire();
+        SimulatedShard.Copy whole = loser.copy(loser.entries());
         deposed.takeOver();
         assertDeclinedForAHandover(surviving);
+        forceInstead(whole);
+        assertThat(balance(shop)).isEqualTo(10);
     }
 
     @Test
@@ -247,6 +254,11 @@ final class ForcedTailTest extends ForcedLedger {
         world.follow(RuleVersion.LATEST);
         mend();
         mend();
+    }
+
+    private void forceInstead(SimulatedShard.Copy later) {
+        later.takeOver();
+        force(Map.of(LOSER, later.committed));
     }
 
     private void assertTailKept(TransactionId paid) {

@@ -1,5 +1,6 @@
 package org.payledger.tools.simulation;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -25,6 +26,8 @@ import org.payledger.tools.chaos.load.Recorder;
 final class Callers implements Caller {
     private static final Reply REFUSED = Reply.none("the connection was refused");
     private static final Reply TIMED_OUT = Reply.none("timed out");
+    /** They take a few seconds. */
+    private static final int ATTEMPTS_BEFORE_VOID = 16;
 
     private final class Call {
         final Operation operation;
@@ -78,7 +81,7 @@ final class Callers implements Caller {
                 return;
             }
             if (reply.unknown() && !call.single) {
-                voidIfInDoubt(call.operation, reply, call.attempts);
+                voidIfInDoubt(call, reply);
                 long ceilingMillis = Math.min(1000, 20L << Math.min(call.attempts, 10));
                 scheduler.after(Duration.ofMillis(random.nextLong(ceilingMillis)), () -> attempt(List.of(call)));
                 return;
@@ -174,5 +177,12 @@ final class Callers implements Caller {
     /** Now and then a request is held up for so long that its retries overtake it. */
     private long travelNanos() {
         return 1 + random.nextLong(random.nextInt(200) == 0 ? 1_000_000_000 : 300_000);
+    }
+
+    /** Does as the manual says once a capture has long been told that its hold may be past its time. */
+    private void voidIfInDoubt(Call call, Reply reply) {
+        if (call.attempts >= ATTEMPTS_BEFORE_VOID && call.operation instanceof Operation.Capture capture
+                && new String(reply.body(), StandardCharsets.UTF_8).contains("the hold's expiry time"))
+            send(new Operation.VoidHold("void-" + capture.key(), capture.hold()));
     }
 }

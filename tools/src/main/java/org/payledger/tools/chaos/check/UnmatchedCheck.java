@@ -14,6 +14,7 @@ import org.payledger.tools.chaos.check.Listed.Matter;
 import org.payledger.tools.chaos.check.Outcomes.Outcome;
 import org.payledger.tools.chaos.check.Payments.Known;
 import org.payledger.tools.chaos.history.Exchange;
+import org.payledger.tools.chaos.history.Fact;
 import org.payledger.tools.chaos.history.History;
 import org.payledger.tools.chaos.history.Listing;
 import org.payledger.tools.chaos.history.Operation;
@@ -27,9 +28,10 @@ record UnmatchedCheck(History history, Listing.Exceptions listing, Listed listed
     void run(Journal journal) {
         datedFacts(journal);
         Set<ListedException> explained = new HashSet<>();
+        Map<String, Long> captured = fullCaptures();
         for (Exchange exchange : history.exchanges()) {
             if (!(exchange.operation() instanceof Notify notify)) continue;
-            explained.addAll(underItsCharge(exchange, notify));
+            explained.addAll(underItsCharge(exchange, notify, captured));
             if (exchange.reply().status() == 200) continue;
             String key = notify.paymentKey();
             Known payment = payments.namedBy(notify, exchange.sent());
@@ -50,11 +52,23 @@ record UnmatchedCheck(History history, Listing.Exceptions listing, Listed listed
         }
     }
 
+    /** For each charge, when the ledger first acknowledged that all of it was captured. */
+    private Map<String, Long> fullCaptures() {
+        Map<String, Long> times = new HashMap<>();
+        for (Exchange exchange : history.exchanges()) {
+            if (exchange.operation() instanceof Notify notify && exchange.reply().succeeded()
+                    && notify.fact().equals(Fact.SUCCEEDED)
+                    && notify.channel() instanceof Operation.Channel.Stripe event && event.captured() == event.amount())
+                times.merge(event.charge(), exchange.answered(), Math::min);
+        }
+        return times;
+    }
+
     /**
      * A refund or a dispute is listed for good if its label names another payment. Any is listed while it waits for its charge,
      * and then stays on record only if an operator has closed it.
      */
-    private List<ListedException> underItsCharge(Exchange exchange, Notify notify) {
+    private List<ListedException> underItsCharge(Exchange exchange, Notify notify, Map<String, Long> captured) {
         Operation.Channel channel = notify.channel();
         boolean isAstray = channel instanceof Operation.Channel.Astray;
         if (channel instanceof Operation.Channel.Astray astray) channel = astray.event();
@@ -62,8 +76,10 @@ record UnmatchedCheck(History history, Listing.Exceptions listing, Listed listed
         Matter mislabelled = Matter.about("contradiction", notify.fact());
         findings.expect(EXCEPTIONS, !isAstray || exchange.reply().unknown() || listed.has(event.charge(), mislabelled),
                 () -> "never listed: " + exchange);
+        boolean mayHaveWaited = (notify.fact().refund() != null || notify.fact().dispute() != null)
+                && exchange.sent() <= captured.getOrDefault(event.charge(), Long.MAX_VALUE);
         return listed.about(event.charge()).stream().filter(row -> (isAstray && mislabelled.is(row))
-                || (!row.isOpen() && Matter.about("unmatched", notify.fact()).is(row))).toList();
+                || (mayHaveWaited && !row.isOpen() && Matter.about("unmatched", notify.fact()).is(row))).toList();
     }
 
     /** Once a key has been seen to expire, a fact from well before its key's payment is refused, and one from after it is not. */

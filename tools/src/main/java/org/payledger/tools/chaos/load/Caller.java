@@ -1,6 +1,5 @@
 package org.payledger.tools.chaos.load;
 
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -12,9 +11,6 @@ import org.payledger.tools.chaos.history.Views.Created;
 
 /** A client of a real or a simulated cluster. It records every attempt, and retries until there is a final answer. */
 public interface Caller {
-    /** They take a few seconds. */
-    int ATTEMPTS_BEFORE_VOID = 16;
-
     void send(Operation operation, Consumer<Reply> done);
 
     default void send(Operation operation) {
@@ -43,12 +39,5 @@ public interface Caller {
     /** Takes a step at once, or within a round trip, or well after it. */
     default void soon(RandomGenerator random, Runnable step) {
         later(random.nextInt(new int[]{1, 10, 300}[random.nextInt(3)]), step);
-    }
-
-    /** Does as the manual says once a capture has long been told that its hold may be past its time. */
-    default void voidIfInDoubt(Operation operation, Reply reply, int attempts) {
-        if (attempts >= ATTEMPTS_BEFORE_VOID && operation instanceof Operation.Capture capture
-                && new String(reply.body(), StandardCharsets.UTF_8).contains("the hold's expiry time"))
-            send(new Operation.VoidHold("void-" + capture.key(), capture.hold()));
     }
 }

@@ -175,7 +175,6 @@ final class HttpCaller implements Caller {
                 : reply;
         recorder.exchanges().add(new Exchange(call.operation(), node, call.due(), sent, recorder.now(), kept));
         if (reply.unknown()) {
-            voidIfInDoubt(call.operation(), reply, call.attempt());
             int ceiling = Math.min(MAX_BACKOFF_MILLIS, 10 << Math.min(call.attempt(), 10));
             var retry = new Call(call.operation(), call.due(), call.attempt() + 1, call.done());
             loop().schedule(() -> attempt(retry), random.nextInt(ceiling), MILLISECONDS);

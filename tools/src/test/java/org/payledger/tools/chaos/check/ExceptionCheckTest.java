@@ -10,6 +10,7 @@ import static org.payledger.tools.chaos.check.Story.refused;
 import static org.payledger.tools.chaos.check.Story.shown;
 
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,6 +109,22 @@ final class ExceptionCheckTest {
         breaks(EXCEPTIONS,
                 listing(sent.get(), mislabelled, open("unmatched", "ch", "refund.succeeded re for 100 USD")));
         breaks(Promise.ONCE, listing(sent.get().postFact(refund, "ann 100, shop -90, fees:USD -10"), mislabelled));
+    }
+
+    @Test
+    void aRefundMayHaveWaitedOnlyIfItsChargeWasNotYetKnownToBeCaptured() {
+        Fact refund = Fact.ofRefund("succeeded", "re", 100);
+        var charge = new Operation.Channel.Stripe("ch", 1, 600, 600, 0, "USD");
+        var captured = new Notify("evt1", "pay_1", null, Fact.SUCCEEDED, charge);
+        var refunded = new Notify("evt2", "pay_1", null, refund, charge);
+        ListedException waited = closed(open("unmatched", "ch", "refund.succeeded re for 100 USD"), "seen");
+        BiFunction<Notify, Notify, Story> story = (first, second) -> listing(
+                new Story().ask(first, accepted(200)).ask(second, accepted(200)).postFact(Fact.SUCCEEDED, "ann 0")
+                        .postFact(refund, "ann 100, shop -90, fees:USD -10")
+                        .ask(new CloseException(waited.id(), "seen"), shown(200, waited)),
+                waited);
+        holds(story.apply(refunded, captured));
+        breaks(EXCEPTIONS, story.apply(captured, refunded));
     }
 
     private static Notify success(int dated) {
