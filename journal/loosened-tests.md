@@ -169,3 +169,31 @@ No report that these tests refused now passes. `VerdictsTest` is new, and demand
 | `JudgeTest.aDisputeMayBePreventedInOnePeriodAndReopenedInTheNext` | `undecided` for `missing in report` | The dispute is still open |
 | `JudgeTest`: the three tests that a missing charge, capture or dispute row fails one of its reports | A run over both periods must differ, for the dispute once it has ended | Each report alone is also a right one |
 | `ReconcileTest.aRefundsReturnIsJudgedByNewsFromAfterThePeriodToo` | Exit 3 for the period, and 4 for the run up to the present | The refund may fail once more just after `--to` |
+
+## 0.6.0: the independent check
+
+A reviewer that wrote none of them, a model, read each change to an existing test or checker from 799eb6ad to bb6acbf1. A rule implies each change in the sections above, and their checks of money stand, but for these three.
+
+| Change | What was done |
+|---|---|
+| The callers of `payledger chaos` voided a hold after 16 attempts to capture it. None of its faults may leave a hold in doubt for long, so that could hide a wait | They no longer do. A run with both faults of the clocks, partitions and losses of all power passed |
+| `UnmatchedCheck` accepted a closed `unmatched` for any of Stripe's facts | It accepts one only for a refund or dispute that was sent before a full capture of its charge was acknowledged |
+| Two declined stories of `ForcedTailTest` ended at the refusal | They go on to force the later copy, and check the balance as before |
+
+These had not been recorded. Each stays.
+
+| Change | Why |
+|---|---|
+| The simulations' callers void such a hold in every plan | Ledger time follows some of their jumps. So the seeds cannot show that right clocks delay no hold, which `HoldTimingTest` and `HoldAgesTest` demand |
+| After a loss, a seed waits up to two minutes for the mending, where it ran for 15 s and went on | There may now be several losses, and the end of the mending is demanded |
+| A seed's operator finalizes before it grows, and `Invariants` forgets the states of a lineage that a rival has replaced | No growth comes before finalizing, and the old seeds had no rivals |
+| The model lets a capture be late by a step back of most clocks near a restart | No ledger can see that. Its other allowances for holds and dates fell from an hour, or 30 s, to a second |
+| `TimekeeperTest` lost the case in which the date limits what a peer's stopwatch adds | Monotonic clocks are assumed to keep their rate. A new case has the leader's word take such a jump back |
+| The old stories of `ForcedQuorumTest` and `RivalSurvivorTest` are now `OldOrderSeedsTest` and `OldRivalSurvivorTest`. Some of `MendingTest`, `GuessedTagTest` and `ReturningHomeTest` begin at version 5 | Only an older release obeys those orders. Their chosen seeds and checks of money stay. The kept tails are checked by the new stories |
+| Three expected failures of `RivalSurvivorTest` and one of `MendingTest` demand a refusal. `MendingTest.aRestoredLedgerMovesSlotsAndMendsItsOwnFirstLoss` keeps its move | Those copies lack a milestone. Each then checks its money |
+| `MendingAtVersion4Test`, `AwaitedUpgradeTest`, `GuessedTagTest` and `FinalizationTest` lost their cases that stayed at version 4, and `PausedMoverTest` left that version | Nothing is mended or served there |
+| `RescueKeyTest` and `ForcedQuorumOrdersTest` no longer check a noted revocation or an order's silent nodes | `root` always goes off, and every order finalizes |
+| `ReconcileTest.aDisputeMayComeBackInPart` sends the charge first | A dispute's label no longer names its charge's payment |
+
+Keys now expire only when the shards are told to, so a test that a key lasts might pass for that reason alone. With the gaps left out of a key's age, each test of the ledger's keys that failed in 0.5.0 still fails, or its successor does.
+Only the two of version 4 are gone.
