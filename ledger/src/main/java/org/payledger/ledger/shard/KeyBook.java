@@ -9,6 +9,7 @@ import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.KeyedCommand;
+import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
@@ -76,6 +77,18 @@ final class KeyBook {
                 ? null
                 : stored(RowKeys.key(new KeyHash(KeyHash.UNKNOWN_SLOT, hash.digest())));
         return rebuilt == null ? own : rebuilt;
+    }
+
+    /**
+     * Has a rebuilt claim follow its key's later one, and returns it. Its own result has then been lost, and after the next
+     * search it would hide the later claim.
+     */
+    Parcel.@Nullable OfClaim updateRebuilt(KeyHash key, Claim later) {
+        if (!hasClaimsOfUnknownSlots() || !header.follows(RuleVersion.V0_6)) return null;
+        KeyHash unknown = new KeyHash(KeyHash.UNKNOWN_SLOT, key.digest());
+        if (stored(RowKeys.key(unknown)) == null) return null;
+        adopt(unknown, later);
+        return new Parcel.OfClaim(unknown, later);
     }
 
     private @Nullable Claim stored(byte[] key) {

@@ -146,6 +146,8 @@ final class Moves {
 
     void claimed(KeyHash key, Claim claim) {
         if (isLeaving(key.slot())) keep('c', RowKeys.key(key), new Parcel.OfClaim(key, claim));
+        Parcel.OfClaim rebuilt = keys.updateRebuilt(key, claim);
+        if (rebuilt != null && isLeaving(key.slot())) keep('c', RowKeys.key(rebuilt.key()), rebuilt);
     }
 
     /** Notes that a key which had no claim has got one. If its slot is leaving, that goes too. */
