@@ -53,6 +53,11 @@ public interface Consensus {
         new ReplicaDirectory(directory, group).giveOrder(order);
     }
 
+    /** Whether a node has a log of a group. */
+    static boolean hasLog(Path directory, int group) throws IOException {
+        return new ReplicaDirectory(directory, group).hasLog();
+    }
+
     /** Whether an order lies ready for a node's replica. */
     static boolean hasOrder(Path directory, int group) {
         return new ReplicaDirectory(directory, group).orders().isGiven();

@@ -178,7 +178,7 @@ public final class ReplicaDirectory {
 
     }
 
-    boolean hasLog() throws IOException {
+    public boolean hasLog() throws IOException {
         try {
             return Files.readAttributes(log(), BasicFileAttributes.class).isDirectory();
         } catch (NoSuchFileException _) {

@@ -104,7 +104,7 @@ final class Founding {
 
     private CompletableFuture<Void> found(List<Integer> shards, ClusterMap latest) {
         return CompletableFuture.allOf(toFound(latest).stream().filter(shards::contains)
-                .map(shard -> fate.start(latest, shard).thenCompose(may -> may
+                .map(shard -> fate.start(latest, shard).thenCompose(may -> may && hosts.get(shard) == null
                         ? hosts.found(shard, latest.holdersOf(shard), isFirstTime(shard))
                                 .thenRunAsync(() -> open.accept(shard), node.loop())
                         : DONE))

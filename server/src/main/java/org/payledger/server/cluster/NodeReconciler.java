@@ -54,6 +54,8 @@ public final class NodeReconciler {
     private volatile boolean listening;
     /** Whether the replicas on the disk have been listed. */
     private boolean listed;
+    /** Emptied once their logs have been looked for. */
+    private List<Integer> foundingAtStart;
 
     /** Opens the replicas of the current map before it returns. */
     public NodeReconciler(ClusterContext node, NodeDirectory directory, Hosts hosts, Inquests inquests) {
@@ -65,6 +67,7 @@ public final class NodeReconciler {
         startedNanos = loop.nanoTime();
         founding = new Founding(node, hosts, this::open);
         leftovers = new Leftovers(node, hosts, this::delete);
+        foundingAtStart = node.map().shardsOn(node.self()).stream().filter(node.map()::isFounding).toList();
         openReplicas(node.map());
         sweeping = new Chore(loop, "delete the replicas that have moved", PERIOD, this::sweep);
         following = new Chore(loop, "follow the cluster map", PERIOD, this::follow);
@@ -139,6 +142,7 @@ public final class NodeReconciler {
         ClusterMap map = node.map();
         if (!everCaughtUp && !hosts.all().isEmpty() && isCaughtUp()) everCaughtUp = true;
         founding.prepare();
+        if (!foundingAtStart.isEmpty()) return reopenFounded().whenComplete((_, _) -> foundingAtStart = List.of());
         if (!deleting.isEmpty()) return DONE;
         // The map may have given a shard back while it was being deleted.
         openReplicas(map);
@@ -155,6 +159,16 @@ public final class NodeReconciler {
             shards.forEach(leftovers::hold);
             openLeftovers();
         });
+    }
+
+    /** A founder that has restarted does not wait for shard 0 again, which may be waiting for an order that needs the new shard. */
+    private CompletableFuture<Void> reopenFounded() {
+        return allOf(foundingAtStart.stream()
+                .map(shard -> loop.offload(Workers.BACKGROUND, () -> Consensus.hasLog(directory.consensus(), shard))
+                        .thenAccept(hasLog -> {
+                            if (hasLog && !founding.wasOpened(shard)) open(shard);
+                        }))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     /**
@@ -177,7 +191,7 @@ public final class NodeReconciler {
                 .offload(Workers.BACKGROUND,
                         () -> unopened.stream().filter(shard -> Consensus.hasOrder(directory.consensus(), shard))
                                 .toList())
-                .thenAccept(ordered -> ordered.stream().filter(shard -> hosts.get(shard) == null).forEach(this::open));
+                .thenAccept(ordered -> ordered.forEach(this::open));
     }
 
     /**
@@ -213,7 +227,9 @@ public final class NodeReconciler {
         }
     }
 
+    /** A founding that was under way may find that an order has opened the replica. */
     private void open(int shard) {
+        if (hosts.get(shard) != null) return;
         ClusterMap map = node.map();
         founding.opened(shard);
         leftovers.hold(shard);

@@ -210,6 +210,26 @@ final class ReshapingTest {
         }
     }
 
+    /** Another shard's order may need its answer, while shard 0 waits for that order. */
+    @Test
+    void aNewShardsFoundersReopenTheirLogsWithoutShardZero() {
+        try (var script = new Script(1)) {
+            Cluster cluster = script.cluster;
+            script.addACell();
+            script.awaitWell();
+            script.change(0, map -> map.withShards(2));
+            cluster.demand("every founder's start",
+                    () -> List.of(3, 4, 5).stream().allMatch(id -> cluster.status(id, 1).isPresent()));
+            assertThat(cluster.map().isFounding(1)).isTrue();
+            script.kill(0, 1, 2, 3, 4, 5);
+            script.start(3, 4, 5);
+            cluster.demand("its leader", () -> !cluster.leadersOf(1).isEmpty());
+            script.start(0, 1, 2);
+            script.awaitWell();
+            assertThat(cluster.map().slots().shards()).isEqualTo(2);
+        }
+    }
+
     private static void loseEveryFounderOnceStarted(Script script) {
         script.addACell();
         script.awaitWell();

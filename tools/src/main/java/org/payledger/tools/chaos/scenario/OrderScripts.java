@@ -125,7 +125,8 @@ record OrderScripts(Stage stage, Testbed bed) {
         Thread.sleep(3000);
         for (int node : survivors)
             bed.machine(node).set(SYNC_DELAY_MILLIS, 0);
-        if (accepted) {
+        // Each may have won one shard, and both commands have then failed.
+        if (accepted || stage.commands().printed().contains("has been forced")) {
             for (int node : survivors) {
                 stage.await("node " + node + " to take the root key",
                         () -> !stage.status(node).isMissingNode() && stage.acceptsRoot(node));
