@@ -74,6 +74,7 @@ So an order took about a second longer, and once four. The wait for all voters i
 - We dated the record of a forced quorum like any other entry, so [a lone copy could wait for a second clock](bugs/lone-copy-needs-two-clocks.md).
 - We held a leader to the id of an order that its copy had never obeyed, and so declined a sound copy of the other shard for ever. A leader is now held only to forcings that were logged.
 - We took a replica's lineage to mean that it [holds the entry which began it](bugs/half-rebuilt-copy-is-forced.md).
+- We asked no shard that the map still had as being founded, though it may have been forced and remember another's forcing. It must now answer if any of its replicas runs.
 
 ## What is left
 
