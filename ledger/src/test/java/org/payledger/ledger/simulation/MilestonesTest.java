@@ -1,5 +1,11 @@
 package org.payledger.ledger.simulation;
 
+import org.payledger.ledger.protocol.Consignment;
+import org.payledger.ledger.model.Fingerprints;
+import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.protocol.Parcel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -44,6 +50,70 @@ final class MilestonesTest extends ForcedLedger {
         mend();
         assertThat(balance(shop)).isEqualTo(100);
         assertThat(applied(key, payment)).isEqualTo(paid);
+    }
+
+    @Test
+    void aDeposedLeadersOwnHandoverDoesNotPassForTheCommittedOne() {
+        open(RuleVersion.LATEST);
+        Move move = beginMove(SlotMap.slotOf(bob.id()));
+        world.await(gateway.createAccount(bob));
+        move(move.from(), THIRD);
+        loser.goBackTo(surviving);
+        world.send(LOSER, new Command.Pack(move, new byte[0]));
+        assertThat(world.order(Map.of(LOSER, surviving)).orElse("obeyed")).contains("lacks the handover");
+    }
+
+    @Test
+    void aCopyIsDeclinedIfItRemembersAMoveThatARunningShardHasLost() {
+        open(RuleVersion.LATEST);
+        move(SlotMap.slotOf(shop), THIRD);
+        loser.goBackTo(surviving);
+        assertThat(world.order(Map.of(THIRD, third.entries())).orElse("obeyed")).contains("shard 0 runs without");
+    }
+
+    @Test
+    void shardsThatAreForcedTogetherRememberEachOthersForcedQuorums() {
+        open(RuleVersion.LATEST);
+        SimulatedShard.Copy rival = loser.copy(surviving);
+        assertThat(world.order(Map.of(LOSER, surviving, SURVIVOR, survivor.entries()))).isEmpty();
+        assertDeclined(rival, "lacks an earlier forced quorum");
+    }
+
+    /** The target has copied a claim that the source then loses, and that is later than the one which paid. */
+    @Test
+    void aTargetDiscardsTheClaimsThatItCopiedBeforeItsSourceWasForced() {
+        open(RuleVersion.LATEST);
+        applied(key("first"), deposit);
+        Move move = beginMove(slot());
+        applied(key, deposit);
+        Parcel later = new Parcel.OfClaim(KeyHash.of(Hashes.sha256(), key),
+                new Claim(Fingerprints.of(Hashes.sha256(), deposit), LOSER, loser.date() + 1));
+        world.send(THIRD, new Command.Unpack(move, List.of(later), new Consignment(expect(move), 0, null)));
+        loser.loseAllBut(loser.entries());
+        mend();
+        mend();
+        applied(key, deposit);
+        assertThat(balance(shop)).isEqualTo(10);
+    }
+
+    @Test
+    void aTargetTakesNoSlotsWhileItLacksAPage() {
+        open(RuleVersion.LATEST);
+        Move move = beginMove(slot());
+        var source = (Reply.Doubting) world.ask(LOSER, new Query.Doubts());
+        assertThat(world.send(THIRD, new Command.Accept(move, 0, source, new Consignment(expect(move), 1, null))))
+                .isEqualTo(Reply.OUTDATED);
+    }
+
+    private Move beginMove(int slot) {
+        Move move = ((Reply.Moving) world.send(LOSER, new Command.BeginMove(slot, slot + 1, THIRD))).move();
+        surviving = loser.entries();
+        return move;
+    }
+
+    private long expect(Move move) {
+        byte[] all = ((Reply.More) world.ask(THIRD, new Query.NextToDiscard(move))).cursor();
+        return ((Reply.Expected) world.send(THIRD, new Command.Expect(move, all))).attempt();
     }
 
     @Test
