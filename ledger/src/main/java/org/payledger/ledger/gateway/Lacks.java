@@ -75,9 +75,10 @@ final class Lacks {
         Move move = source.handedOver();
         if (move == null) return null;
         MoveHistory target = all.get(move.target()).moves();
-        return target.oldArrivals().contains(move.started()) || target.steps().contains(new Step(move, Stage.RECEIVED))
-                ? null
-                : move;
+        return target.oldArrivals().contains(move.started()) || target.steps().stream()
+                .anyMatch(step -> step.stage() == Stage.RECEIVED && step.move().includes(move))
+                        ? null
+                        : move;
     }
 
     /** A third shard that has any of a move's slots, or is sending them. The target must then have passed them on. */

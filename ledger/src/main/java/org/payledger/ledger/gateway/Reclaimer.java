@@ -108,24 +108,27 @@ final class Reclaimer {
         CompletableFuture<Reply> run() {
             long since = calls.clock();
             return fetch(shard).thenCompose(_ -> calls.hasVersion6(shard))
-                    .thenCompose(has -> has ? spreadForcings() : completedFuture(calls.shards()))
+                    .thenCompose(has -> has ? spreadForcings(false) : completedFuture(calls.shards()))
                     .thenCompose(shards -> Futures.all(IntStream.range(0, shards).boxed().toList(), this::fetch))
                     .thenCompose(_ -> scope.isOld ? OldMending.afterSearch(calls, scope.wide) : completedFuture(true))
                     .thenCompose(_ -> end(since));
         }
 
         /** Has every shard note the forced quorums that any knows of, and gives how many shards there are. */
-        private CompletableFuture<Integer> spreadForcings() {
+        private CompletableFuture<Integer> spreadForcings(boolean hasTold) {
             long since = calls.clock();
             return Survey.take(calls, shard).thenCompose(survey -> {
                 List<Forcing> all = Survey.forcingsIn(survey.answers());
                 var unaware = survey.answers().stream().filter(each -> each.forcings().size() < all.size()).toList();
                 if (unaware.isEmpty()) return requireMilestones(survey).thenApply(_ -> survey.shards());
+                if (hasTold) {
+                    return requireMilestones(survey).thenCompose(_ -> failedFuture(Unavailable.whileMending(shard)));
+                }
                 // A shard that has only now reached cluster version 6 may have named some more.
                 return Futures.all(unaware, each -> calls.relay(each.shard(), since, new Command.NoteForcings(all))
-                        .thenApply(this::requireTaken)).thenCompose(_ -> spreadForcings());
+                        .thenApply(this::requireTaken)).thenCompose(_ -> spreadForcings(true));
             }).exceptionallyCompose(
-                    failure -> Unavailable.isOutdated(failure) ? spreadForcings() : failedFuture(failure));
+                    failure -> Unavailable.isOutdated(failure) ? spreadForcings(false) : failedFuture(failure));
         }
 
         /** A shard that answered the order through a copy may since have got its lost replicas back, and remember more. */

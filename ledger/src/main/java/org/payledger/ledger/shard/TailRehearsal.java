@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Deed;
@@ -69,6 +70,7 @@ public final class TailRehearsal {
     /** Returns false if the entry shows by itself that it was never committed. */
     private boolean apply(int number, Entry entry) {
         long before = copy.clock();
+        SlotMap slotsBefore = copy.slots();
         List<Attempt> undecided = attemptsOf(entry).stream().filter(attempt -> decidedClaim(attempt) == 0).toList();
         copy.book.watcher = (id, kind, currency, isHome) -> rows.add(new NewRow(number, id, kind, currency, isHome));
         int forcedQuorums = copy.forcedQuorums();
@@ -82,16 +84,17 @@ public final class TailRehearsal {
             if (time != 0)
                 made.add(new Deed(number, attempt.key, time, attempt.claimTime == 0 && time > before, false));
         }
-        if (made.stream().anyMatch(this::lacksItsClaim)) return false;
+        if (made.stream().anyMatch(deed -> lacksItsClaim(deed, slotsBefore))) return false;
         deeds.addAll(made);
         return true;
     }
 
     /** A deposed leader may be sent the second step of a claim that its successor made. */
-    private boolean lacksItsClaim(Deed deed) {
+    private boolean lacksItsClaim(Deed deed, SlotMap slotsBefore) {
         int slot = deed.key().slot();
         Claim claim = copy.keys.claim(RowKeys.key(deed.key()));
-        return copy.territory.owns(slot) && (claim == null || claim.time() != deed.time());
+        boolean isOwnKey = copy.territory.owns(slot) || slotsBefore.shardOf(slot) == copy.territory.shard;
+        return isOwnKey && (claim == null || claim.time() != deed.time());
     }
 
     /** It notes the entry's lapses on the way. */

@@ -1,11 +1,5 @@
 package org.payledger.ledger.simulation;
 
-import org.payledger.ledger.protocol.Consignment;
-import org.payledger.ledger.model.Fingerprints;
-import org.payledger.ledger.protocol.Claim;
-import org.payledger.ledger.model.Hashes;
-import org.payledger.ledger.model.KeyHash;
-import org.payledger.ledger.protocol.Parcel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -18,17 +12,24 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Fingerprints;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Consignment;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Forcing;
+import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Mended;
 import org.payledger.ledger.protocol.Move;
+import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.RuleVersion;
@@ -141,6 +142,25 @@ final class MilestonesTest extends ForcedLedger {
         assertThat(world.order(Map.of(LOSER, deposed.committed))).isEmpty();
         mend();
         applied(tagged, deposit);
+        assertThat(balance(shop)).isEqualTo(10);
+    }
+
+    @Test
+    void aDeposedLeaderPaysNoClaimOfItsSuccessorInTheEntryThatHandsTheKeyOver() {
+        open(RuleVersion.LATEST);
+        applied(key, deposit);
+        String tag = account("basket", LOSER);
+        Move move = beginMove(SlotMap.slotOf(tag));
+        SimulatedShard.Copy deposed = loser.copy(surviving);
+        node.takesTwoSteps = true;
+        applied("{" + tag + "}order", deposit);
+        deposed.logAlone(List.of(loser.framesOf(surviving, 2).toList().getLast(),
+                Frames.of(new Command.Pack(move, new byte[0]))), loser.date());
+        deposed.takeOver();
+        assertThat(world.order(Map.of(LOSER, surviving))).isEmpty();
+        mend();
+        mend();
+        applied("{" + tag + "}order", deposit);
         assertThat(balance(shop)).isEqualTo(10);
     }
 
