@@ -197,3 +197,18 @@ These had not been recorded. Each stays.
 
 Keys now expire only when the shards are told to, so a test that a key lasts might pass for that reason alone. With the gaps left out of a key's age, each test of the ledger's keys that failed in 0.5.0 still fails, or its successor does.
 Only the two of version 4 are gone.
+
+## 0.6.0: a copy that lacks a milestone is declined
+
+In the ledger's tests, every loss at version 6 now goes through a judged order.
+
+| Test | Change | Checks of money |
+|---|---|---|
+| `RivalSurvivorTest`: `whatWasMadeAgainOnAnotherShardPaysOnce`, `aMovedAccountWhoseOpeningComesBackIsNotPaidAgain` | They were expected failures. They demand the refusal, and then force the whole log | The same |
+| `allStayListedIfTheOtherShardsThenLoseThatMending` is `aRivalIsDeclinedThoughTheOtherShardsHaveLostTheFirstMending` | The rival has no mending to lose, so the others lose the first survivor's. It has no move, which they could not lose | It had none. It demands one payment for each key, and no exception |
+| `MendingTest.orIfItsNewHomeThenLosesThatMending` is `aCopyThatLacksTheOpeningOfAMovedAccountIsDeclined` | It demands the refusal, so opening again is a replay. `MilestonesTest` has the old story and demands, with the first order under version 5 | The same |
+| The rest of `RivalSurvivorTest`, now `OldRivalSurvivorTest`; the rivals of `GuessedTagTest`; `ReturningHomeTest`; three lost moves and the unknown committed time in `MendingTest` | They run under version 5, since only an older release obeys such an order | The same |
+| `MendingTest.aRestoredLedgerMovesSlotsAndMendsItsOwnFirstLoss` | Its loss begins after the move | The same |
+| The old `ForcedQuorumTest` is `OldOrderSeedsTest` | It has the same seeds under version 5, and upgrades in the last mending. `aSurvivorKeepsAllOfItsLastEntriesThatWereCommitted` obeyed declined orders, so it is gone, and every judged story makes its check | Transactions are compared with the keys' results, and not only counted |
+
+`JudgedStory` places holds only in seeds whose clocks are within 0.1 s, since a clock that goes back during a stop makes a hold wait. It lets an older mending repeat its lost moves before the next loss.

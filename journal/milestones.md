@@ -1,0 +1,64 @@
+# Declining a copy that lacks a milestone
+
+## The problem
+
+Release 0.5.0 forced any copy, and tried to repeat the moves and undo the rival survivors that it had missed. Each patch showed a further case, and four were left as expected failures. Each needed a lost move or a lost forced quorum.
+
+## The options
+
+The figures came from a prototype: a model of three shards, one key and one moving slot, in which every state was searched.
+
+| Option | Result |
+|---|---|
+| One epoch for each shard, and lost moves are repeated | It holds for one loss. With two, an opening balance is lost, within 1.8 million states |
+| Three voters before a forced shard serves | No more exact, and a lone survivor would never serve |
+| An offline recovery into a new cluster | About 3,300 lines fewer and 1,000 more, but it stops every shard |
+| Decline a copy that lacks a milestone, and mend only claims and counters | No fault in 37 million states with two losses and a move, or in 11 million with three. Each of 18 weakenings gave one |
+
+We built the last. The old repairs are frozen, and finish what an older release began. The model has no spending rights, second move, restore or upgrade, so `JudgedStory` crosses all of those with three or more losses.
+
+## What our first version got wrong
+
+| Fault | Found by | The rule now |
+|---|---|---|
+| A committed tail was cut, because its key's slot had arrived in another copy's tail, and only committed rows are asked | 3 of the first 800 seeds | Such a copy vouches for no claim, and searches all of history |
+| A deposed leader paid a claim of its successor, and the key paid again | 1 seed in 70, once such a leader could get later frames | The tail is cut there. The first two fixes missed a claim of its own, and a handover in the same entry |
+| A deposed leader opened an account in another currency, and the balance added both | A tester, a model, on real nodes | The tail is cut at a row that another shard has differently |
+| A claim that was rebuilt without its tag hid the key's renewal after a second search, and the key paid again | 1 seed in 10,000 after an upgrade | It follows the renewal |
+| A restored shard never ended a new doubt | 15 of the first 800 | Its janitor looks again whenever it is unsound |
+| A paused node told of a lost forced quorum, and no copy could be forced again | Seeds | That needs the password |
+| A shard's lost nodes returned after its copy had answered, with a move that the forced shard lacked | Whole nodes, 2 seeds in 1,000 | The mending checks the milestones again, and refuses |
+| Moves and forced quorums from before version 6 have no names. That gave two owners, second openings and a second payment | Seeds after an upgrade | The upgrade names old forced quorums. An old move must be known to be committed. The walk gives up stray homes |
+| A new home [lost an old mending's word](bugs/lost-mending-of-an-opening.md) of a lost opening | 6 of 800 after an older order | It repeats that mending's checks. We first checked every account, which that bug's file had already shown to pay twice |
+| A step that discards claims read any number of expired rows | Bare shards' bound on an entry's work | A read says where the step stops |
+
+The seeds had passed for thousands of runs before a deposed leader was given frames that followed its successor's entries. We had wrongly guessed that it could get only earlier ones.
+
+## Weakenings
+
+We planted 20, one at a time, and ran up to 600 seeds of one kind on each.
+
+| Caught by | Weakenings |
+|---|---|
+| Seeds, within 30 | A copy may lack a handover, an arrival or a forced quorum. No fences. Serving before the search. No walk. A search from the log's end |
+| Seeds, within 500 | Only a finished arrival is evidence. A search notes no forced quorums. Leaders are not judged. Notes need no password. Pages are not counted. No search after an arrival |
+| Only scripted tests | A handover is named by its move. A forced quorum records no others. A target keeps copied claims. No search for slots that were handed over. Serving before the walk. A target does not walk |
+| Neither | A source does not search first. Older guards still hold back slots that it owns |
+
+## What it costs
+
+This is what came of the first order after each loss, in seeds 6000000 to 6002999. The stories pick old copies on purpose and time their losses at milestones, so these are no forecast for a real cluster.
+They also demand that copies which lack no milestone are obeyed.
+
+| Kind | Orders | Obeyed | Lacks a forced quorum | Lacks a handover | Lacks an arrival, or proof of an old move |
+|---|---|---|---|---|---|
+| No moves | 12,040 | 65% | 35% | | |
+| Growth | 12,011 | 36% | 40% | 13% | 10% |
+| Moves anywhere | 11,998 | 39% | 39% | 13% | 9% |
+| After an upgrade | 12,009 | 37% | 35% | 13% | 15% |
+| After an older release's order | 11,886 | 40% | 43% | 9% | 8% |
+
+- Release 0.5.0 obeyed all of those. The operator now needs a later copy, or a backup.
+- A copy with an arrival in its tail searches every retained key.
+- No order is obeyed while an older release's mending has yet to repeat a lost move.
+- A move takes one more read and one more log entry for each 1,000 claims that its target already has in the slots, and at least one of each.
