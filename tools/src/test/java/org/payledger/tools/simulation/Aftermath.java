@@ -4,15 +4,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.payledger.server.cluster.Member;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
+import org.payledger.tools.chaos.history.Reply;
 import org.payledger.tools.chaos.history.Views;
 
 /**
  * What must hold once a forced quorum has lost acknowledged writes and the ledger has mended itself. The model cannot
  * explain such a history, so this looks at the books that are left, and {@link Resending} at the keys.
  */
-record Aftermath(Cluster cluster, Callers callers) {
+record Aftermath(Cluster cluster, Callers callers, boolean clocksJumpedByDays) {
     /** Call it once every request has its answer, with the whole feed. */
     void check(List<List<Views.Transaction>> feed) {
         Map<String, Long> balances = new TreeMap<>();
@@ -31,8 +34,27 @@ record Aftermath(Cluster cluster, Callers callers) {
         }
         shown.forEach((account, read) -> {
             long available = Math.max(0, read.available());
-            require(payOut(account, available + 1) == 402, read + " can spend no more than it shows");
+            require(isRefused(Traffic.payOut(account, available + 1)), read + " can spend no more than it shows");
             require(available == 0 || payOut(account, available) == 201, read + " can spend all that it shows");
+        });
+    }
+
+    /** A stop looks like a jump of the clocks, so after one a debit that needs a hold's funds may wait until that is voided. */
+    private boolean isRefused(Operation debit) {
+        var answer = new CompletableFuture<Reply>();
+        insist(debit, answer);
+        callers.awaitAnswers();
+        return answer.join().unknown() || answer.join().status() == 402;
+    }
+
+    private void insist(Operation debit, CompletableFuture<Reply> answer) {
+        List<Member> nodes = cluster.map().present();
+        callers.once(nodes.get(cluster.scheduler.random().nextInt(nodes.size())).id(), debit).thenAccept(reply -> {
+            if (!reply.unknown() || (clocksJumpedByDays && reply.status() == 503
+                    && reply.code().endsWith("has enough only if a hold has expired, and the time is in doubt")))
+                answer.complete(reply);
+            else
+                callers.later(100, () -> insist(debit, answer));
         });
     }
 

@@ -100,7 +100,7 @@ final class Backups {
                 restored.lostWrites = true;
                 feed = new Resending(restored, traffic, List.copyOf(original.exchanges())).check(_ -> false);
             }
-            new Aftermath(restored, traffic.callers).check(feed);
+            new Aftermath(restored, traffic.callers, cluster.clocksJumpedByDays()).check(feed);
         }
         cluster.diary.reached.add(Rare.BACKUP_RESTORED);
         if (backup.holdsAMending) cluster.diary.reached.add(Rare.RESTORED_WHILE_MENDING);

@@ -12,7 +12,7 @@ import org.payledger.tools.chaos.history.Operation.Transfer;
  * may log what the other side then does too, or does with another body.
  */
 final class Bait {
-    private static final int REQUESTS = 6;
+    private static final int REQUESTS = 8;
 
     private final Cluster cluster;
     private final Callers callers;
@@ -26,18 +26,20 @@ final class Bait {
     }
 
     void lay(List<Integer> doomed) {
+        List<Integer> survivors = cluster.running().stream().map(node -> node.id).filter(id -> !doomed.contains(id))
+                .toList();
         for (int left = REQUESTS; left > 0; left--) {
             String name = "bait-" + random.nextInt(1 << 30);
             String payer = payer();
             String key = random.nextInt(3) == 0 ? "{" + payer + "}" + name : name;
             Operation first = random.nextInt(3) == 0
                     ? new OpenAccount(name, "customer", "USD", 500, 0)
-                    : new Transfer(key, payer, "m0", 7, "USD");
-            Operation second = first instanceof Transfer && random.nextBoolean()
+                    : new Transfer(key, random.nextBoolean() ? payer : "funding:USD", "m0", 7, "USD");
+            Operation second = first instanceof Transfer && random.nextInt(4) != 0
                     ? new Transfer(key, payer(), "m0", 9, "USD")
                     : first;
-            sendOnce(first);
-            sendOnce(first);
+            if (survivors.isEmpty() || (first.equals(second) && random.nextBoolean())) sendOnce(first);
+            survivors.forEach(id -> callers.once(id, first));
             for (int least : List.of(300, 700)) {
                 int through = doomed.get(random.nextInt(doomed.size()));
                 callers.later(random.nextInt(least, least + 400), () -> callers.once(through, second));

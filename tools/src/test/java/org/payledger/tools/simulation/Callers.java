@@ -73,10 +73,13 @@ final class Callers implements Caller {
         void end(Reply reply) {
             recorder.exchanges().add(new Exchange(call.operation, node, call.due, sent, recorder.now(), reply));
             scheduler.record(Arrays.hashCode(reply.body()));
+            boolean listsNoAccount = reply.equals(GatewayApi.LISTS_NO_ACCOUNT);
+            ledger.diary().require(!listsNoAccount || ledger.hasLostWrites(), "Only a loss takes an account",
+                    call.operation::toString);
             if (abandoned) return;
             abandoned = true;
             deadline.cancel();
-            if (ledger.hasLostWrites() && reply.equals(GatewayApi.NAMES_LOST_ID)) {
+            if (listsNoAccount || (ledger.hasLostWrites() && reply.equals(GatewayApi.NAMES_LOST_ID))) {
                 open.remove(call);
                 return;
             }

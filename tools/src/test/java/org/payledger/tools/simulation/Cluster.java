@@ -28,6 +28,7 @@ import org.payledger.net.Address;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
+import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.host.ClusterVersions;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.http.Lane;
@@ -37,6 +38,7 @@ import org.payledger.simulator.Scheduler;
 import org.payledger.simulator.SimulatedProcess;
 import org.payledger.simulator.Simulation;
 import org.payledger.simulator.disk.SimulatedDisk;
+import org.payledger.storage.files.Disk;
 
 /** The nodes of one run. Node N is on machine N. */
 final class Cluster {
@@ -131,6 +133,18 @@ final class Cluster {
         configure(id);
     }
 
+    /** Deletes one replica of a stopped node. */
+    void erase(Holder copy) {
+        NodeDirectory directory = NodeProcess.directoryOn(machine(copy.node()).disk());
+        try {
+            Disk.deleteTree(directory.consensus().resolve("group-" + copy.shard()));
+            Disk.deleteTree(directory.store(copy.shard()));
+            Disk.syncTree(directory.root());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** Gives a stopped node its own configuration, on a disk that works. */
     void configure(int id) {
         SimulatedDisk disk = machine(id).disk();
@@ -174,6 +188,10 @@ final class Cluster {
     List<Integer> gone() {
         return IntStream.range(0, Math.max(map().members().size(), installed.lastKey() + 1))
                 .filter(id -> machine(id).process() == null).boxed().toList();
+    }
+
+    boolean clocksJumpedByDays() {
+        return ids().stream().flatMap(id -> machine(id).shifts().stream()).anyMatch(shift -> shift.by().toDays() != 0);
     }
 
     void isolate(int id) {
@@ -274,6 +292,12 @@ final class Cluster {
     /** Whether every shard has a leader that does without a node. */
     boolean isNeededNowhere(int id) {
         return everyShardHasALeader(host -> !host.replica().status().members().contains(id));
+    }
+
+    /** Whether a shard asks for a stopped node, since those that run are copies of each other. It answers no order's questions. */
+    boolean lacksASecondSource() {
+        return !stopped().isEmpty() && running().stream().flatMap(node -> node.hosts().stream())
+                .anyMatch(host -> String.valueOf(host.problem()).contains("were never compared"));
     }
 
     private boolean everyShardHasALeader(Predicate<ShardHost> such) {

@@ -10,7 +10,8 @@ enum Fate {
     /** Its node was restarted or lost first, or its copy was set aside. */
     VOID("has overruled it"),
     LACKS_A_HANDOVER("lacks the handover"), LACKS_AN_ARRIVAL("lacks the arrival"),
-    LACKS_A_FORCING("lacks an earlier forced"), ANOTHER_SHARD_LACKS("runs without"),
+    LACKS_A_FORCING("lacks an earlier forced quorum, which"), IS_HALF_REBUILT("since it was still being rebuilt"),
+    ANOTHER_SHARD_LACKS("runs without"),
     SHARD_IS_GONE("no replica of shard"), HOLDS_NOTHING("holds nothing"),
     PEER_HAS_MORE("has more of its log"), PEER_IS_REBUILT("being rebuilt"), PEER_HAS_THE_ORDER("a better claim"),
     HAS_A_LEADER("leads it|knows a leader"), NODE_IS_SILENT("do not answer"), NODE_IS_BACK("taken for gone"),
@@ -26,6 +27,11 @@ enum Fate {
         return Arrays.stream(values())
                 .filter(fate -> fate.words != null && Pattern.compile(fate.words).matcher(why).find())
                 .findFirst().orElseThrow(() -> new AssertionError("An order is declined for no known reason: " + why));
+    }
+
+    /** Whether its peers or its check turned it down. */
+    boolean isOnItsMerits() {
+        return this != OBEYED && this != VOID && this != HAS_A_LEADER && this != PAUSED;
     }
 
     /** Whether the same order would be declined again, until some node returns. */

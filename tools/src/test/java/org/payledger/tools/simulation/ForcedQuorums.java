@@ -68,6 +68,7 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
                 cluster.running().forEach(node -> order(node.id, shard));
             cluster.await(() -> leaderless().isEmpty(), Duration.ofSeconds(tries == 0 ? 7 : 12));
             cluster.simulation.network().heal();
+            if (!leaderless().isEmpty() && cluster.lacksASecondSource()) lost.forEach(cluster::start);
         }
         cluster.demand("the forced quorums", () -> leaderless().isEmpty());
         cluster.diary.reached.add(Rare.QUORUM_FORCED);

@@ -46,11 +46,17 @@ import org.payledger.tools.chaos.history.Views;
 /** Answers the fault test's operations from a gateway, with the statuses and the fields that the HTTP API would give. */
 record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
     static final Reply NAMES_LOST_ID = unavailable("the id was lost");
+    static final Reply LISTS_NO_ACCOUNT = reply(404, false, new Views.Problem("no account to list", false));
+
+    private static final class NoAccount extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
 
     /** Fails only where the API would answer 500. */
     CompletableFuture<Reply> answer(Operation operation) {
         return start(operation).exceptionallyCompose(failure -> {
             Throwable cause = failure.getCause() == null ? failure : failure.getCause();
+            if (cause instanceof NoAccount) return completedFuture(LISTS_NO_ACCOUNT);
             if (cause instanceof Invalid)
                 return completedFuture(reply(400, false, new Views.Problem("" + cause, false)));
             if (!(cause instanceof Unavailable unknown)) return CompletableFuture.failedFuture(failure);
@@ -195,11 +201,11 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
             case "balances" -> gateway.balances(time, cursor, limit).thenApply(page -> GatewayViews.page(page,
                     row -> new Views.Balance(row.id(), row.currency(), row.balance().longValueExact())));
             case "accounts" -> gateway.statement(path[3], time, to, cursor, limit)
-                    .thenApply(found -> views.statement(path[3], found.orElseThrow()));
+                    .thenApply(found -> views.statement(path[3], found.orElseThrow(NoAccount::new)));
             case "payments" -> gateway
                     .payments(requireNonNull(query.getOrDefault("merchant", query.get("customer"))), time, to, cursor,
                             limit)
-                    .thenApply(found -> GatewayViews.page(found.orElseThrow().page(), views::payment));
+                    .thenApply(found -> GatewayViews.page(found.orElseThrow(NoAccount::new).page(), views::payment));
             case "exceptions" -> gateway.anomalies(!query.containsKey("status"), cursor, limit)
                     .thenApply(
                             page -> GatewayViews.page(page, row -> GatewayViews.exception(row, row.anomaly().note())));

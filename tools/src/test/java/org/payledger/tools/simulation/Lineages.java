@@ -3,6 +3,7 @@ package org.payledger.tools.simulation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -12,6 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.consensus.core.Lineage;
@@ -40,7 +42,7 @@ final class Lineages {
     private record Progress(int forcedQuorums, long index) {}
 
     /** A copy as it was when it got an order. It had applied all that its shard answered before {@code heldUntil}. */
-    private record Ordered(Branch from, Set<Milestone> held, long index, long heldUntil) {}
+    private record Ordered(Branch from, Set<Milestone> held, long index, long heldUntil, long givenNanos) {}
 
     /** One lineage of one shard. */
     private static final class Branch {
@@ -53,6 +55,10 @@ final class Lineages {
         SlotMap slots;
         int forcedQuorums;
         int survivor = -1;
+
+        boolean slotsNeverCame(int shard) {
+            return slots == null || slots.shards() <= shard;
+        }
 
         boolean descendsFrom(Branch other) {
             return equals(other) || (parent != null && parent.descendsFrom(other));
@@ -68,7 +74,10 @@ final class Lineages {
     private final Map<Holder, Branch> led = new HashMap<>();
     private final Map<Holder, Progress> applied = new HashMap<>();
     private final Map<Holder, Ordered> ordered = new HashMap<>();
-    private final Set<Holder> undecided = new HashSet<>();
+    /** Until when other shards' orders may have counted on a copy's. */
+    private final Map<Holder, Long> undecided = new LinkedHashMap<>();
+    /** For a shard that has yet to serve again, the log for which it answered an order that was then obeyed. */
+    private final Map<Integer, StoredLog> countedOn = new HashMap<>();
 
     Lineages(Cluster cluster) {
         this.cluster = cluster;
@@ -80,6 +89,7 @@ final class Lineages {
         if (status.caughtUp()) applied.put(holder, new Progress(status.forcedQuorums(), status.appliedIndex()));
         if (status.phase() != Phase.LEADING) return;
         if (before.phase() != Phase.LEADING) led.remove(holder);
+        countedOn.remove(holder.shard());
         Branch branch = led.computeIfAbsent(holder,
                 _ -> branchOf(holder, status.forcedQuorums() == 0 ? Lineage.FIRST : logOf(holder).lineage()));
         branch.reached.putIfAbsent(status.appliedIndex(), now());
@@ -107,13 +117,13 @@ final class Lineages {
                 ? 0
                 : Math.min(progress.index, log.last().index());
         long heldUntil = branch.reached.tailMap(index, false).values().stream().min(Long::compare).orElse(now());
-        ordered.put(copy, new Ordered(branch, heldBy(copy, log), index, heldUntil));
-        undecided.add(copy);
+        ordered.put(copy, new Ordered(branch, heldBy(copy, log), index, heldUntil, now()));
+        undecided.put(copy, Long.MAX_VALUE);
     }
 
-    /** The copy's own peers have turned its order down, so no other shard will count on it. */
-    void noteOverruled(Holder copy) {
-        undecided.remove(copy);
+    /** No other shard counts on an order that is declined, but one may have on an order that ends in another way. */
+    void noteEnd(Holder copy, Fate fate) {
+        undecided.computeIfPresent(copy, (_, _) -> fate.isOnItsMerits() ? null : now());
     }
 
     /** Whether a copy's log lacks a move of slots or a forcing that its shard has made in any lineage. */
@@ -132,11 +142,13 @@ final class Lineages {
     }
 
     /**
-     * Whether a copy could serve beside its shard's present lineage. Either it was forced and then given up for a rival, or it had
-     * done without the survivor as a voter before the loss.
+     * Whether a copy could serve beside its shard's present lineage. It was forced and then given up for a rival, or it had
+     * done without the survivor as a voter before the loss, or it holds more than its shard told an order that has been obeyed.
      */
     boolean isAbandoned(Holder copy) {
         StoredLog log = logOf(copy);
+        StoredLog told = countedOn.getOrDefault(copy.shard(), log);
+        if (told.lineage().equals(log.lineage()) && told.isBehind(log)) return true;
         Branch own = branchOf(copy, log.lineage());
         Branch branch = latest.getOrDefault(copy.shard(), own);
         if (branch.equals(own) || (log.last().index() == 0 && branch.descendsFrom(own))) return false;
@@ -145,9 +157,22 @@ final class Lineages {
         return branch == null || !log.voters().contains(branch.survivor);
     }
 
+    /** A copy may have obeyed and then stopped before it led. */
+    void noteStop(Holder copy) {
+        StoredLog log = logOf(copy);
+        if (log.voters().equals(List.of(copy.node()))) branchOf(copy, log.lineage());
+    }
+
     /** Of a copy that has been given an order. */
     boolean hasObeyed(Holder copy) {
         return !ordered.containsKey(copy);
+    }
+
+    /** Whether an order has rested on this copy or on its source, and its shard has gone no other way since. */
+    boolean mayBeTheLast(Holder copy) {
+        StoredLog log = logOf(copy);
+        return log.exists() && (countedOn.containsKey(copy.shard())
+                || branchOf(copy, log.lineage()).equals(latest.get(copy.shard())));
     }
 
     boolean wasForced(int node) {
@@ -212,14 +237,31 @@ final class Lineages {
         branch.reached.put(order.index + 1, order.heldUntil);
         // Whoever stays behind in the old lineage lacks all that the new one answers.
         order.from.reached.putIfAbsent(Long.MAX_VALUE, now());
-        undecided.remove(copy);
-        undecided.stream().filter(other -> other.shard() != copy.shard()).forEach(this::noteCountedOn);
+        undecided.keySet().removeIf(other -> other.shard() == copy.shard());
+        undecided.forEach((other, until) -> {
+            // A copy answers for its shard only once its peers have had their time.
+            long answersFrom = Objects.requireNonNull(ordered.get(other)).givenNanos + ForceOrder.WATCH.toNanos();
+            if (until > order.givenNanos + ForceOrder.WATCH.toNanos() && Math.min(until, now()) > answersFrom
+                    && cluster.leadersOf(other.shard()).isEmpty())
+                noteCountedOn(other);
+        });
         noteCrossings(copy.shard(), branch);
+        if (!branch.descendsFrom(latest.getOrDefault(copy.shard(), order.from))) giveUpSilentLineages();
         cluster.invariants.forgetStates(copy.shard(), lineage.forcedQuorums());
         losses.add(new Loss(copy.shard(), new Window(order.heldUntil, now())));
         forcedShards.add(copy.shard());
+        countedOn.remove(copy.shard());
         latest.put(copy.shard(), branch);
         return branch;
+    }
+
+    /** A shard that is still being founded need not answer. The operator has vouched that a stopped survivor of it is gone too. */
+    private void giveUpSilentLineages() {
+        latest.replaceAll((shard, branch) -> branch.parent != null && branch.slotsNeverCame(shard)
+                && cluster.running().stream().map(node -> logOf(new Holder(node.id, shard)).lineage())
+                        .noneMatch(lineage -> branch.equals(branches.get(new Name(shard, lineage))))
+                                ? branch.parent
+                                : branch);
     }
 
     private void noteCountedOn(Holder copy) {
@@ -227,6 +269,7 @@ final class Lineages {
         milestones.add(milestone);
         Ordered order = Objects.requireNonNull(ordered.get(copy));
         order.held.add(milestone);
+        countedOn.merge(copy.shard(), logOf(copy), (one, other) -> one.isBehind(other) ? other : one);
         // The operator has vouched that any other lineage of this shard is gone, whatever becomes of the copy's own order.
         if (latest.getOrDefault(copy.shard(), order.from).equals(order.from)) return;
         losses.add(new Loss(copy.shard(), new Window(order.heldUntil, now())));

@@ -71,7 +71,9 @@ final class Losses {
         boolean sudden = !forcedBefore.isEmpty() && random.nextBoolean();
         if (!sudden) beginAChange(lostBefore.isEmpty());
         var circumstances = new LossCircumstances(cluster, doomed);
-        if (!sudden) goOnApart(doomed, random.nextBoolean() ? circumstances.outsiders() : List.of());
+        List<Integer> others = cluster.running().stream().map(node -> node.id).filter(id -> !holders.contains(id))
+                .toList();
+        if (!sudden) goOnApart(doomed, pick(List.of(List.of(), circumstances.outsiders(), others, others)));
         circumstances.noteLoss();
 
         cluster.diary.note("nodes " + doomed + " are lost");

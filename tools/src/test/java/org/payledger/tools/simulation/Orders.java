@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.payledger.consensus.Consensus;
 import org.payledger.consensus.ReplicaStatus;
+import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.tools.simulation.Durability.StoredLog;
 
@@ -74,12 +75,14 @@ final class Orders {
         for (Order order : all.stream().filter(Order::isOpen).toList()) {
             ReplicaStatus status = order.process.status(order.copy.shard());
             if (status != null && order.takenNanos == Long.MAX_VALUE && !isUnread(order.copy)) order.takenNanos = now();
+            if (status == null) truth.noteStop(order.copy);
             Fate fate;
             if (truth.hasObeyed(order.copy)) {
                 fate = Fate.OBEYED;
             } else if (status == null) {
                 fate = Fate.VOID;
             } else if (status.leader() != ReplicaStatus.NO_LEADER && hasShown(order)) {
+                if (status.leader() == order.copy.node() && status.phase() != Phase.LEADING) continue;
                 fate = Fate.HAS_A_LEADER;
             } else if (String.valueOf(status.problem()).contains(DECLINED) && hasShown(order)) {
                 fate = judge(order, String.valueOf(status.problem()));
@@ -93,7 +96,7 @@ final class Orders {
             order.endedNanos = now();
             cluster.diary.note("ORDER for " + order.copy + ": " + fate);
             cluster.diary.orders.merge(fate, 1, Integer::sum);
-            if (fate != Fate.VOID) truth.noteOverruled(order.copy);
+            truth.noteEnd(order.copy, fate);
             ended.accept(order.copy, fate);
         }
     }
@@ -136,6 +139,8 @@ final class Orders {
             case LACKS_A_HANDOVER, LACKS_AN_ARRIVAL, LACKS_A_FORCING -> truth.lacks(copy, fate);
             case ANOTHER_SHARD_LACKS -> shards().boxed().flatMap(this::copiesOf)
                     .anyMatch(other -> other.shard() != copy.shard() && truth.hasLostAMilestone(other));
+            case IS_HALF_REBUILT ->
+                log.lineage().forcedQuorums() > 0 && log.last().index() <= log.lineage().fromIndex() + 1;
             case SHARD_IS_GONE -> shardGoneNanos >= order.givenNanos || silentNanos > order.givenNanos;
             case HOLDS_NOTHING -> log.last().isFounding();
             case PEER_HAS_MORE -> peers.map(truth::logOf).anyMatch(log::isBehind);
@@ -144,7 +149,7 @@ final class Orders {
                     && !other.copy.equals(copy)
                     && Math.max(other.endedNanos, pausedNanos) > order.givenNanos - AGREEMENT_NANOS);
             case HAS_A_LEADER -> Math.max(ledNanos[copy.shard()], silentNanos) > order.givenNanos - LEADER_MEMORY_NANOS;
-            case NODE_IS_SILENT -> silentNanos > order.givenNanos;
+            case NODE_IS_SILENT -> silentNanos > order.givenNanos || !order.gone.containsAll(cluster.gone());
             case NODE_IS_BACK ->
                 !cluster.gone().containsAll(order.gone) || pausedNanos > order.givenNanos - LEADER_MEMORY_NANOS;
             case PAUSED -> Math.max(pausedNanos, leaptNanos) > order.givenNanos - LEADER_MEMORY_NANOS;

@@ -48,7 +48,7 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
 
     /** A small cluster that goes almost straight to its {@link Losses}, so that many such seeds can be run. */
     static Plan ofLosses(RandomGenerator random) {
-        int nodes = List.of(3, 3, 3, 3, 4, 4, 5, 6).get(random.nextInt(8));
+        int nodes = List.of(3, 3, 3, 4, 4, 4, 5, 6).get(random.nextInt(8));
         Set<Fault> faults = EnumSet.of(Fault.FORCED_QUORUM_WITH_LOSS);
         if (random.nextInt(8) == 0) faults.add(Fault.UPGRADE);
         return new Plan(nodes, nodes >= 5 && random.nextInt(6) == 0 ? 5 : 3,

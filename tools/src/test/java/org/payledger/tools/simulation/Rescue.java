@@ -42,7 +42,7 @@ final class Rescue {
         cluster.demand("the forced quorums", () -> {
             List<Integer> leaderless = orders.shards().filter(this::needsALeader).boxed().toList();
             if (leaderless.isEmpty() || interrupted.getAsBoolean()) return true;
-            if (lacksASecondSource()) findMoreCopies();
+            if (cluster.lacksASecondSource()) findMoreCopies();
             leaderless.forEach(this::tend);
             return false;
         });
@@ -66,10 +66,18 @@ final class Rescue {
      */
     void bringBack(int id, boolean empty) {
         if (cluster.machine(id).process() != null) return;
-        if (empty || orders.shards().anyMatch(shard -> cluster.lineages.isAbandoned(new Holder(id, shard)))) {
-            cluster.diary.note("node " + id + " gets an empty disk");
+        orders.follow(networkIsCut, this::ended);
+        List<Holder> copies = orders.shards().mapToObj(shard -> new Holder(id, shard)).toList();
+        List<Holder> abandoned = copies.stream().filter(cluster.lineages::isAbandoned).toList();
+        if (empty || !abandoned.isEmpty()) {
             cluster.invariants.excuseLoss(id);
-            cluster.erase(id);
+            boolean isNeeded = !empty
+                    && copies.stream()
+                            .anyMatch(copy -> !abandoned.contains(copy) && cluster.lineages.mayBeTheLast(copy));
+            cluster.diary.note("node " + id + (isNeeded ? " loses " + abandoned : " gets an empty disk"));
+            if (isNeeded) abandoned.forEach(cluster::erase);
+            else
+                cluster.erase(id);
         }
         mapMayBeOld = false;
         declined.clear();
@@ -80,12 +88,6 @@ final class Rescue {
     private boolean needsALeader(int shard) {
         return cluster.leadersOf(shard).isEmpty()
                 && (shard < cluster.map().slotsAfterMove().shards() || orders.copiesOf(shard).findAny().isPresent());
-    }
-
-    /** Such a shard answers no order's questions. Its status asks for the node that is away. */
-    private boolean lacksASecondSource() {
-        return !cluster.stopped().isEmpty() && cluster.running().stream().flatMap(node -> node.hosts().stream())
-                .anyMatch(host -> String.valueOf(host.problem()).contains("were never compared"));
     }
 
     private void ended(Holder copy, Fate fate) {

@@ -93,7 +93,7 @@ final class Run {
                 ? traffic.readEverything().feed()
                 : new Resending(cluster, traffic, earlier).check(
                         success -> !cluster.lineages.mayHaveLost(Resending.shardOf(success.reply()), success.window()));
-        new Aftermath(cluster, traffic.callers).check(feed);
+        new Aftermath(cluster, traffic.callers, cluster.clocksJumpedByDays()).check(feed);
         audits.startAfresh();
         // Without the payouts that have just emptied the accounts.
         return new History(earlier, List.of(), traffic.readEverything().feed(), traffic.history(feed).rules());
