@@ -54,10 +54,15 @@ public final class FullStop {
     }
 
     private static CompletableFuture<Integer> versionAt(int node, Sockets sockets, Network network) {
-        return sockets.dial(0, node, false).thenCompose(trial -> {
+        return new Question.Ping(0).ask(network, node, TIMEOUT_MILLIS, Question.Pong.class)
+                .thenApply(Question.Pong::clusterVersion).exceptionallyCompose(_ -> versionByHandshake(node, sockets));
+    }
+
+    /** Finds a peer that is too old to be asked. This comes second, or the peer could answer on the connection that it closes. */
+    private static CompletableFuture<Integer> versionByHandshake(int node, Sockets sockets) {
+        return sockets.dial(0, node, false).thenApply(trial -> {
             trial.close();
-            return new Question.Ping(0).ask(network, node, TIMEOUT_MILLIS, Question.Pong.class);
-        }).thenApply(Question.Pong::clusterVersion).exceptionally(
-                failure -> failure.getCause() instanceof OutdatedPeer ? ClusterVersions.FIRST : Maps.NO_VERSION);
+            return Maps.NO_VERSION;
+        }).exceptionally(failure -> failure.getCause() instanceof OutdatedPeer ? ClusterVersions.FIRST : Maps.NO_VERSION);
     }
 }
