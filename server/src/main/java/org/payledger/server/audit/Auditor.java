@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -75,17 +74,11 @@ public final class Auditor implements AutoCloseable {
                 watches.values().stream().flatMap(watch -> watch.allFindings().stream()).toList());
     }
 
-    /** Sentences for an operator, who must not stop another node of these shards yet. */
-    public List<String> problems() {
-        List<Integer> copies = site.localShards().stream()
-                .filter(shard -> Optional.ofNullable(site.origin(shard)).filter(Origin::isCopy).isPresent()
-                        && site.holders(shard).size() > 1 && site.holders(shard).contains(peers.self()))
-                .toList();
-        return copies.isEmpty()
-                ? List.of()
-                : List.of("Its new copies of the shards " + copies
-                        + " have yet to be compared with all the other replicas."
-                        + " Until then, those shards may not outlast the loss of another node.");
+    /** Whether this node's replica is a copy that confirms nothing yet, since it has not been compared with all the others. */
+    public boolean isUncompared(int shard) {
+        Origin origin = site.origin(shard);
+        return origin != null && origin.isCopy() && site.holders(shard).size() > 1
+                && site.holders(shard).contains(peers.self());
     }
 
     /** Returns at once. Views that are still open keep their files until their readers stop. */

@@ -63,6 +63,7 @@ public final class FullStop {
         return sockets.dial(0, node, false).thenApply(trial -> {
             trial.close();
             return Maps.NO_VERSION;
-        }).exceptionally(failure -> failure.getCause() instanceof OutdatedPeer ? ClusterVersions.FIRST : Maps.NO_VERSION);
+        }).exceptionally(
+                failure -> failure.getCause() instanceof OutdatedPeer ? ClusterVersions.FIRST : Maps.NO_VERSION);
     }
 }

@@ -1,5 +1,7 @@
 package org.payledger.server.cluster;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -74,6 +76,15 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
     public record Replica(int shard, Phase phase, long appliedIndex, long diskBytes, @Nullable String problem,
             @Since(value = 5, ignorable = true) @Nullable List<Integer> voters,
             @Since(value = 5, ignorable = true) @Nullable Integer forcedQuorums) {
+        /** The shard may not outlast another replica's loss yet, so a follower does not count as caught up. */
+        public Replica asUncomparedCopy() {
+            if (!isCaughtUp()) return this;
+            return new Replica(shard, leads() ? phase : Phase.CATCHING_UP, appliedIndex, diskBytes,
+                    requireNonNullElse(problem,
+                            "it is a new copy, and has yet to be compared with all the other replicas"),
+                    voters, forcedQuorums);
+        }
+
         boolean leads() {
             return phase == Phase.LEADING;
         }

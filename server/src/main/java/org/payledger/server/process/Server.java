@@ -253,11 +253,13 @@ public final class Server implements AutoCloseable {
     public NodeReport report() {
         ApiServer listening = api;
         var traffic = listening == null ? new Traffic.Recent(0, 0, 0) : listening.traffic();
+        var replicas = node.replicas().stream()
+                .map(replica -> auditor.isUncompared(replica.shard()) ? replica.asUncomparedCopy() : replica).toList();
         return node
                 .complete(new NodeReport(config.node(), Node.VERSION, isHealthy() && node.isCaughtUp(),
                         node.clock().dateMicros(),
                         Math.round(traffic.paymentsPerSecond()), Math.round(traffic.p50Millis() * 1000),
-                        Math.round(traffic.p99Millis() * 1000), node.replicas(), auditor.status(),
+                        Math.round(traffic.p99Millis() * 1000), replicas, auditor.status(),
                         Stream.of(processors.problems(), clockAlarms.problems(), expiry.problems(Instant.now()))
                                 .flatMap(List::stream).toList()))
                 .withRootRevocation(listening != null && listening.hasSavedRootRevocation())

@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
 import org.payledger.server.cluster.ClusterMap;
@@ -225,9 +227,17 @@ public final class ClusterCommand {
         err.flush();
     }
 
-    /** A new voter learns that it is one a moment after the map does. */
+    /** A new voter learns that it is one a moment after the map does. A new copy is compared once all its peers are up. */
     private static boolean isCatchingUp(JsonNode status) {
-        return status.path("nodes").valueStream().anyMatch(node -> node.path("state").asString().equals("catching_up"));
+        Set<JsonNode> up = nodesThatAre("up", status);
+        return !nodesThatAre("catching_up", status).isEmpty() || status.path("shards").valueStream()
+                .anyMatch(shard -> shard.path("caught_up").size() < shard.path("replicas").size()
+                        && shard.path("replicas").valueStream().allMatch(up::contains));
+    }
+
+    private static Set<JsonNode> nodesThatAre(String state, JsonNode status) {
+        return status.path("nodes").valueStream().filter(node -> node.path("state").asString().equals(state))
+                .map(node -> node.path("id")).collect(Collectors.toSet());
     }
 
     private static String outstanding(ClusterMap map) {
