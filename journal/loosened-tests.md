@@ -172,7 +172,7 @@ No report that these tests refused now passes. `VerdictsTest` is new, and demand
 
 ## 0.6.0: the independent check
 
-A reviewer that wrote none of them, a model, read each change to an existing test or checker from 799eb6ad to bb6acbf1. A rule implies each change in the sections above, and their checks of money stand, but for these three.
+A reviewer that wrote none of them, a model, read each change to an existing test or checker from 799eb6ad to bd61184a. A rule implies each change in the sections above, and their checks of money stand, but for these three.
 
 | Change | What was done |
 |---|---|
@@ -193,6 +193,10 @@ These had not been recorded. Each stays.
 | Three expected failures of `RivalSurvivorTest` and one of `MendingTest` demand a refusal. `MendingTest.aRestoredLedgerMovesSlotsAndMendsItsOwnFirstLoss` keeps its move | Those copies lack a milestone. Each then checks its money |
 | `MendingAtVersion4Test`, `AwaitedUpgradeTest`, `GuessedTagTest` and `FinalizationTest` lost their cases that stayed at version 4, and `PausedMoverTest` left that version | Nothing is mended or served there |
 | `RescueKeyTest` and `ForcedQuorumOrdersTest` no longer check a noted revocation or an order's silent nodes | `root` always goes off, and every order finalizes |
+| `Aftermath` takes 503 for 402 from a debit of more than an account shows, in a seed whose clocks jumped by days and if the reason is a hold in doubt | That is the wait of a hold's two ages. The debit must still not be paid |
+| In a seed that loses no write, the operator starts the lost nodes if a shard's running replicas are copies of each other | Such a shard answers no order |
+| A seed's caller gives up on the statement of a missing account | Only after a loss, and the opening is still checked |
+| `Survivors` does not demand obedience of a deposed leader whose log parted before version 6 or before the last loss | It may lack or remember a milestone. Its committed entries must still be kept |
 | `ReconcileTest.aDisputeMayComeBackInPart` sends the charge first | A dispute's label no longer names its charge's payment |
 
 Keys now expire only when the shards are told to, so a test that a key lasts might pass for that reason alone. With the gaps left out of a key's age, each test of the ledger's keys that failed in 0.5.0 still fails, or its successor does.
