@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
-import org.payledger.ledger.protocol.Forcing;
+import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Reply.MoveHistory;
@@ -114,19 +114,21 @@ final class Reclaimer {
                     .thenCompose(_ -> end(since));
         }
 
-        /** Has every shard note the forced quorums that any knows of, and gives how many shards there are. */
+        /** Has every shard note the {@link KnownForcings}, and gives how many shards there are. */
         private CompletableFuture<Integer> spreadForcings(boolean hasTold) {
             long since = calls.clock();
             return Survey.take(calls, shard).thenCompose(survey -> {
-                List<Forcing> all = Survey.forcingsIn(survey.answers());
-                var unaware = survey.answers().stream().filter(each -> each.forcings().size() < all.size()).toList();
+                KnownForcings known = KnownForcings.in(survey.answers());
+                var unaware = survey.answers().stream().filter(known::areNewsTo).map(Milestones::shard).toList();
                 if (unaware.isEmpty()) return requireMilestones(survey).thenApply(_ -> survey.shards());
                 if (hasTold) {
                     return requireMilestones(survey).thenCompose(_ -> failedFuture(Unavailable.whileMending(shard)));
                 }
                 // A shard that has only now reached cluster version 6 may have named some more.
-                return Futures.all(unaware, each -> calls.relay(each.shard(), since, new Command.NoteForcings(all))
-                        .thenApply(this::requireTaken)).thenCompose(_ -> spreadForcings(true));
+                return Futures
+                        .all(unaware, each -> calls.relay(each, since, new Command.NoteForcings(known.dueTo(each)))
+                                .thenApply(this::requireTaken))
+                        .thenCompose(_ -> spreadForcings(true));
             }).exceptionallyCompose(
                     failure -> Unavailable.isOutdated(failure) ? spreadForcings(false) : failedFuture(failure));
         }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.payledger.ledger.protocol.Forcing;
 import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Reply.MoveHistory;
 
@@ -14,10 +13,6 @@ import org.payledger.ledger.protocol.Reply.MoveHistory;
 record Survey(List<Milestones> answers) {
     static CompletableFuture<Survey> take(Calls calls, int asker) {
         return new Survey(List.of()).extendTo(Math.max(calls.shards(), asker + 1), calls);
-    }
-
-    static List<Forcing> forcingsIn(List<Milestones> answers) {
-        return answers.stream().flatMap(answer -> answer.forcings().stream()).distinct().toList();
     }
 
     int shards() {

@@ -34,7 +34,7 @@ public sealed interface Verdict {
             boolean mayHaveHadARival = !own.older().areAllHeld()
                     && answers.stream()
                             .anyMatch(other -> other.shard() != shard && other.older().oldLossMicros() != null);
-            return new Command.Forced(Survey.forcingsIn(answers), mayHaveHadARival
+            return new Command.Forced(KnownForcings.in(answers).dueTo(shard), mayHaveHadARival
                     ? new Recovery(Duty.OLD_MENDING, true, own.recovery().soundMicros())
                     : own.recovery());
         }

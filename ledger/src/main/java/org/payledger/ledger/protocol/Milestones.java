@@ -54,11 +54,15 @@ public record Milestones(int shard, boolean isCopy, Recovery recovery, List<Forc
 
     /** How many shards there are at least. */
     public int shardsNamed() {
+        return Stream.concat(Stream.of(shard), forcings.stream().map(Forcing::shard)).mapToInt(number -> number + 1)
+                .reduce(shardsInUse(), Math::max);
+    }
+
+    /** How many shards it knows to have had slots, or to be getting some. Shards are given slots in turn. */
+    public int shardsInUse() {
         Stream<Move> all = Stream.concat(Stream.ofNullable(moves.leaving()), moves.steps().stream().map(Step::move));
-        return Stream
-                .of(all.map(move -> Math.max(move.source(), move.target())), forcings.stream().map(Forcing::shard),
-                        Stream.of(shard, moves.slots().shards() - 1))
-                .flatMap(numbers -> numbers).reduce(0, Math::max) + 1;
+        return all.mapToInt(move -> Math.max(move.source(), move.target()) + 1).reduce(moves.slots().shards(),
+                Math::max);
     }
 
     /**

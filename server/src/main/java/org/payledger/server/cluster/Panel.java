@@ -30,21 +30,20 @@ record Panel(Vouchers vouchers, List<Stance> replicas) {
         return all.headMap(end);
     }
 
-    /** The shards of the map that may hold data or remember a forced quorum, and for which nobody speaks. One that never started has nothing to say. */
+    /** The shards of the map that may hold data, and for which nobody speaks. One that is not yet founded has nothing to say, since it remembers no other shard's milestones. */
     List<Integer> absentBeside(int own) {
         ClusterMap map = vouchers.map();
         List<Integer> unsure = Vouchers.unsure(map, vouchers.self());
         Set<Integer> present = replicas.stream().filter(Stance::speaks).map(Stance::shard).collect(Collectors.toSet());
         return IntStream.range(0, map.placements().size())
-                .takeWhile(shard -> map.isFounded(shard) || runs(shard)
-                        || (unsure.contains(shard) && !vouchers.speakFor(shard)))
+                .takeWhile(shard -> map.isFounded(shard) || (unsure.contains(shard) && !vouchers.speakFor(shard)))
                 .filter(shard -> shard != own && !present.contains(shard)).boxed().toList();
     }
 
     /** What becomes of an order while nobody speaks for these shards. */
     Examination.Ruling without(List<Integer> absent) {
         List<Integer> silent = absent.stream()
-                .filter(shard -> !runs(shard)).toList();
+                .filter(shard -> replicas.stream().noneMatch(replica -> replica.shard() == shard)).toList();
         if (silent.isEmpty()) {
             return new Examination.Wait("every shard must answer, and the shards " + absent
                     + " have no leader. Start their nodes, or give the order for them too");
@@ -55,9 +54,5 @@ record Panel(Vouchers vouchers, List<Stance> replicas) {
                 + (silent.stream().noneMatch(shard -> shard < map.placements().size() && map.isNew(shard))
                         ? "Start its nodes and give the order again, or restore a backup if no copy is left"
                         : "Start every node, the lost ones on empty disks, and give the order again"));
-    }
-
-    private boolean runs(int shard) {
-        return replicas.stream().anyMatch(replica -> replica.shard() == shard);
     }
 }

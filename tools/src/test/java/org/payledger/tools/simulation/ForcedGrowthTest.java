@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.ReadAccount;
+import org.payledger.tools.chaos.history.Operation.Transfer;
 
 /** Replicas are lost, or a backup is taken, while the cluster grows. */
 final class ForcedGrowthTest {
@@ -28,6 +29,41 @@ final class ForcedGrowthTest {
             IntStream.range(0, 3).forEach(shard -> cluster.order(0, shard, List.of(1, 2)));
             script.runFor(15);
             assertThat(script.callers.await(new ReadAccount("ann", null)).status()).isEqualTo(200);
+        }
+    }
+
+    /** No order has to ask that shard, so it must remember nothing that the rival could later be held to. */
+    @Test
+    void aShardThatWasForcedBeforeItHadSlotsHoldsNothingAgainstARivalThatDidNotAskIt() {
+        try (var script = new Script(1)) {
+            Cluster cluster = script.cluster;
+            script.callers.await(new OpenAccount("ann", "customer", "USD", 0, 0));
+            script.addACell();
+            script.awaitWell();
+            script.change(0, map -> map.withShards(2));
+            cluster.demand("its first leader", () -> !cluster.leadersOf(1).isEmpty());
+            script.kill(1, 2, 4, 5);
+            script.orderWithMap(3, 1);
+            script.forceWithMap(0, 0);
+            script.assertObeyed(3, 1);
+            var deposit = new Transfer("deposit", "funding:USD", "ann", 5, "USD");
+            script.callers.await(deposit);
+            script.runFor(5);
+            assertThat(cluster.map().isFounding(1)).isTrue();
+
+            script.kill(0, 3);
+            cluster.erase(0);
+            cluster.invariants.forgetStates(0, 1);
+            script.start(1);
+            script.forceWithMap(1, 0);
+            script.start(0, 2, 3, 4, 5);
+            script.awaitWell();
+            script.callers.await(deposit);
+
+            script.kill(0, 2);
+            script.forceWithMap(1, 0);
+            script.callers.await(deposit);
+            assertThat(script.balance("ann")).isEqualTo(5);
         }
     }
 

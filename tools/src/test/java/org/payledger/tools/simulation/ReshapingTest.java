@@ -230,24 +230,6 @@ final class ReshapingTest {
         }
     }
 
-    /** It may have been forced, and remember another shard's forced quorum. */
-    @Test
-    void anOrderWaitsForANewShardThatRunsThoughTheMapDoesNotShowIt() {
-        try (var script = new Script(1)) {
-            script.addACell();
-            script.awaitWell();
-            script.change(0, map -> map.withShards(2));
-            script.cluster.demand("its first leader", () -> !script.cluster.leadersOf(1).isEmpty());
-            script.kill(1, 2, 4, 5);
-            script.orderWithMap(0, 0);
-            script.runFor(15);
-            assertThat(script.problem(0, 0)).contains("the shards [1] have no leader");
-
-            script.forceWithMap(3, 1);
-            script.assertObeyed(0, 0);
-        }
-    }
-
     private static void loseEveryFounderOnceStarted(Script script) {
         script.addACell();
         script.awaitWell();
