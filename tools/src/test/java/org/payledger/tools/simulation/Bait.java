@@ -28,13 +28,15 @@ final class Bait {
     void lay(List<Integer> doomed) {
         List<Integer> survivors = cluster.running().stream().map(node -> node.id).filter(id -> !doomed.contains(id))
                 .toList();
+        // A deposed leader logs only the first few, and pays in the entry of the claim only if the key has its payer's tag.
+        boolean aimsAtATail = random.nextBoolean();
         for (int left = REQUESTS; left > 0; left--) {
             String name = "bait-" + random.nextInt(1 << 30);
             String payer = payer();
-            String key = random.nextInt(3) == 0 ? "{" + payer + "}" + name : name;
-            Operation first = random.nextInt(3) == 0
+            String key = aimsAtATail || random.nextInt(3) == 0 ? "{" + payer + "}" + name : name;
+            Operation first = !aimsAtATail && random.nextInt(3) == 0
                     ? new OpenAccount(name, "customer", "USD", 500, 0)
-                    : new Transfer(key, random.nextBoolean() ? payer : "funding:USD", "m0", 7, "USD");
+                    : new Transfer(key, aimsAtATail || random.nextBoolean() ? payer : "funding:USD", "m0", 7, "USD");
             Operation second = first instanceof Transfer && random.nextInt(4) != 0
                     ? new Transfer(key, payer(), "m0", 9, "USD")
                     : first;

@@ -10,7 +10,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ForceOrder;
@@ -157,8 +156,8 @@ final class Lineages {
         return branch == null || !log.voters().contains(branch.survivor);
     }
 
-    /** A copy may have obeyed and then stopped before it led. */
-    void noteStop(Holder copy) {
+    /** A copy may have obeyed and never come to lead. */
+    void lookAt(Holder copy) {
         StoredLog log = logOf(copy);
         if (log.voters().equals(List.of(copy.node()))) branchOf(copy, log.lineage());
     }
@@ -199,7 +198,7 @@ final class Lineages {
     }
 
     private static boolean losesASlot(int shard, SlotMap before, SlotMap after) {
-        return IntStream.range(0, SlotMap.SLOTS)
+        return Stream.concat(before.ranges().stream(), after.ranges().stream()).mapToInt(SlotMap.Range::from)
                 .anyMatch(slot -> before.shardOf(slot) == shard && after.shardOf(slot) != shard);
     }
 

@@ -75,7 +75,7 @@ final class Orders {
         for (Order order : all.stream().filter(Order::isOpen).toList()) {
             ReplicaStatus status = order.process.status(order.copy.shard());
             if (status != null && order.takenNanos == Long.MAX_VALUE && !isUnread(order.copy)) order.takenNanos = now();
-            if (status == null) truth.noteStop(order.copy);
+            if (status == null || status.forcedQuorums() > order.lineage.forcedQuorums()) truth.lookAt(order.copy);
             Fate fate;
             if (truth.hasObeyed(order.copy)) {
                 fate = Fate.OBEYED;
