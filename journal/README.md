@@ -43,6 +43,7 @@ its test. Those that are still open say so.
 | [Audit](audit.md) | Checking at the cost of new entries |
 | [Backups](backup.md) | Every shard cut at one ledger time |
 | [Java client](client.md) | Batching and retries; a second copy when a node is silent for 250 ms |
+| [Bounding the Java client](client-bounds.md) | A budget for resends, and a limit on the threads of callbacks |
 | [Generated clients](generated-clients.md) | An OpenAPI file that stock generators can use, with balances of any size |
 | [TypeScript and Python](typescript-and-python.md) | Streams alone, a node for each address, and one set of scenarios for all clients |
 | [Simulation](simulation.md) | Real ledger code over a modelled world, and what it missed |

@@ -23,5 +23,5 @@ That command had made the client of 0.5.0 collapse on a noisy host. Here it did 
 | 0.5.0 (799eb6ad) | 72.9, 71.2, 72.5 | 138,000, 157,000, 179,000 | 7.9, 6.5, 4.7 | 96, 91, 81 | 43.9, 20.1, 28.6 |
 | Judged orders and the shared horizon too (27533ae5) | 70.7, 70.7, 73.2 | 148,000, 165,000, 98,000 | 8.6, 5.2, 10.3 | 85, 101, 76 | 19.9, 19.7, 18.3 |
 
-Neither collapsed, so these runs say nothing for [the client's bounds](client.md), whose evidence comes from a machine that was far fuller. They do show that both versions lose rate past their peak, and the worst run was
+Neither collapsed, so these runs say nothing for [the client's bounds](client-bounds.md). They do show that both versions lose rate past their peak, and the worst run was
 the new one's. In it a payment cost the nodes 66 µs instead of about 45, with no resend. We have not found why.
