@@ -2,6 +2,7 @@ package org.payledger.server.cluster;
 
 import static org.payledger.server.cluster.Chore.DONE;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -25,6 +26,8 @@ final class Leftovers {
     private final IntFunction<CompletableFuture<Void>> delete;
     /** The shards that have files here, whether or not they are open. */
     private final NavigableSet<Integer> held = new TreeSet<>();
+    /** The shards for which no leader released this node when it last asked. */
+    private final BitSet unreleased = new BitSet();
     private final Map<Integer, String> failures = new ConcurrentSkipListMap<>();
 
     /** @param delete completes on the cluster's loop */
@@ -45,6 +48,11 @@ final class Leftovers {
                 .filter(shard -> !map.holdersOf(shard).contains(node.self())).toList();
     }
 
+    /** Whether a shard may need this node's replica after all, even if that was closed for a deletion which then failed. */
+    boolean mayBeNeeded(int shard) {
+        return unreleased.get(shard);
+    }
+
     List<String> problems() {
         return List.copyOf(failures.values());
     }
@@ -60,6 +68,7 @@ final class Leftovers {
             // The files of a shard that the map has nowhere are only set aside.
             boolean released = holders.isEmpty() || report.flatMap(leader -> leader.replicaOf(shard))
                     .filter(leader -> releases(leader, node.self(), statusOf(shard))).isPresent();
+            unreleased.set(shard, !released);
             return released
                     ? node.register().latest()
                             .thenCompose(latest -> latest.holdersOf(shard).equals(holders) ? delete(shard) : DONE)

@@ -177,7 +177,8 @@ public final class NodeReconciler {
      */
     private void openLeftovers() {
         ClusterMap map = node.map();
-        leftovers.by(map).stream().filter(shard -> !map.holdersOf(shard).isEmpty() && !founding.wasOpened(shard))
+        leftovers.by(map).stream().filter(shard -> !map.holdersOf(shard).isEmpty())
+                .filter(shard -> !founding.wasOpened(shard) || leftovers.mayBeNeeded(shard))
                 .forEach(this::open);
     }
 

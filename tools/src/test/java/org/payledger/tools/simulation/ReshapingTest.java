@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +50,31 @@ final class ReshapingTest {
             script.add(0, 3, stateOf(cluster.map()).lastIndexOf(State.ACTIVE));
             cluster.demand("the replacement", () -> cluster.map().isSettled());
             assertThat(cluster.status(0, 0).orElseThrow().members()).containsExactly(0, 3);
+        }
+    }
+
+    /** The node closes the replica first, and then finds nobody to compare it with. */
+    @Test
+    void aReplicaThatCouldNotBeDeletedHoldsUpNoOrder() {
+        try (var script = new Script(1)) {
+            Cluster cluster = script.cluster;
+            script.change(0, map -> map.withShards(2));
+            script.awaitWell();
+            script.addACell();
+            cluster.demand("the move", () -> List.of(3, 4, 5).containsAll(cluster.map().holdersOf(0)));
+            int former = Stream.of(0, 1, 2).filter(id -> cluster.status(id, 0).isPresent()).findAny().orElseThrow();
+            cluster.demand("the closing", () -> cluster.status(former, 0).isEmpty());
+            int survivor = cluster.leadersOf(0).getFirst();
+            script.kill(3, 4, 5);
+            cluster.demand("the failure",
+                    () -> script.node(former).report().problems().toString().contains("cannot dispose"));
+
+            script.start(survivor);
+            script.forceWithMap(survivor, 0);
+            cluster.stopped().forEach(script::start);
+            script.awaitWell();
+            cluster.demand("the deletion",
+                    () -> script.node(former).report().problems().isEmpty() && cluster.status(former, 0).isEmpty());
         }
     }
 
