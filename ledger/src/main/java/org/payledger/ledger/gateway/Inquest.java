@@ -34,7 +34,7 @@ public final class Inquest {
      * @param kept how many entries of the tail to commit
      * @param record must be in the entry that follows them
      */
-    public record Obey(int kept, Command record) implements Finding {}
+    public record Obey(int kept, List<Command> record) implements Finding {}
 
     public record Decline(String reason) implements Finding {}
 
@@ -148,7 +148,9 @@ public final class Inquest {
         private Finding accept(int kept, Verdict.Obey verdict) {
             candidacy = candidacy(tail, candidacy.kept(), copies.stream().map(Candidacy::order).toList());
             List<Integer> undecided = shardsOf(copy -> !copy.accepted().contains(tail.order()));
-            return undecided.isEmpty() ? new Obey(kept, verdict.recordOf(tail.shard())) : waitFor(undecided);
+            if (!undecided.isEmpty()) return waitFor(undecided);
+            return new Obey(kept, Stream.concat(Stream.of(verdict.recordOf(tail.shard())),
+                    KeptTails.note(tail, kept, shardsOf(_ -> true)).stream()).toList());
         }
 
         private List<Integer> shardsOf(Predicate<Candidacy> which) {

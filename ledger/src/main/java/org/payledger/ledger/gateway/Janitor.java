@@ -72,7 +72,7 @@ public final class Janitor {
         this.gateway = gateway;
         calls = gateway.calls;
         this.shard = shard;
-        reclaimer = new Reclaimer(calls, shard);
+        reclaimer = new Reclaimer(gateway, shard);
         StrayLinks strayLinks = new StrayLinks(calls, shard, gateway.rules().idleMicros());
         SharedHorizon horizon = new SharedHorizon(gateway);
         chores = List.of(new Chore(cursor -> calls.write(shard, new Command.Tick()).thenApply(_ -> cursor)),

@@ -34,14 +34,16 @@ final class Reclaimer {
      */
     private record Scope(Doubt open, Doubt wide, MoveHistory moves, long password, boolean isOld) {}
 
+    private final Gateway gateway;
     private final Calls calls;
     private final int shard;
     private final LostTime lostTime;
     private @Nullable Search search;
     private boolean neverForced;
 
-    Reclaimer(Calls calls, int shard) {
-        this.calls = calls;
+    Reclaimer(Gateway gateway, int shard) {
+        this.gateway = gateway;
+        calls = gateway.calls;
         this.shard = shard;
         lostTime = new LostTime(calls, shard);
     }
@@ -99,6 +101,7 @@ final class Reclaimer {
         /** For each shard, the cursor of the next page. */
         private final Map<Integer, byte[]> cursors = new HashMap<>();
         private final BitSet searched = new BitSet();
+        private final KeptTails tails = new KeptTails(gateway, shard);
 
         Search(Scope scope) {
             this.scope = scope;
@@ -108,19 +111,21 @@ final class Reclaimer {
         CompletableFuture<Reply> run() {
             long since = calls.clock();
             return fetch(shard).thenCompose(_ -> calls.hasVersion6(shard))
-                    .thenCompose(has -> has ? spreadForcings(false) : completedFuture(calls.shards()))
-                    .thenCompose(shards -> Futures.all(IntStream.range(0, shards).boxed().toList(), this::fetch))
+                    .thenCompose(has -> has
+                            ? spreadForcings(false).thenCompose(
+                                    survey -> fetchAll(survey.shards()).thenCompose(_ -> requireTails(survey)))
+                            : fetchAll(calls.shards()).thenApply(_ -> Reply.OK))
                     .thenCompose(_ -> scope.isOld ? OldMending.afterSearch(calls, scope.wide) : completedFuture(true))
                     .thenCompose(_ -> end(since));
         }
 
-        /** Has every shard note the {@link KnownForcings}, and gives how many shards there are. */
-        private CompletableFuture<Integer> spreadForcings(boolean hasTold) {
+        /** Has every shard note the {@link KnownForcings}, and gives their answers. */
+        private CompletableFuture<Survey> spreadForcings(boolean hasTold) {
             long since = calls.clock();
             return Survey.take(calls, shard).thenCompose(survey -> {
                 KnownForcings known = KnownForcings.in(survey.answers());
                 var unaware = survey.answers().stream().filter(known::areNewsTo).map(Milestones::shard).toList();
-                if (unaware.isEmpty()) return requireMilestones(survey).thenApply(_ -> survey.shards());
+                if (unaware.isEmpty()) return requireMilestones(survey).thenApply(_ -> survey);
                 if (hasTold) {
                     return requireMilestones(survey).thenCompose(_ -> failedFuture(Unavailable.whileMending(shard)));
                 }
@@ -137,16 +142,23 @@ final class Reclaimer {
         private CompletableFuture<?> requireMilestones(Survey survey) {
             if (scope.isOld) return completedFuture(Reply.OK);
             var others = survey.answers().stream().filter(other -> other.shard() != shard).toList();
-            return calls.milestones(shard).thenCompose(own -> new Lacks(own).first(others).map(this::refuse)
+            return calls.milestones(shard).thenCompose(own -> new Lacks(own).first(others).map(missing -> refuse("lost " + missing))
                     .orElseGet(() -> completedFuture(Reply.OK)));
         }
 
+        /** Those replicas may also have decided what this shard's last entries did. */
+        private CompletableFuture<Reply> requireTails(Survey survey) {
+            return tails.stand(survey).thenCompose(stand -> stand
+                    ? completedFuture(Reply.OK)
+                    : refuse("kept an entry whose key or account is decided otherwise on nodes that were said to be gone"));
+        }
+
         /** With a new password, the survey may be from before a further loss. */
-        private CompletableFuture<Reply> refuse(String missing) {
+        private CompletableFuture<Reply> refuse(String fault) {
             return calls.doubts(shard).thenCompose(now -> !Objects.equals(now.password(), scope.password)
                     ? completedFuture(Reply.LATER)
                     : calls.write(shard, new Command.Flag(Anomaly.Kind.STRANDED_SLOTS, "the slots of shard " + shard,
-                            "a forced quorum lost " + missing + "; restore a backup")))
+                            "a forced quorum " + fault + "; restore a backup")))
                     .thenCompose(_ -> failedFuture(Unavailable.whileMending(shard)));
         }
 
@@ -155,6 +167,10 @@ final class Reclaimer {
                     .thenCompose(state -> moves.equals(scope.moves) && Objects.equals(state.password(), scope.password)
                             ? calls.relay(shard, since, new Command.Reclaim(scope.open, List.of(), true))
                             : completedFuture(Reply.LATER)));
+        }
+
+        private CompletableFuture<?> fetchAll(int shards) {
+            return Futures.all(IntStream.range(0, shards).boxed().toList(), this::fetch);
         }
 
         /** A shard's clock is past the claim of every result that it has, so that is where the search can end. */

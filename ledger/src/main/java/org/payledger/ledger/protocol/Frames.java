@@ -1,5 +1,6 @@
 package org.payledger.ledger.protocol;
 
+import java.util.List;
 import java.nio.ByteBuffer;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
@@ -74,9 +75,13 @@ public final class Frames {
 
     /** A frame of one command, from a sender that has seen no shard's clock. */
     public static byte[] of(Command command) {
+        return of(List.of(command));
+    }
+
+    public static byte[] of(List<Command> commands) {
         Encoder out = new Encoder(64);
         start(out);
-        COMMANDS.write(out, command);
+        commands.forEach(command -> COMMANDS.write(out, command));
         return finish(out, 0);
     }
 }

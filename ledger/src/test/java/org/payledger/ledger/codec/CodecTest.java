@@ -54,7 +54,7 @@ final class CodecTest {
             AccountRow.Span.class, Claim.class, KeyResult.class, Parked.class, Parcel.class, Anomaly.class,
             Register.class, PaymentPart.class, PaymentRows.Pairs.class, PaymentRows.Stretch.class,
             ParkedNotices.Queue.class,
-            Header.Stored.class, Ageing.Stored.class, SlotMap.class, Move.class);
+            Header.Stored.class, Ageing.Stored.class, SlotMap.class, Move.class, KeptTail.class);
     private static final List<Class<?>> SENT = List.of(Command.class, Query.class, Reply.class);
 
     private static final String CHECKS = " checks ";

@@ -90,7 +90,7 @@ final class SimulatedOrder {
         return world.await(Objects.requireNonNull(inquests.get(shard)).hear(led, others, world.map.shards()));
     }
 
-    private void obey(int shard, Inquest.Obey finding) {
+    void obey(int shard, Inquest.Obey finding) {
         world.shards.get(shard).obey(Objects.requireNonNull(committed.get(shard)) + finding.kept(), finding.record());
         inquests.remove(shard);
         committedStates.remove(shard);

@@ -345,7 +345,7 @@ final class SimulatedShard {
     }
 
     /** Obeys an order: keeps the first entries of the log, and logs the record of its forcing after them. */
-    void obey(int kept, Command record) {
+    void obey(int kept, List<Command> record) {
         goBackTo(kept);
         pending.clear();
         forcedQuorums = shard.forcedQuorums() + 1;

@@ -52,7 +52,7 @@ public final class Survivor {
                 .thenComposeAsync(queries -> state.onView(shard -> TailRehearsal.read(shard, queries)), loop);
     }
 
-    public CompletableFuture<Examination.Ruling> obey(int kept, Command record) {
+    public CompletableFuture<Examination.Ruling> obey(int kept, List<Command> record) {
         var frame = new Frame(0, Frames.of(record));
         return CompletableFuture.supplyAsync(
                 () -> new Examination.Obey(kept, List.of(scribe.entryAfter(entries.subList(0, kept), frame).encode())),

@@ -1,0 +1,100 @@
+package org.payledger.ledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.Inquest;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.RuleVersion;
+
+/**
+ * Two shards are ordered together, and only the first obeys. The second gets back the nodes that were said to be gone, so it
+ * holds more than the copy against which the first's tail was checked.
+ */
+final class PartedOrdersTest extends ForcedLedger {
+    private final SimulatedShard second = world.shards.get(SURVIVOR);
+    private final String secondsKey = "{" + ann + "}order";
+    private final Order payout = new Order.Transfer(shop, "funding:USD", 10, USD, Metadata.NONE);
+
+    @Test
+    void aRetryIsNotPaidBesideATailWhoseClaimTheReturningNodesHadRenewed() {
+        open(RuleVersion.LATEST);
+        applied(key, new Order.Transfer("funding:USD", shop, 100, USD, Metadata.NONE));
+        // The claim is older than the last entry that the first's copy knows to be committed.
+        var port = new PausingPort(world);
+        var sent = new Gateway(port, world.rules, world::map).submit(secondsKey, payout);
+        world.pass(100);
+        port.pause();
+        world.pass(SECOND);
+        applied(key("later"), deposit);
+        surviving = loser.entries();
+        port.resume();
+        world.await(sent);
+        var claim = (Command.ClaimKey) second.commands().filter(Command.ClaimKey.class::isInstance).toList().getLast();
+        long claimed = ((Reply.Claimed) world.send(SURVIVOR, claim)).time();
+        int told = second.entries();
+        world.send(SURVIVOR, new Command.Renew(claim, claimed));
+
+        forceOnlyTheFirst(told);
+        assertUnavailable(gateway.submit(secondsKey, payout));
+        assertStranded();
+    }
+
+    @Test
+    void aTailIsNotServedBesideAnotherBodyThatOnlyTheReturningNodesHadPaid() {
+        open(RuleVersion.LATEST);
+        applied(key("earlier"), payment);
+        applied(key("first"), deposit);
+        surviving = loser.entries();
+        applied(key, deposit);
+        SimulatedShard.Copy deposed = loser.copy(loser.entries());
+        loser.goBackTo(surviving);
+        int told = second.entries();
+        applied(key, payment);
+
+        deposed.takeOver();
+        forceOnlyTheFirst(told);
+        assertUnavailable(gateway.submit(key, deposit));
+        assertStranded();
+    }
+
+    @Test
+    void aTailIsServedIfTheReturningNodesHoldNothingAgainstIt() {
+        open(RuleVersion.LATEST);
+        applied(key("first"), deposit);
+        surviving = loser.entries();
+        int told = second.entries();
+        var deposited = applied(key, deposit);
+        var paidOut = applied(secondsKey, payout);
+
+        forceOnlyTheFirst(told);
+        assertThat(applied(key, deposit)).isEqualTo(deposited);
+        assertThat(applied(secondsKey, payout)).isEqualTo(paidOut);
+        assertThat(balance(shop)).isEqualTo(5 + 5 - 10);
+    }
+
+    private void assertStranded() {
+        assertUnavailable(gateway.account(shop));
+        assertThat(world.await(gateway.anomalies(true, null, 10)).toString()).contains("STRANDED_SLOTS",
+                "said to be gone; restore a backup");
+    }
+
+    /** @param told how many entries the second shard's copy has */
+    private void forceOnlyTheFirst(int told) {
+        SimulatedShard.Copy whole = second.copy(second.entries());
+        second.goBackTo(told);
+        var order = new SimulatedOrder(world, Map.of(LOSER, surviving, SURVIVOR, told));
+        order.hear(LOSER);
+        order.hear(SURVIVOR);
+        order.obey(LOSER, (Inquest.Obey) order.hear(LOSER));
+        second.returnUnforced(whole);
+        second.reachable = true;
+        mend();
+        mend();
+    }
+}
