@@ -48,11 +48,9 @@ public final class ShardHost {
     private static final Logger LOG = LoggerFactory.getLogger(ShardHost.class);
 
     private final int number;
-    private final int self;
     private final Loop loop;
     private final ShardState state;
-    private final EntryClock clock;
-    private final IntSupplier clusterVersion;
+    private final Batches batches;
     private final Timekeeper timekeeper;
     private final ReadAhead readAhead;
     private final Proposals proposals;
@@ -75,13 +73,12 @@ public final class ShardHost {
             DistributionSummary entryBytes, DigestPeers peers, Survivor.Examiner examiner,
             Function<StateMachine<List<Caller>>, Replica<List<Caller>>> opener) {
         this.number = number;
-        self = peers.self();
         this.loop = loop;
         peerFullUntilNanos = loop.nanoTime();
         this.state = state;
-        this.clock = clock;
-        this.clusterVersion = clusterVersion;
         timekeeper = new Timekeeper(number, () -> loop.random().nextLong());
+        batches = new Batches(number, peers.self(), loop, state, clock, clusterVersion, timekeeper,
+                () -> replica().status());
         replica = opener.apply(new Machine(examiner));
         readAhead = new ReadAhead(state, replica, this::batchOf, entry -> entryBytes.record(entry.length),
                 this::settle);
@@ -91,7 +88,7 @@ public final class ShardHost {
         opinions = new Opinions(loop, state, replica, crossCheck);
         reads = new Reads(number, loop, state, replica, polls, proposals);
         merges = new MergeWatch(replica);
-        trials = new Trials(loop, state, replica, this::readsOf);
+        trials = new Trials(loop, state, replica, batches::readsOf);
     }
 
     /** The loop that owns this replica. A frame that is submitted on it changes no thread. */
@@ -328,65 +325,24 @@ public final class ShardHost {
     private boolean mayBeLogged(Frame frame, Shard shard) {
         try {
             int needed = FrameCheck.commands(frame.calls());
-            return needed <= rulesFor(shard).number();
+            return needed <= batches.rulesFor(shard).number();
         } catch (MalformedException e) {
             LOG.error("Dropped a malformed frame for shard {}: {}", number, e.getMessage());
             return false;
         }
     }
 
-    private RuleVersion rulesFor(Shard shard) {
-        return shard.rulesFor(RuleVersion.numbered(clusterVersion.getAsInt(), "a cluster map"));
-    }
-
-    /** What a frame would need from disk if it were logged now. */
-    private @Nullable Consumer<StoreReader> readsOf(Frame frame) {
-        Shard shard = state.get().shard();
-        long now = dateFor(replica.status()).map(EntryDate::micros).orElse(shard.clock());
-        var batch = new Batch(rulesFor(shard), now, 0, null, null, replica.status().forcedQuorums(), -1, 0,
-                List.of(Batch.Part.of(frame)));
-        return shard.prefetcher().prefetch(batch.calls(), batch::beginOn);
-    }
-
-    /** An entry as of now. Null if this replica may log none. */
+    /** Null if this replica may log no entry. */
     private @Nullable Batch batchOf(List<Frame> frames) {
-        EntryDate now = dateFor(replica.status()).orElse(null);
-        ShardState.Open open = state.ifOpen();
-        if (!leads() || now == null || open == null || crossCheck.inDispute()) return null;
-        return new Batch(rulesFor(open.shard()), now.micros(), now.doubtedMicros(),
-                timekeeper.read(loop.nanoTime() / 1000, now.micros()), timekeeper.readLapsed(loop.nanoTime() / 1000),
-                replica.status().forcedQuorums(), open.shard().clock(), open.shard().digest(),
-                frames.stream().map(Batch.Part::of).toList());
-    }
-
-    /** The entry with which this replica would go on alone after these, by the latest rules. */
-    private Batch forcingAfter(List<Batch> kept, Frame frame) {
-        EntryDate now = clock.dateFor(number, List.of(self), true, false)
-                .orElseThrow(() -> new Unavailable("too few of its nodes have told their time", false));
-        kept.forEach(this::follow);
-        return new Batch(RuleVersion.LATEST, now.micros(), now.doubtedMicros(),
-                timekeeper.read(loop.nanoTime() / 1000, now.micros()), timekeeper.readLapsed(loop.nanoTime() / 1000),
-                replica.status().forcedQuorums() + 1, -1, 0,
-                List.of(Batch.Part.of(frame)));
-    }
-
-    private void follow(Batch batch) {
-        if (batch.stopwatch() != null)
-            timekeeper.follow(batch.stopwatch(), batch.clockMicros(), loop.nanoTime() / 1000);
+        return leads() && !crossCheck.inDispute() ? batches.batchOf(frames) : null;
     }
 
     private void settle() {
         proposals.settled();
     }
 
-    private Optional<EntryDate> dateFor(ReplicaStatus status) {
-        ShardState.Open open = state.ifOpen();
-        return clock.dateFor(number, status.members(), status.forcedQuorums() > 0,
-                open != null && open.shard().clock() == 0);
-    }
-
     private void announce(ReplicaStatus status) {
-        if (status.phase() != Phase.LEADING || dateFor(status).isEmpty()) return;
+        if (status.phase() != Phase.LEADING || batches.dateFor(status).isEmpty()) return;
         List<CompletableFuture<Boolean>> waiting = List.copyOf(awaitingLeadership);
         awaitingLeadership.clear();
         waiting.forEach(leading -> leading.complete(true));
@@ -447,7 +403,7 @@ public final class ShardHost {
             try {
                 Shard shard = state.get().shard();
                 Batch batch = Batch.decode(entry);
-                if (callers == null) follow(batch);
+                if (callers == null) batches.follow(batch);
                 if (timekeeper.applied(batch.stopwatch())) replica.status().members().forEach(sightingAsker::accept);
                 crossCheck.compare(batch.digestTime(), batch.digest());
                 shard.limitCache(cacheBytes);
@@ -476,7 +432,7 @@ public final class ShardHost {
 
         @Override
         public Examination examine(List<Long> orders, List<ByteBuffer> tail) {
-            return examiner.examine(new Survivor(loop, state, orders, tail, ShardHost.this::forcingAfter));
+            return examiner.examine(new Survivor(loop, state, orders, tail, batches::forcingAfter));
         }
 
         @Override
