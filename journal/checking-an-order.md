@@ -74,9 +74,34 @@ So an order took about a second longer, and once four. The wait for all voters i
 - We dated the record of a forced quorum like any other entry, so [a lone copy could wait for a second clock](bugs/lone-copy-needs-two-clocks.md).
 - We held a leader to the id of an order that its copy had never obeyed, and so declined a sound copy of the other shard for ever. A leader is now held only to forcings that were logged.
 - We took a replica's lineage to mean that it [holds the entry which began it](bugs/half-rebuilt-copy-is-forced.md).
-- We asked no shard that the map still had as being founded, though it may have been forced and remember another's forcing. It must now answer if any of its replicas runs.
 
-## What is left
+## A shard that is still being founded
 
-Copies that are ordered together can still be parted by a crash between their writes. If the lost nodes of the second then return, against the operator's word, they may hold a handover that the first never
-got, and those slots get 503 until a restore. The runbook says to force the same copy again.
+An order does not ask such a shard, since it may never have started. But it can be forced, and it then remembered the other shards' forcings. If a survivor was lost while that shard was silent, a rival
+was obeyed, and the new shard came back with a forcing that the rival lacked. Every later order for the rival's shard was declined, and no mending ended (`ForcedGrowthTest`). It paid nothing twice: the
+silent shard has no results, and any shard that has some is asked, and remembers a survivor that has served.
+
+| Option | Result |
+|---|---|
+| Wait for such a shard if any of its replicas runs | Built, and then removed. It missed a shard whose nodes were all stopped, and one behind a shard that was silent |
+| Ask every shard whose founders are named | Not built. A growth waits while a node is down, so the ordinary order would then be declined. And a new shard can be forced before every node has heard of its founders |
+| A shard remembers only its own forcings until some answer names it in a move | Chosen. A forced new shard is then like any other new shard. Every node knows it as founded before its first move, so every order asks it from then on |
+
+The cost is that a rival is obeyed if the only shard that could have objected has no slots, as it is in a cluster of one shard.
+
+## Copies that are parted
+
+A crash can fall between the writes of copies that were ordered together, and the second's lost nodes may then return, against the operator's word. We took that for a mere wait, since the mending checks the
+milestones again. It also paid twice, because the first's tail had been checked against a copy that held less. `PartedOrdersTest` showed a retry paid beside a tail whose claim had been renewed, and a tail kept
+beside another body's payment, with no exception listed.
+
+| Option | Result |
+|---|---|
+| Make the writes atomic | It would not help. The old quorum can also return after its copy has obeyed and crashed |
+| Tie the tail's results to their keys, as an older release's mending does | Not built. It would mend the retry, but not the other body, nor an account that was opened in two currencies |
+| Never serve if a copy did not obey | Not built. Most such quorums hold nothing against the tail, and the cluster would be restored for nothing |
+| Store what the kept tail did, and repeat its check with those shards' leaders before the doubt ends | Chosen. It is the order's own check, so it covers every reason for a cut |
+
+A joint order now logs its kept deeds once more, and its mending repeats the search for their results. We have not timed that. An order for one shard stores nothing.
+
+The entries are committed by then, so a shard that fails the second check answers 503 until a restore, as one that lacks a move does. The runbook says to force the same copy again.

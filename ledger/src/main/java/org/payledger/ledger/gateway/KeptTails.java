@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.payledger.ledger.model.Register;
 import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.model.Register;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Forcing;
 import org.payledger.ledger.protocol.KeptTail;
@@ -39,7 +39,8 @@ final class KeptTails {
 
     /** What a copy must log as it obeys, if anything is left to check. */
     static Optional<Command> note(Tail tail, int entries, List<Integer> copies) {
-        var kept = new KeptTail(tail.after(), entries, tail.deeds().stream().filter(deed -> deed.entry() < entries).toList(),
+        var kept = new KeptTail(tail.after(), entries,
+                tail.deeds().stream().filter(deed -> deed.entry() < entries).toList(),
                 tail.rows().stream().filter(row -> row.entry() < entries).toList(), copies);
         return copies.isEmpty() || (kept.deeds().isEmpty() && kept.rows().isEmpty())
                 ? Optional.empty()
@@ -61,7 +62,8 @@ final class KeptTails {
         if (note.version() != 1) return completedFuture(true);
         KeptTail kept = CODEC.decode(note.value());
         TailCheck check = checks.computeIfAbsent(order, _ -> new TailCheck(gateway, new Tail(order, kept.after(),
-                kept.deeds(), List.of(), kept.rows(), Collections.nCopies(kept.entries() + 1, survey.answers().get(shard)))));
+                kept.deeds(), List.of(), kept.rows(),
+                Collections.nCopies(kept.entries() + 1, survey.answers().get(shard)))));
         return check.countKept(kept.copies(), List.of(), new Verdict.Obey(survey.answers()))
                 .thenCompose(entries -> entries < kept.entries()
                         ? completedFuture(false)

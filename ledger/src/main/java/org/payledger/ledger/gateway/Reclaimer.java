@@ -142,15 +142,17 @@ final class Reclaimer {
         private CompletableFuture<?> requireMilestones(Survey survey) {
             if (scope.isOld) return completedFuture(Reply.OK);
             var others = survey.answers().stream().filter(other -> other.shard() != shard).toList();
-            return calls.milestones(shard).thenCompose(own -> new Lacks(own).first(others).map(missing -> refuse("lost " + missing))
-                    .orElseGet(() -> completedFuture(Reply.OK)));
+            return calls.milestones(shard)
+                    .thenCompose(own -> new Lacks(own).first(others).map(missing -> refuse("lost " + missing))
+                            .orElseGet(() -> completedFuture(Reply.OK)));
         }
 
         /** Those replicas may also have decided what this shard's last entries did. */
         private CompletableFuture<Reply> requireTails(Survey survey) {
             return tails.stand(survey).thenCompose(stand -> stand
                     ? completedFuture(Reply.OK)
-                    : refuse("kept an entry whose key or account is decided otherwise on nodes that were said to be gone"));
+                    : refuse(
+                            "kept an entry whose key or account is decided otherwise on nodes that were said to be gone"));
         }
 
         /** With a new password, the survey may be from before a further loss. */

@@ -1,7 +1,7 @@
 package org.payledger.ledger.protocol;
 
-import java.util.List;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;

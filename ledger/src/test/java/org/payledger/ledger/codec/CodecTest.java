@@ -36,6 +36,7 @@ import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.KeptTail;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Parked;

@@ -8,9 +8,11 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.Inquest;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.testkit.KnownIssue;
 
 /**
  * Two shards are ordered together, and only the first obeys. The second gets back the nodes that were said to be gone, so it
@@ -76,6 +78,19 @@ final class PartedOrdersTest extends ForcedLedger {
         assertThat(applied(key, deposit)).isEqualTo(deposited);
         assertThat(applied(secondsKey, payout)).isEqualTo(paidOut);
         assertThat(balance(shop)).isEqualTo(5 + 5 - 10);
+    }
+
+    @Test
+    @KnownIssue(symptom = "the exceptions.*a forced quorum lost the handover")
+    void aForcedShardServesThoughTheReturningNodesHoldAMoveThatItLacks() {
+        open(RuleVersion.LATEST);
+        int told = second.entries();
+        move(SlotMap.slotOf(bob.id()), SURVIVOR);
+        loser.goBackTo(surviving);
+
+        forceOnlyTheFirst(told);
+        assertThat(world.await(gateway.anomalies(true, null, 10)).data()).as("the exceptions").isEmpty();
+        applied(key, deposit);
     }
 
     private void assertStranded() {

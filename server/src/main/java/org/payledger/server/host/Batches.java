@@ -42,7 +42,8 @@ final class Batches {
     }
 
     /** What a frame would need from disk if it were logged now. */
-    @Nullable Consumer<StoreReader> readsOf(Frame frame) {
+    @Nullable
+    Consumer<StoreReader> readsOf(Frame frame) {
         Shard shard = state.get().shard();
         long now = dateFor(status.get()).map(EntryDate::micros).orElse(shard.clock());
         var batch = new Batch(rulesFor(shard), now, 0, null, null, status.get().forcedQuorums(), -1, 0,
@@ -51,7 +52,8 @@ final class Batches {
     }
 
     /** An entry as of now. Null while the shard is closed or has no date. */
-    @Nullable Batch batchOf(List<Frame> frames) {
+    @Nullable
+    Batch batchOf(List<Frame> frames) {
         EntryDate now = dateFor(status.get()).orElse(null);
         ShardState.Open open = state.ifOpen();
         if (now == null || open == null) return null;
