@@ -2,9 +2,7 @@ package org.payledger.ledger.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +21,7 @@ import org.payledger.ledger.shard.Stopwatch;
 import org.payledger.ledger.store.MemoryStore;
 
 /** One shard's holds among random stops and wrong clocks. It knows the real time, and judges each answer by that. */
-final class HoldStory implements ShardPort {
+final class HoldStory extends LonePort {
     private static final long SECOND = 1_000_000;
     private static final long HOUR = 3600 * SECOND;
     private static final long DAY = 24 * HOUR;
@@ -39,7 +37,6 @@ final class HoldStory implements ShardPort {
 
     private final SplittableRandom random;
     private final MemoryStore store = new MemoryStore();
-    private final Deque<Runnable> tasks = new ArrayDeque<>();
     private final List<Open> open = new ArrayList<>();
     private final Gateway gateway;
     private Shard shard = new Shard(0, RULES, SlotMap.even(1), store);
@@ -171,31 +168,18 @@ final class HoldStory implements ShardPort {
     }
 
     private <T> CompletableFuture<T> await(CompletableFuture<T> future) {
-        while (!tasks.isEmpty())
-            tasks.remove().run();
+        runTasks();
         return future;
     }
 
     @Override
-    public CompletableFuture<byte[]> send(int number, Access access, byte[] frame) {
-        var reply = new CompletableFuture<byte[]>();
-        tasks.add(() -> reply.complete(access == Access.READ ? shard.read(frame) : commit(frame)));
-        return reply;
+    byte[] answer(Access access, byte[] frame) {
+        return access == Access.READ ? shard.read(frame) : commit(frame);
     }
 
     @Override
     public CompletableFuture<byte[]> delegate(int slot, byte[] request) {
         return gateway.sweep(request);
-    }
-
-    @Override
-    public void soon(Runnable task) {
-        tasks.add(task);
-    }
-
-    @Override
-    public void after(long delayMillis, Runnable task) {
-        tasks.add(task);
     }
 
     private byte[] commit(byte[] frame) {

@@ -1,7 +1,5 @@
 package org.payledger.ledger.gateway;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +25,7 @@ import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
 /** A ledger of one shard, with one payer and one merchant. A test can choose its rules and weigh its work. */
-final class OneShard implements ShardPort {
+final class OneShard extends LonePort {
     private static final LedgerRules RULES = LedgerRules.defaults(1);
     private static final long FUNDS = 1_000_000;
 
@@ -43,7 +41,6 @@ final class OneShard implements ShardPort {
     int useReads;
 
     private final Shard shard = new Shard(0, RULES, SlotMap.even(1), new WeighedStore());
-    private final Deque<Runnable> tasks = new ArrayDeque<>();
     private long clock = 1_800_000_000_000_000L;
     private int keys;
     private boolean upgraded;
@@ -99,31 +96,18 @@ final class OneShard implements ShardPort {
     }
 
     <T> T await(CompletableFuture<T> future) {
-        while (!tasks.isEmpty())
-            tasks.remove().run();
+        runTasks();
         return future.resultNow();
     }
 
     @Override
-    public CompletableFuture<byte[]> send(int number, Access access, byte[] frame) {
-        CompletableFuture<byte[]> reply = new CompletableFuture<>();
-        tasks.add(() -> reply.complete(access == Access.READ ? read(frame) : commit(frame)));
-        return reply;
+    byte[] answer(Access access, byte[] frame) {
+        return access == Access.READ ? read(frame) : commit(frame);
     }
 
     @Override
     public CompletableFuture<byte[]> delegate(int slot, byte[] request) {
         return gateway.sweep(request);
-    }
-
-    @Override
-    public void soon(Runnable task) {
-        tasks.add(task);
-    }
-
-    @Override
-    public void after(long delayMillis, Runnable task) {
-        tasks.add(task);
     }
 
     private byte[] read(byte[] frame) {
