@@ -24,6 +24,7 @@ its test. Those that are still open say so.
 | [Coming back](coming-back.md) | The rules before [sure and unsure](sure-and-unsure.md); a new shard still starts on all its nodes |
 | [Mending after a forced quorum](mending.md) | Parts and homes tell each other what they remember |
 | [Milestones](milestones.md) | A copy that missed a move or a forced quorum is declined, and not mended |
+| [Checking an order](checking-an-order.md) | Every shard answers before a quorum is forced, and a tail that conflicts is cut |
 | [Restarting a node](restarting.md) | Clients once it has caught up, and leadership once its code is compiled and it keeps pace |
 | [Finding leaders](finding-leaders.md) | Ask the holders, and resend only to a new leader |
 | [Placement](placement.md) | Small fixed cells across zones |

@@ -26,6 +26,11 @@ These come from reading the code. Only the last was built.
 
 So that version 5 does not become the next version 4, a cluster adds no shard before `finalize`, every forced quorum finalizes, and no rule of version 6 is imitated at version 5.
 
+## Holding version 5 still
+
+In a rolling upgrade both releases apply the same entries, so no rule of version 5 may change by a byte. Before any was touched, we recorded 1,578 logs that the tests of 0.5.0 make, with the hashes of that
+release's rows and replies. `ReplayTest` applies them. Switching each rule off in turn showed four that no log reached, so nine more were added.
+
 ## What it costs
 
 - A cluster of 0.4.0 stops once, or upgrades twice. After the stop, only a backup takes it back.

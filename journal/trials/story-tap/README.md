@@ -1,6 +1,6 @@
 # The tap that recorded 0.5.0's stories
 
-It made `ledger/src/test/stories/0.5.0.gz`. [The journal entry](../../version-4.md) says why. To record another release:
+It made `ledger/src/test/stories/0.5.0.gz`. [The journal entry](../../ending-version-4.md#holding-version-5-still) says why. To record another release:
 
 1. In a copy of the release, put `Tap.java` beside `Shard.java`, and apply `shard.patch`.
 2. With `STORIES` naming an empty directory, run the tests of `ledger` and of `server.stripe`, and `BareShardsTest`, `DeposedLeaderTest`,

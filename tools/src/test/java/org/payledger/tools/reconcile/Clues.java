@@ -1,6 +1,5 @@
 package org.payledger.tools.reconcile;
 
-
 import java.util.List;
 import java.util.stream.Stream;
 import org.payledger.client.model.Net;

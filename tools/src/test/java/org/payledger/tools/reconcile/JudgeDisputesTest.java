@@ -1,5 +1,6 @@
 package org.payledger.tools.reconcile;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.payledger.tools.reconcile.Clues.AFTER;
 import static org.payledger.tools.reconcile.Clues.BOTH;
 import static org.payledger.tools.reconcile.Clues.NEW;
@@ -14,7 +15,6 @@ import static org.payledger.tools.reconcile.Clues.judge;
 import static org.payledger.tools.reconcile.Clues.learned;
 import static org.payledger.tools.reconcile.Clues.reopened;
 import static org.payledger.tools.reconcile.Clues.row;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.Function;

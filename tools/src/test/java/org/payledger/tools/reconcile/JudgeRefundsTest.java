@@ -1,5 +1,6 @@
 package org.payledger.tools.reconcile;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.payledger.tools.reconcile.Clues.AFTER;
 import static org.payledger.tools.reconcile.Clues.BEFORE;
 import static org.payledger.tools.reconcile.Clues.BOTH;
@@ -18,7 +19,6 @@ import static org.payledger.tools.reconcile.Clues.refundCameBack;
 import static org.payledger.tools.reconcile.Clues.refundFailed;
 import static org.payledger.tools.reconcile.Clues.refunded;
 import static org.payledger.tools.reconcile.Clues.row;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,6 @@
 package org.payledger.tools.reconcile;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.payledger.tools.reconcile.Clues.AFTER;
 import static org.payledger.tools.reconcile.Clues.BEFORE;
 import static org.payledger.tools.reconcile.Clues.BOTH;
@@ -22,7 +23,6 @@ import static org.payledger.tools.reconcile.Clues.refundCameBack;
 import static org.payledger.tools.reconcile.Clues.refunded;
 import static org.payledger.tools.reconcile.Clues.row;
 import static org.payledger.tools.reconcile.Clues.rowOf;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.BiFunction;
@@ -206,7 +206,8 @@ class JudgeTest {
     @Test
     void aChargeMayOvertakeTheFailureBeforeItAtAnEdge() {
         Function<Long, List<Clue>> heard = edge -> List.of(OLD, newsOf("a", News.PAYMENT_PROCESSING, 0, 0, edge - 50),
-                newsOf("b", News.PAYMENT_SUCCEEDED, 800, 200, edge + 1), newsOf("a", News.PAYMENT_FAILED, 0, 0, edge + 2));
+                newsOf("b", News.PAYMENT_SUCCEEDED, 800, 200, edge + 1),
+                newsOf("a", News.PAYMENT_FAILED, 0, 0, edge + 2));
         assertThat(judge(heard.apply(200L), rowOf("a", 1000), rowOf("a", -1000))).isEqualTo("charge excused");
         assertThat(judge(heard.apply(100L), rowOf("b", 800))).isEqualTo("charge excused");
         assertThat(judge(heard.apply(100L), rowOf("b", 799))).isEqualTo("charge undecided");
