@@ -10,6 +10,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fingerprints;
@@ -95,6 +97,29 @@ final class MilestonesTest extends ForcedLedger {
         mend();
         applied(key, deposit);
         assertThat(balance(shop)).isEqualTo(10);
+    }
+
+    /** A deposed leader hands the key's slot over, while its successor goes on serving it. */
+    @Test
+    void aForcedSourceSendsNoSlotsUntilItHasSearchedForTheirClaims() {
+        open(RuleVersion.LATEST);
+        Move move = beginMove(slot());
+        SimulatedShard.Copy deposed = loser.copy(surviving);
+        deposed.logAlone(List.of(Frames.of(new Command.Pack(move, new byte[0]))), loser.date());
+        TransactionId paid = applied(key, payment);
+        deposed.takeOver();
+        assertThat(world.order(Map.of(LOSER, surviving))).isEmpty();
+        PausingPort port = new PausingPort(world);
+        port.neverHear(SURVIVOR);
+        Janitor stalled = new Janitor(new Gateway(port, world.rules, world::map), LOSER);
+        loser.inform(stalled);
+        tend(List.of(stalled));
+        gateway.submit(key, payment);
+        world.pass(10 * SECOND);
+        mend();
+        assertThat(balance(ann)).isEqualTo(FUNDS - 100);
+        assertThat(third.shard().milestones().moves().slots().shardOf(slot())).isEqualTo(THIRD);
+        assertThat(applied(key, payment)).isEqualTo(paid);
     }
 
     @Test

@@ -12,6 +12,7 @@ final class PausingPort implements ShardPort {
     private final List<Runnable> held = new ArrayList<>();
     private boolean paused;
     private int framesLeft = Integer.MAX_VALUE;
+    private int unheard = -1;
 
     PausingPort(World world) {
         this.world = world;
@@ -27,6 +28,11 @@ final class PausingPort implements ShardPort {
         framesLeft = frames;
     }
 
+    /** No frame reaches that shard any more, and none of them fails. */
+    void neverHear(int shard) {
+        unheard = shard;
+    }
+
     /** New answers may overtake the old ones, so the node's clock says nothing of how old its knowledge is. */
     void resume() {
         paused = false;
@@ -38,6 +44,7 @@ final class PausingPort implements ShardPort {
     public CompletableFuture<byte[]> send(int shard, Access access, byte[] frame) {
         if (--framesLeft == 0) pause();
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        if (shard == unheard) return reply;
         port.send(shard, access, frame).whenComplete((answer, failure) -> whenAwake(() -> {
             if (failure == null) {
                 reply.complete(answer);
