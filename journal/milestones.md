@@ -23,6 +23,7 @@ We built the last. The old repairs are frozen, and finish what an older release 
 |---|---|---|
 | A committed tail was cut, because its key's slot had arrived in another copy's tail, and only committed rows are asked | 3 of the first 800 seeds | Such a copy vouches for no claim, and searches all of history |
 | A deposed leader paid a claim of its successor, and the key paid again | 1 seed in 70, once such a leader could get later frames | The tail is cut there. The first two fixes missed a claim of its own, and a handover in the same entry |
+| A deposed leader [paid both a claim and its renewal](bugs/tail-pays-a-claim-and-its-renewal.md) | 1 of the first 25,000 stories of the long run | A tail is compared with itself too |
 | A deposed leader opened an account in another currency, and the balance added both | A tester, a model, on real nodes | The tail is cut at a row that another shard has differently |
 | A claim that was rebuilt without its tag hid the key's renewal after a second search, and the key paid again | 1 seed in 10,000 after an upgrade | It follows the renewal |
 | A restored shard never ended a new doubt | 15 of the first 800 | Its janitor looks again whenever it is unsound |
@@ -42,8 +43,11 @@ We planted 20, one at a time, and ran up to 600 seeds of one kind on each.
 |---|---|
 | Seeds, within 30 | A copy may lack a handover, an arrival or a forced quorum. No fences. Serving before the search. No walk. A search from the log's end |
 | Seeds, within 500 | Only a finished arrival is evidence. A search notes no forced quorums. Leaders are not judged. Notes need no password. Pages are not counted. No search after an arrival |
-| Only scripted tests | A handover is named by its move. A forced quorum records no others. A target keeps copied claims. No search for slots that were handed over. Serving before the walk. A target does not walk |
-| Neither | A source does not search first. Older guards still hold back slots that it owns |
+| Only scripted tests | A handover is named by its move. A forced quorum records no others. A target keeps copied claims. No search for slots that were handed over. Serving before the walk. A target does not walk. A source does not search first |
+
+No test caught the last at first, and we guessed that older guards made the rule redundant. They hold back only slots that the source still owns. A deposed leader may have handed slots over
+while its successor served them, and then a key pays twice if the move is faster than the search. In the stories the search is short, so `MilestonesTest` stalls it. The source and the
+move's driver each enforce the rule, and either passes that test alone.
 
 ## What it costs
 

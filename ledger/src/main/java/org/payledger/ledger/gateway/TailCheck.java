@@ -46,6 +46,7 @@ final class TailCheck {
         keyLifeMicros = gateway.rules().keyLifeMicros();
         this.tail = tail;
         kept = tail.entries();
+        compareWithItself();
     }
 
     /** How many of the entries may be committed. The leaders must have put up their fences. The count never rises. */
@@ -59,6 +60,23 @@ final class TailCheck {
         return Futures.all(unasked, speaker -> askForClaims(speaker.shard, verdict)
                 .thenCompose(_ -> askForRows(speaker.shard)).thenCompose(_ -> searchResults(speaker))
                 .thenRun(() -> asked.add(speaker))).thenApply(_ -> kept);
+    }
+
+    /**
+     * A deposed leader may be sent the second steps of two claims of one key, since it did not learn that the first was void.
+     * What came before a forced quorum was committed by that.
+     */
+    private void compareWithItself() {
+        Map<Digest, Deed> latest = new HashMap<>();
+        for (Deed deed : tail.deeds()) {
+            if (deed.wasForced()) continue;
+            Deed earlier = latest.put(deed.key().digest(), deed);
+            if (earlier != null && earlier.time() != deed.time() && areOfOneUse(earlier, deed)) cutBefore(deed);
+        }
+    }
+
+    private boolean areOfOneUse(Deed one, Deed other) {
+        return Math.abs(one.time() - other.time()) <= keyLifeMicros;
     }
 
     /** Of two tails that decide one key, both copies cut the same. */
@@ -76,7 +94,7 @@ final class TailCheck {
 
     /** A second step shows that its claim was committed, so the key's shard did not commit another in one step. */
     private boolean yields(Deed deed, Deed rival) {
-        if (Math.abs(deed.time() - rival.time()) > keyLifeMicros) return false;
+        if (!areOfOneUse(deed, rival)) return false;
         if (deed.wasForced() != rival.wasForced()) return rival.wasForced();
         return deed.withClaim() == rival.withClaim() ? deed.time() <= rival.time() : deed.withClaim();
     }

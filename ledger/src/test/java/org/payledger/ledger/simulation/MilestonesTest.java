@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -187,6 +188,31 @@ final class MilestonesTest extends ForcedLedger {
         mend();
         applied("{" + tag + "}order", deposit);
         assertThat(balance(shop)).isEqualTo(10);
+    }
+
+    /** Its successor let the claim lapse. The key's shard is forced too, and has lost the renewal. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aDeposedLeaderDoesNotPayBothAClaimAndItsRenewal(int framesPerEntry) {
+        open(RuleVersion.LATEST);
+        applied(key("first"), payment);
+        SimulatedShard.Copy deposed = survivor.copy(survivor.entries());
+        survivor.reachable = false;
+        assertUnavailable(gateway.submit(key, payment));
+        survivor.reachable = true;
+        int unrenewed = loser.entries();
+        long date = survivor.date();
+        world.setDate(SURVIVOR, 2 * world.rules.windowMicros());
+        applied(key, payment);
+        assertThat(loser.commands()).hasAtLeastOneElementOfType(Command.Renew.class);
+        survivor.framesOf(deposed.committed, survivor.entries()).gather(Gatherers.windowFixed(framesPerEntry))
+                .forEach(frames -> deposed.logAlone(frames, date));
+        deposed.takeOver();
+        loser.goBackTo(unrenewed);
+        assertThat(world.order(Map.of(LOSER, surviving, SURVIVOR, deposed.committed))).isEmpty();
+        mend();
+        applied(key, payment);
+        assertThat(balance(ann)).isEqualTo(FUNDS - 200);
     }
 
     @ParameterizedTest
