@@ -55,10 +55,6 @@ final class Lineages {
         int forcedQuorums;
         int survivor = -1;
 
-        boolean slotsNeverCame(int shard) {
-            return slots == null || slots.shards() <= shard;
-        }
-
         boolean descendsFrom(Branch other) {
             return equals(other) || (parent != null && parent.descendsFrom(other));
         }
@@ -245,22 +241,12 @@ final class Lineages {
                 noteCountedOn(other);
         });
         noteCrossings(copy.shard(), branch);
-        if (!branch.descendsFrom(latest.getOrDefault(copy.shard(), order.from))) giveUpSilentLineages();
         cluster.invariants.forgetStates(copy.shard(), lineage.forcedQuorums());
         losses.add(new Loss(copy.shard(), new Window(order.heldUntil, now())));
         forcedShards.add(copy.shard());
         countedOn.remove(copy.shard());
         latest.put(copy.shard(), branch);
         return branch;
-    }
-
-    /** A shard that is still being founded need not answer. The operator has vouched that a stopped survivor of it is gone too. */
-    private void giveUpSilentLineages() {
-        latest.replaceAll((shard, branch) -> branch.parent != null && branch.slotsNeverCame(shard)
-                && cluster.running().stream().map(node -> logOf(new Holder(node.id, shard)).lineage())
-                        .noneMatch(lineage -> branch.equals(branches.get(new Name(shard, lineage))))
-                                ? branch.parent
-                                : branch);
     }
 
     private void noteCountedOn(Holder copy) {
