@@ -68,6 +68,7 @@ final class Lineages {
     private final List<Integer> forcedShards = new ArrayList<>();
     private final Map<Holder, Branch> led = new HashMap<>();
     private final Map<Holder, Progress> applied = new HashMap<>();
+    private final Set<Holder> everOrdered = new HashSet<>();
     private final Map<Holder, Ordered> ordered = new HashMap<>();
     /** Until when other shards' orders may have counted on a copy's. */
     private final Map<Holder, Long> undecided = new LinkedHashMap<>();
@@ -114,6 +115,13 @@ final class Lineages {
         long heldUntil = branch.reached.tailMap(index, false).values().stream().min(Long::compare).orElse(now());
         ordered.put(copy, new Ordered(branch, heldBy(copy, log), index, heldUntil, now()));
         undecided.put(copy, Long.MAX_VALUE);
+        everOrdered.add(copy);
+    }
+
+    /** Call it on a cluster that is well. Returns the copies that have ever had an order. */
+    Set<Holder> endEarlierOrders() {
+        undecided.clear();
+        return Set.copyOf(everOrdered);
     }
 
     /** No other shard counts on an order that is declined, but one may have on an order that ends in another way. */

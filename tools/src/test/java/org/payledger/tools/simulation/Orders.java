@@ -2,9 +2,14 @@ package org.payledger.tools.simulation;
 
 import static org.payledger.consensus.ForceOrder.DECLINED;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +48,8 @@ final class Orders {
     private final Cluster cluster;
     private final Lineages truth;
     private final List<Order> all = new ArrayList<>();
+    /** By when the orders of the run's other faults had ended. */
+    private final Map<Holder, Long> earlier = new HashMap<>();
     /** When each of these last held. */
     private final long[] ledNanos = new long[64];
     private long shardGoneNanos = -1;
@@ -55,14 +62,19 @@ final class Orders {
     Orders(Cluster cluster) {
         this.cluster = cluster;
         truth = cluster.lineages;
+        truth.endEarlierOrders().forEach(copy -> earlier.put(copy, now()));
     }
 
-    void give(Holder copy, boolean withOldMap) {
+    /** Returns false if the command itself refuses the order, since the replica has no log. */
+    boolean give(Holder copy, boolean withOldMap) {
         cluster.diary.note("ORDER for " + copy);
-        all.add(new Order(copy));
+        var order = new Order(copy);
         if (withOldMap) cluster.order(copy.node(), copy.shard(), cluster.gone());
         else
             cluster.order(copy.node(), copy.shard(), cluster.gone(), cluster.map());
+        if (isUnread(copy)) return all.add(order);
+        truth.noteEnd(copy, Fate.HOLDS_NOTHING);
+        return false;
     }
 
     boolean isOpen(int shard) {
@@ -84,8 +96,12 @@ final class Orders {
             } else if (status.leader() != ReplicaStatus.NO_LEADER && hasShown(order)) {
                 if (status.leader() == order.copy.node() && status.phase() != Phase.LEADING) continue;
                 fate = Fate.HAS_A_LEADER;
-            } else if (String.valueOf(status.problem()).contains(DECLINED) && hasShown(order)) {
-                fate = judge(order, String.valueOf(status.problem()));
+            } else if (answerTo(order.copy, status).contains(DECLINED) && hasShown(order)) {
+                // An unread order is set aside with the replica's files, and the status then has the refusal before it.
+                StoredLog log = truth.logOf(order.copy);
+                fate = log.exists() && log.lineage().equals(order.lineage)
+                        ? judge(order, answerTo(order.copy, status))
+                        : Fate.VOID;
             } else if (status.appliedIndex() == 0 && status.members().isEmpty() && hasShown(order)
                     && !truth.logOf(order.copy).lineage().equals(order.lineage)
                     && truth.logOf(order.copy).last().index() == 0) {
@@ -106,9 +122,22 @@ final class Orders {
         return now() - Duration.ofMillis(200).toNanos() > order.takenNanos && !order.process.process.isPaused();
     }
 
+    /** The status shows a refusal first, but drops it if the replica still goes by a leader. */
+    private String answerTo(Holder copy, ReplicaStatus status) {
+        if (String.valueOf(status.problem()).contains(DECLINED)) return String.valueOf(status.problem());
+        try {
+            return Consensus.answerToOrder(replicasOf(copy), copy.shard()).orElse("");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Path replicasOf(Holder copy) {
+        return NodeProcess.directoryOn(cluster.machine(copy.node()).disk()).consensus();
+    }
+
     private boolean isUnread(Holder copy) {
-        return Consensus.hasOrder(NodeProcess.directoryOn(cluster.machine(copy.node()).disk()).consensus(),
-                copy.shard());
+        return Consensus.hasOrder(replicasOf(copy), copy.shard());
     }
 
     private void observe(boolean networkIsCut) {
@@ -145,9 +174,11 @@ final class Orders {
             case HOLDS_NOTHING -> log.last().isFounding();
             case PEER_HAS_MORE -> peers.map(truth::logOf).anyMatch(log::isBehind);
             case PEER_IS_REBUILT -> peers.anyMatch(peer -> cluster.invariants.hasForgotten(peer.node()));
-            case PEER_HAS_THE_ORDER -> all.stream().anyMatch(other -> other.copy.shard() == copy.shard()
-                    && !other.copy.equals(copy)
-                    && Math.max(other.endedNanos, pausedNanos) > order.givenNanos - AGREEMENT_NANOS);
+            case PEER_HAS_THE_ORDER -> Stream
+                    .concat(all.stream().map(other -> Map.entry(other.copy, other.endedNanos)),
+                            earlier.entrySet().stream())
+                    .anyMatch(other -> other.getKey().shard() == copy.shard() && !other.getKey().equals(copy)
+                            && Math.max(other.getValue(), pausedNanos) > order.givenNanos - AGREEMENT_NANOS);
             case HAS_A_LEADER -> Math.max(ledNanos[copy.shard()], silentNanos) > order.givenNanos - LEADER_MEMORY_NANOS;
             case NODE_IS_SILENT -> silentNanos > order.givenNanos || !order.gone.containsAll(cluster.gone());
             case NODE_IS_BACK ->

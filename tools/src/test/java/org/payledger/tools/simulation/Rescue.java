@@ -105,8 +105,9 @@ final class Rescue {
         Collections.shuffle(copies, random);
         if (copies.isEmpty()) findMoreCopies();
         // A careless operator gives the order on every copy at once.
-        copies.stream().limit(random.nextInt(4) == 0 ? copies.size() : 1)
-                .forEach(copy -> orders.give(copy, mapMayBeOld && random.nextBoolean()));
+        copies.stream().limit(random.nextInt(4) == 0 ? copies.size() : 1).forEach(copy -> {
+            if (!orders.give(copy, mapMayBeOld && random.nextBoolean())) declined.add(copy);
+        });
     }
 
     private boolean mayYetServe(Holder copy) {
