@@ -51,6 +51,8 @@ now does in every case.
 ## What it costs
 
 - A copy that missed a move of slots or a forced quorum cannot be forced. Release 0.5.0 obeyed those orders. The operator now needs a later copy, or a backup.
+- If two tails make one account in different currencies, the part wins unless its shard has missed a forced quorum of the home's. A shard that was added later looks as if it had, so the acknowledged tail is then the one that is cut.
+  The result is that of a copy a few entries older. We found this by reading, and left it.
 - An order needs every shard. If one has no copy left, the others cannot be forced either.
 - A declined order may leave a password on other shards, which makes each gateway repeat a call once.
 - The search reads every result that the other shards have made since the tail began. It is skipped if the tail decides no key.
