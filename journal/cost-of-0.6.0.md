@@ -13,6 +13,14 @@ ran nothing else. The two versions took turns, three times each. These are the f
 The first run of each shared its host's cores with other work. The ranges overlap, so this shows no change. But the ledger was new, and one cost appears only with age:
 [the search for a key's earlier uses](reused-keys.md).
 
+Single requests were measured later with `payledger bench --rate 25000,50000,50000 --warm-up 6 --seconds 10 --customers 200000 --merchants 5000`. The host was busy at first and grew quieter with each run, and CPU for a payment falls as
+requests pile up. So only the last pair can be compared, and it differs by 1%. The first run of 0.5.0 did not keep up.
+
+| Version | Server CPU for a payment, µs | p50, ms | p99, ms |
+|---|---|---|---|
+| 0.5.0 (799eb6ad) | 257.4, 287.5, 304.5 | 6,255, 10.7, 8.8 | 8,790, 46.2, 21.8 |
+| All the rules (b4dbe3a4) | 280.6, 307.8, 307.6 | 17.1, 8.8, 8.6 | 66.8, 23.6, 20.8 |
+
 ## Past the peak
 
 That command had made the client of 0.5.0 collapse on a noisy host. Here it did not, since 150,000 a second was below the peak. So we held nodes and load to twelve cores, and ran
