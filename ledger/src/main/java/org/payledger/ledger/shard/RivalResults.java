@@ -39,8 +39,9 @@ final class RivalResults {
         Rows.Page<KeyResult> page = keys.results.page(from, key -> ImpliedClaims.claimTimeOf(key) <= query.until(),
                 RESULTS_PER_PAGE);
         for (Rows.Row<KeyResult> row : page.rows()) {
-            deeds.getOrDefault(RowKeys.digestOf(row.key()), List.of())
-                    .forEach(deed -> meet.accept(deed, ImpliedClaims.claimTimeOf(row.key())));
+            for (Deed deed : deeds.getOrDefault(RowKeys.digestOf(row.key()), List.of())) {
+                if (impliesItsClaim(row.value())) meet.accept(deed, ImpliedClaims.claimTimeOf(row.key()));
+            }
         }
         return new Reply.Rivalled(rivalled, page.next());
     }
@@ -50,6 +51,14 @@ final class RivalResults {
             Account own = book.find(row.account());
             return own != null && row.differsFrom(own.kind, own.currency);
         }).map(NewRow::account).toList(), RowKeys.FIRST);
+    }
+
+    /**
+     * Whether a mending could rebuild a result's claim. If not, the result decides its key only on a shard that has the claim
+     * too. Any other shard may have lost it, and rightly let the key be used again.
+     */
+    static boolean impliesItsClaim(KeyResult result) {
+        return !(result instanceof KeyResult.Refused refused) || refused.origin() != null;
     }
 
     /** The time of the claim that the shard has for a key, if it has that claim's result too, and otherwise 0. */

@@ -122,9 +122,12 @@ public final class TailRehearsal {
         return new Attempt(key, 0);
     }
 
-    /** The time of the attempt's claim if that has a result here, and otherwise 0. */
+    /** The time of the attempt's claim if that has a result here which will always decide its key, and otherwise 0. */
     private long decidedClaim(Attempt attempt) {
         if (attempt.claimTime == 0) return RivalResults.decidedClaim(copy.keys, attempt.key);
-        return copy.keys.result(attempt.key, attempt.claimTime) == null ? 0 : attempt.claimTime;
+        KeyResult result = copy.keys.result(attempt.key, attempt.claimTime);
+        boolean decides = result != null && (RivalResults.impliesItsClaim(result)
+                || RivalResults.decidedClaim(copy.keys, attempt.key) == attempt.claimTime);
+        return decides ? attempt.claimTime : 0;
     }
 }

@@ -56,6 +56,26 @@ final class MilestonesTest extends ForcedLedger {
         assertThat(applied(key, payment)).isEqualTo(paid);
     }
 
+    /** No mending brings back the claim of a refusal from before cluster version 5, so its key may pay elsewhere. */
+    @ParameterizedTest
+    @CsvSource({"false," + SURVIVOR, "true," + SURVIVOR, "true," + THIRD})
+    void anOldRefusalThatHasLostItsClaimCutsNoCommittedTail(boolean isKeyUsedAgain, int forced) {
+        open(RuleVersion.V0_4);
+        String kiosk = account("kiosk", THIRD);
+        world.await(gateway.createAccount(new AccountDefinition(kiosk, AccountKind.CUSTOMER, USD, FUNDS, 0)));
+        int known = world.shards.get(forced).entries();
+        Order overdraft = new Order.Transfer(ann, "funding:USD", FUNDS + 1, USD, Metadata.NONE);
+        assertThat(world.await(gateway.submit(key, overdraft))).isInstanceOf(Outcome.Refused.class);
+        applied("{" + ann + "}order", payment);
+        upgrade();
+        loser.loseAllBut(surviving);
+        mend();
+        applied(isKeyUsedAgain ? key : key("other"), new Order.Payment(kiosk, shop, 7, 0, USD, Metadata.NONE));
+        assertThat(world.order(Map.of(forced, known))).isEmpty();
+        mend();
+        assertThat(balance(shop)).isEqualTo(107);
+    }
+
     @Test
     void aDeposedLeadersOwnHandoverDoesNotPassForTheCommittedOne() {
         open(RuleVersion.LATEST);
