@@ -115,6 +115,44 @@ recovered.
 [Testing](../docs/testing.md#the-fault-test) lists what `chaos` does not cover. It also does not check how soon a debt is repaid, or
 the three seconds after which a request is refused.
 
+## Forced quorums in 0.6.0
+
+A model that wrote none of the ledger made this check, with throwaway scripts and real processes on six cores. It made 75 runs of three to nine nodes, on builds from 4ae5f5bb to b4dbe3a4.
+A run lost majorities under load, followed the runbook, sent every key again, and compared all answers with the final feed. The stories had deposed leaders, old disks, growth,
+second losses, wrong clocks, a survivor or a command that was killed in mid-order, and data of 0.3.0, 0.4.0 and 0.5.0. The command reported a forced quorum 115 times.
+
+| Promise | Checks | Failed |
+|---|---|---|
+| A key pays at most once, and as it was last answered | 261,422 | 0 |
+| An answer from outside the lost time stands | 224,570 | 0 |
+| A transaction from the lost time replays if it survives | 14,219 | 0 |
+| An opening, a refund or a hold's end happens once | 47,636 | 0 |
+| A balance equals the feed, and exactly what is available can be spent | 59,157 | 0 |
+| A read has every surviving write that was acknowledged before it | 6,870 | 0 |
+| Every key replays after a backup and a restore | 131,385 | 0 |
+| An account has the currency of its surviving entries | 120 | 10, before the fix |
+| A revoked API key is refused | 12,280 | 6, all reads of the status |
+
+Fifteen orders were declined for a missing milestone, and each refusal named it. No copy that had kept up was declined for one.
+
+| Found | Outcome |
+|---|---|
+| A deposed leader's tail opened an account in euros, which the others then opened in dollars and credited. After the forcing, those dollars were paid out as euros | The tail is cut there too. An account's id is a key, and the rule had covered only idempotency keys |
+| `status` called a new copy caught up before it had been compared, so the runbook allowed the step that stopped the shard | It is listed only once it has been compared |
+| After one of two joint orders was obeyed, two refusals sent the operator to each other's node | The runbook says which node to stop |
+| A revoked `root` reads the status of a node that has an older disk and reaches no shard | A stated limit |
+
+**What the random stories missed.** One of them also passed on 0.5.0, which is known to keep a tail whose keys were paid elsewhere. Probably other requests fill a leader's four open entries before
+the chosen keys arrive. So a further story sends one batch to a quiet leader. On 0.5.0, `verify` then names second payments. At b4dbe3a4 the tail is cut and each key pays once.
+
+Five runs ended early or failed through mistakes in the scripts, such as waiting for `verify` before the lost nodes were replaced. In one more, an order waited for a shard that
+had only a new copy and its source left, which is a [known wait](../docs/known-issues.md#requests-that-wait).
+
+**The general check, at ef2eca76.** Three runs of 150 s overlapped kills, pauses, partitions, power losses, old, empty and damaged disks, wrong clocks and growth. Every promise held for 40,701 writes.
+So did a run of contending debits, and one against an exact model. That model first reported 28 wrong verdicts, since it predated 0.5.0's `refund_exists` for a request with no id. It reported none once it had the manual's rule.
+
+Not tried with a forced quorum: TLS, `--gone`, a key's expiry, Stripe, healing, and a large ledger.
+
 ## Results for 0.3.0
 
 Every run of the unaltered ledger is listed, and none broke a promise. No fault in the ledger was found; the one finding
