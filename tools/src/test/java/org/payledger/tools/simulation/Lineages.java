@@ -145,8 +145,8 @@ final class Lineages {
     }
 
     /**
-     * Whether a copy could serve beside its shard's present lineage. It was forced and then given up for a rival, or it had
-     * done without the survivor as a voter before the loss, or it holds more than its shard told an order that has been obeyed.
+     * Whether a copy could serve beside its shard's present lineage. It was forced and then given up for a rival, or no
+     * voter that it knows of can tell it of the forced quorum, or it holds more than its shard told an order that has been obeyed.
      */
     boolean isAbandoned(Holder copy) {
         StoredLog log = logOf(copy);
@@ -157,7 +157,8 @@ final class Lineages {
         if (branch.equals(own) || (log.last().index() == 0 && branch.descendsFrom(own))) return false;
         while (branch != null && !own.equals(branch.parent))
             branch = branch.parent;
-        return branch == null || !log.voters().contains(branch.survivor);
+        return branch == null || !log.voters().contains(branch.survivor)
+                || cluster.invariants.hasForgotten(branch.survivor);
     }
 
     /** A copy may have obeyed and never come to lead. */
@@ -248,6 +249,7 @@ final class Lineages {
                     && cluster.leadersOf(other.shard()).isEmpty())
                 noteCountedOn(other);
         });
+        note(branch, copy, Fate.LACKS_A_FORCING, lineage.fromIndex() + 1);
         noteCrossings(copy.shard(), branch);
         cluster.invariants.forgetStates(copy.shard(), lineage.forcedQuorums());
         losses.add(new Loss(copy.shard(), new Window(order.heldUntil, now())));
