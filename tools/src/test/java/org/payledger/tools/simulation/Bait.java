@@ -1,5 +1,6 @@
 package org.payledger.tools.simulation;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -25,9 +26,17 @@ final class Bait {
         this.random = random;
     }
 
-    void lay(List<Integer> doomed) {
-        List<Integer> survivors = cluster.running().stream().map(node -> node.id).filter(id -> !doomed.contains(id))
-                .toList();
+    /** A shard's first payment to an account takes more than one entry, and a deposed leader logs only one. */
+    void prepare() {
+        for (int customer = 0; customer < cluster.plan.people().customers(); customer++) {
+            for (NodeProcess node : cluster.running())
+                callers.once(node.id,
+                        new Transfer("first-" + customer + "-" + node.id, "c" + customer, "m0", 1, "USD"));
+        }
+        cluster.scheduler.runFor(Duration.ofMillis(100));
+    }
+
+    void lay(List<Integer> doomed, List<Integer> survivors) {
         // A deposed leader logs only the first few, and pays in the entry of the claim only if the key has its payer's tag.
         boolean aimsAtATail = random.nextBoolean();
         for (int left = REQUESTS; left > 0; left--) {

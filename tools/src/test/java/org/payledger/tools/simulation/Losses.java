@@ -41,6 +41,7 @@ final class Losses {
         cluster.lostWrites = true;
         backups.forget();
         rescue.watch();
+        bait.prepare();
         for (int left = pick(List.of(1, 2, 2, 2, 2, 3)); left > 0; left--)
             loseAndForce(left == 1);
         if (random.nextInt(cluster.plan.isOfLosses() ? 12 : 1) == 0) {
@@ -117,9 +118,10 @@ final class Losses {
     private void goOnApart(List<Integer> doomed, List<Integer> outsiders) {
         traffic.burst(60);
         runFor(random.nextInt(60));
-        cluster.ids().stream().filter(id -> !doomed.contains(id) && !outsiders.contains(id))
-                .forEach(id -> doomed.forEach(other -> cluster.simulation.network().cut(id, other)));
-        if (!doomed.isEmpty()) bait.lay(doomed);
+        List<Integer> cutOff = cluster.ids().stream().filter(id -> !doomed.contains(id) && !outsiders.contains(id))
+                .toList();
+        cutOff.forEach(id -> doomed.forEach(other -> cluster.simulation.network().cut(id, other)));
+        if (!doomed.isEmpty()) bait.lay(doomed, cutOff);
         if (random.nextBoolean()) clocks.jump(random.nextBoolean() ? doomed : someNodes());
         for (int left = 3; left > 0; left--)
             traffic.burst(1000);
