@@ -25,6 +25,8 @@ We built the last. The old repairs are frozen, and finish what an older release 
 | A deposed leader paid a claim of its successor, and the key paid again | 1 seed in 70, once such a leader could get later frames | The tail is cut there. The first two fixes missed a claim of its own, and a handover in the same entry |
 | A deposed leader [paid both a claim and its renewal](bugs/tail-pays-a-claim-and-its-renewal.md) | 1 of the first 25,000 stories of the long run | A tail is compared with itself too |
 | An old refusal whose claim was lost [cut a committed tail](bugs/old-refusal-cuts-committed-tail.md) | 1 of the first 75,000 | It is no evidence |
+| A whole copy was declined, since a new move's homes passed for those of a wider move that an older release had lost | 1 of the first 100,000 | A named handover accounts for its own homes |
+| Trying out a deposed leader's entry of 0.3.0 threw, since it was asked for the funds of an account of which it had only a part | 1 of the first 100,000 | A part never acts as a home. Only what threw has changed |
 | A deposed leader opened an account in another currency, and the balance added both | A tester, a model, on real nodes | The tail is cut at a row that another shard has differently |
 | A claim that was rebuilt without its tag hid the key's renewal after a second search, and the key paid again | 1 seed in 10,000 after an upgrade | It follows the renewal |
 | A restored shard never ended a new doubt | 15 of the first 800 | Its janitor looks again whenever it is unsound |

@@ -398,12 +398,19 @@ final class Moves {
         do {
             Rows.Page<AccountRow> page = page(book.rows, move, cursor);
             if (page.rows().stream().anyMatch(row -> row.value().role() instanceof AccountRow.AtHome
-                    && !territory.owns(RowKeys.slotOf(row.key())))) {
+                    && mayHaveBrought(move, RowKeys.slotOf(row.key())))) {
                 return true;
             }
             cursor = page.next();
         } while (cursor.length > 0);
         return false;
+    }
+
+    /** A named handover of another move, which began no earlier, accounts for the homes in its own slots. */
+    private boolean mayHaveBrought(Move move, int slot) {
+        return !territory.owns(slot) && milestones.handovers().stream().map(Handover::move)
+                .noneMatch(other -> other.target() == territory.shard && other.covers(slot) && !other.equals(move)
+                        && other.started() >= move.started());
     }
 
     private void handOver(Move move) {

@@ -65,14 +65,14 @@ final class Spans {
     Reply join(String id, int shard) {
         Account home = book.findOrBuiltIn(id);
         if (home == null) return new Reply.Aided(new Aid.Unknown(id));
-        if (shard == territory.shard) return Reply.LATER;
+        if (shard == territory.shard || !home.isHome()) return Reply.LATER;
         return new Reply.Aided(opening(home, nextEpoch(home, shard, book.link(home, shard))));
     }
 
     /** For an active link, this only repeats the opening that was given before, which a retiring part ignores. */
     Reply invite(String id, int shard) {
         Account home = book.find(id);
-        if (home == null || shard == territory.shard) return Reply.ABSENT;
+        if (home == null || !home.isHome() || shard == territory.shard) return Reply.ABSENT;
         Link link = book.link(home, shard);
         Link active = link != null && link.frozen() == null ? link : null;
         return new Reply.Invited(opening(home, active != null ? active : nextEpoch(home, shard, link)), active == null,
@@ -95,7 +95,7 @@ final class Spans {
         admit(ask.aids());
         Need need = ask.need();
         Account home = book.find(need.account());
-        if (home == null || !holds.releaseExpired(home)) return Reply.LATER;
+        if (home == null || !home.isHome() || !holds.releaseExpired(home)) return Reply.LATER;
         Link link = receive(home, ask.shard(), need.counters());
         if (link == null || link.frozen() != null || link.counters().era() != need.counters().era()) return Reply.LATER;
         if (!need.forced()) postings.repay(home);
@@ -148,7 +148,7 @@ final class Spans {
     /** Succeeds only if the home has neither reopened the part nor given it rights since it retired. */
     Reply freeze(String id, Reply.Part part) {
         Account home = book.find(id);
-        if (home == null) return Reply.ABSENT;
+        if (home == null || !home.isHome()) return Reply.ABSENT;
         Link link = receive(home, part.shard(), part.counters());
         if (link == null || link.epoch() != part.epoch() || !link.counters().equals(part.counters().mirrored())) {
             return Reply.ABSENT;

@@ -18,12 +18,14 @@ import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fingerprints;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Consignment;
@@ -150,6 +152,40 @@ final class MilestonesTest extends ForcedLedger {
         var source = (Reply.Doubting) world.ask(LOSER, new Query.Doubts());
         assertThat(world.send(THIRD, new Command.Accept(move, 0, source, new Consignment(expect(move), 1, null))))
                 .isEqualTo(Reply.OUTDATED);
+    }
+
+    /** An older release lost the wider move when only its claims had been copied. */
+    @Test
+    void theHomesOfANamedHandoverAreNoEvidenceOfAnAbandonedMove() {
+        open(RuleVersion.V0_5);
+        int slot = SlotMap.slotOf(shop);
+        world.send(THIRD, new Command.Unpack(new Move(slot, slot + 2, LOSER, THIRD, loser.date()), List.of(), null));
+        upgrade();
+        Move move = beginMove(slot);
+        var page = (Reply.Parcels) world.send(LOSER, new Command.Pack(move, new byte[0]));
+        world.send(THIRD, new Command.Unpack(move, page.parcels(), new Consignment(expect(move), 0, page.handover())));
+        assertThat(world.order(Map.of(LOSER, loser.entries()))).isEmpty();
+        mend();
+        applied(key, payment);
+        assertThat(balance(shop)).isEqualTo(100);
+    }
+
+    /** It missed the account's creation and its move, and is sent a step for its part and then one for its home. */
+    @Test
+    void anOldDeposedLeaderWithOnlyAPartOfAnAccountDoesNotActAsItsHome() {
+        open(RuleVersion.V0_3);
+        world.await(gateway.createAccount(bob));
+        Order both = new Order.Legs(List.of(new Leg(ann, USD, -9), new Leg(bob.id(), USD, -1), new Leg(shop, USD, 10)),
+                Metadata.NONE);
+        applied("{" + ann + "}both", both);
+        Command ask = loser.commands().filter(Command.Ask.class::isInstance).findFirst().orElseThrow();
+        loser.goBackTo(surviving);
+        world.send(LOSER, new Command.Execute(KeyHash.of(Hashes.sha256(), key), loser.date(),
+                new Order.Transfer(bob.id(), shop, 1, USD, Metadata.NONE), List.of(),
+                List.of(new Aid.Opening(bob.id(), LOSER, bob.kind(), USD, 1, 1))));
+        assertThat(world.send(LOSER, ask)).isEqualTo(Reply.LATER);
+        assertThat(world.send(LOSER, new Command.Join(bob.id(), THIRD))).isEqualTo(Reply.LATER);
+        assertThat(world.send(LOSER, new Command.Invite(bob.id(), THIRD))).isEqualTo(Reply.ABSENT);
     }
 
     private Move beginMove(int slot) {
