@@ -85,7 +85,7 @@ Another reviewer that wrote none of them, a model, read each change to an existi
 
 | Test | Change | Reason |
 |---|---|---|
-| `LastCopyTest`, the scenarios that force a quorum, and `EarlierReleasesTest` for the two archives with a forced quorum | The operator turns `root` on with the rescue key before going on. No check of money changed | [The rule](bugs/root-revoked-for-good-returns.md) turns it off |
+| `LastCopyTest`, the scenarios and Stripe tests that force a quorum, and `EarlierReleasesTest` for the two archives with a forced quorum | The operator turns `root` on with the rescue key before going on. No check of money changed | [The rule](bugs/root-revoked-for-good-returns.md) turns it off |
 | The scenario `rival-orders` | If an order was accepted, it turns `root` on with the printed key, and waits until each survivor takes it before it offers the payouts. Its checks of money are the same | The same. Every payout would otherwise get 401 |
 | `AdminKeyAfterLossTest`: three cases that expected 200 for `root` or 401 for the rescue key | They expect 401 for `root`, and the rescue key works at once | The same. Fewer old keys work than before |
 | Three cases in which the other shards keep the keys on | They hand over a rescue, as every order since 0.5.0 does | Without one, the keys now go off |

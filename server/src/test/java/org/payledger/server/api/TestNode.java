@@ -14,8 +14,10 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import org.payledger.net.NettyLoops;
+import org.payledger.server.auth.ApiKey;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.auth.WebhookSigner;
+import org.payledger.server.healing.FakeProcessor;
 import org.payledger.server.http.HttpServer;
 import org.payledger.server.http.Limits;
 import org.payledger.server.http.Routes;
@@ -84,6 +86,14 @@ public final class TestNode implements AutoCloseable {
 
     public Answer get(String target) {
         return call("GET", target, "", bearer(ROOT_KEY));
+    }
+
+    /** Waits until a forced quorum of shard 0 has turned the keys off, and then does as an operator would. */
+    public void turnRootOnAfterLoss(MemoryLedger forced) throws InterruptedException {
+        String target = "/v1/api_keys/" + ApiKey.idOf(Secrets.hash(ROOT_KEY)) + "/enable";
+        FakeProcessor.await(() -> forced.keysLeft().stream()
+                .anyMatch(rescue -> call("POST", target, "", bearer(rescue)).status() == 200));
+        FakeProcessor.await(() -> get("/v1/api_keys").status() == 200);
     }
 
     Answer post(String target, String body) {

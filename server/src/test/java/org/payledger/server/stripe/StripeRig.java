@@ -142,6 +142,7 @@ final class StripeRig implements AutoCloseable {
             janitor.run();
             return Janitor.hasMended(gateway, shard);
         }).join());
+        if (shard == 0) node.turnRootOnAfterLoss(ledger);
     }
 
     /** Runs both shards' janitors. */
