@@ -17,6 +17,7 @@ import org.payledger.consensus.Consensus;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.consensus.core.Lineage;
+import org.payledger.simulator.Machine;
 import org.payledger.tools.simulation.Durability.StoredLog;
 
 /** Follows each order to force a quorum to its end, and demands that the reason for declining one was true while it was open. */
@@ -55,8 +56,6 @@ final class Orders {
     private long shardGoneNanos = -1;
     private long silentNanos = -1;
     private long pausedNanos = Long.MIN_VALUE;
-    private long leaptNanos;
-    private List<Long> clockOffsets = List.of();
     private List<NodeProcess> running = List.of();
 
     Orders(Cluster cluster) {
@@ -144,14 +143,9 @@ final class Orders {
         List<NodeProcess> before = running;
         running = cluster.running();
         if (running.stream().anyMatch(node -> node.process.isPaused())) pausedNanos = now();
-        List<Long> offsets = cluster.ids().stream()
-                .map(id -> (cluster.machine(id).wallMicros() - now() / 1000 + 250_000) / 1_000_000).toList();
-        // A leap of the clock looks like a pause.
-        if (!offsets.equals(clockOffsets)) leaptNanos = now();
-        clockOffsets = offsets;
         if (networkIsCut || pausedNanos == now() || !running.equals(before)) silentNanos = now();
         shards().forEach(shard -> {
-            if (!cluster.leadersOf(shard).isEmpty()) ledNanos[shard] = now();
+            if (copiesOf(shard).anyMatch(this::isElected)) ledNanos[shard] = now();
             if (copiesOf(shard).findAny().isEmpty()) shardGoneNanos = now();
         });
     }
@@ -183,13 +177,22 @@ final class Orders {
             case NODE_IS_SILENT -> silentNanos > order.givenNanos || !order.gone.containsAll(cluster.gone());
             case NODE_IS_BACK ->
                 !cluster.gone().containsAll(order.gone) || pausedNanos > order.givenNanos - LEADER_MEMORY_NANOS;
-            case PAUSED -> Math.max(pausedNanos, leaptNanos) > order.givenNanos - LEADER_MEMORY_NANOS;
+            case PAUSED -> Math.max(pausedNanos, leaptNanos(copy.node())) > order.givenNanos - LEADER_MEMORY_NANOS;
             case VOID -> truth.forcedShards().contains(copy.shard());
             case OBEYED -> false;
         };
         if (!justified)
             throw new AssertionError("An order is declined for a false reason: " + copy + ": " + why + "\n" + cluster);
         return fate;
+    }
+
+    /** A leap of the clock looks like a pause. */
+    private long leaptNanos(int node) {
+        return cluster.machine(node).shifts().stream().mapToLong(Machine.Shift::atNanos).max().orElse(Long.MIN_VALUE);
+    }
+
+    private boolean isElected(Holder copy) {
+        return cluster.status(copy.node(), copy.shard()).filter(status -> status.leader() == copy.node()).isPresent();
     }
 
     Stream<Holder> copiesOf(int shard) {
