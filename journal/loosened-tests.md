@@ -217,3 +217,11 @@ In the ledger's tests, every loss at version 6 now goes through a judged order.
 | The old `ForcedQuorumTest` is `OldOrderSeedsTest` | It has the same seeds under version 5, and upgrades in the last mending. `aSurvivorKeepsAllOfItsLastEntriesThatWereCommitted` obeyed declined orders, so it is gone, and every judged story makes its check | Transactions are compared with the keys' results, and not only counted |
 
 `JudgedStory` places holds only in seeds whose clocks are within 0.1 s, since a clock that goes back during a stop makes a hold wait. It lets an older mending repeat its lost moves before the next loss.
+
+## 0.6.0: the seeds of losses
+
+| Change | Why |
+|---|---|
+| If some clock jumped by days, `Aftermath` lets a debit of more than is available get the 503 of a hold in doubt, where it demanded 402 | That debit needs the hold's funds, and a stop looks like a jump. It must still never be paid, and a debit of what is available must be |
+| After a loss, a list of an account's rows may find no account, and is then given up | The opening may be lost. Every opening is sent again, and the final lists must all be read |
+| The operator erases a returning replica that an obeyed order took for gone | The runbook lets no lost node return with old data. [The seeds' entry](seeds-of-0.6.0.md) says what happens otherwise |

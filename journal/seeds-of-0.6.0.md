@@ -1,0 +1,81 @@
+# Seeds on the way to 0.6.0
+
+The aim was 50,000 new seeds of whole nodes that all pass on the final code, with forced quorums crossed with second losses, growth and wrong clocks, and as many of bare shards.
+**That aim was not met.** The nodes' code changed four times during the run, and the seeds below failed. [The manual](../docs/simulation.md) has the totals, how often each
+crossing was met, and the share of orders that were declined. Bare shards have no consensus and force no quorum, so their seeds have none of the crossings.
+
+## The runs
+
+| Kind | Nodes' code | Seeds | Run | Failed |
+|---|---|---|---|---|
+| Whole nodes, losses | a23c55c3 | 1,140 to 1,200 from each of 30100000, 30110000 and so on to 30220000 | 15,220 | 4 |
+| Whole nodes, losses | 85da576b | 300 to 360 from each of 33000000, 33010000 and so on to 33050000 | 1,920 | 3 |
+| Whole nodes, losses | d00ade6d | 240 to 280 from each of 38100000, 38110000 and so on to 38290000 | 5,180 | 2 |
+| Whole nodes, losses | ef2eca76 | 60 to 400 from each of 40100000, 40110000 and so on to 40290000 | 5,060 | 1 |
+| Whole nodes, losses | ef2eca76 | 220 to 260 from each of 43100000, 43110000 and so on to 43170000 | 1,940 | 1 |
+| Whole nodes, all faults | a23c55c3 | 840 from 30900000 and 820 from 31900000 | 1,660 | 1 |
+| Whole nodes, all faults | d00ade6d | 200 from 39000000 | 200 | 0 |
+| Whole nodes, all faults | ef2eca76 | 300 from 41000000 | 300 | 0 |
+| Bare shards | a23c55c3 | 18,500 from 32000000 | 18,500 | 0 |
+| Bare shards | 85da576b | 4,400 from 34000000 | 4,400 | 0 |
+| Bare shards | d00ade6d | 4,460 from 39100000 and 4,880 from 39125000 | 9,340 | 0 |
+| Bare shards | ef2eca76 | 6,860 from 42000000 and 6,460 from 42025000 | 13,320 | 0 |
+
+## Every failure in them
+
+Each cause has been mended. A change makes a seed play differently, so a replay that passes shows little unless only the judge changed. No seed paid a key twice.
+
+| Seeds | In | Cause |
+|---|---|---|
+| 30160322, 30210927 | The product | A half-founded shard was not asked when a rival survivor was forced. It remembered the lost forced quorum, and the mending never ended. Since fbb08339 such a shard remembers only its own |
+| 38180138 | A limit | **An acknowledged write was lost.** After two forced quorums, two lost nodes ran with their data from before both, and the first survivor with an empty disk. They elected a leader, which answered for 0.2 s before the later lineage overruled it. The runbook forbids starting lost nodes with old data. The product is unchanged: the simulated operator now gives such a node an empty disk |
+| 30220003, 38240106 | The judge of orders | It missed a forced quorum whose survivor never served |
+| 30900362 | The judge | It did not know of an earlier fault's order, which still bound a peer. It then missed a refusal that only the answer's file had |
+| 33010164, 33010187, 33050341 | The judge | An unread order was set aside with its replica, and the refusal before it was taken for its own |
+| 40200098, 43140112 | The judge | It looked every 40 ms, and missed a leader that was still catching up and a leap of a clock that lasted 20 ms |
+| 30131157 | The operator | It waited for an order that the command had refused |
+
+## What the seeds found before
+
+About 8,000 seeds ran while the crossings were being built.
+
+| What happened | Now |
+|---|---|
+| A lone survivor [waited for a second clock](bugs/lone-copy-needs-two-clocks.md) for ever, in one seed of a hundred | Fixed |
+| A replica that [was never opened](bugs/unopened-leftover-holds-up-order.md) held up an order for ever. It had moved away, or was half founded, or its deletion had failed | Fixed |
+| An order was declined because a leader lacked the id of an order that had never been obeyed | Fixed |
+| A restored shard took over a doubt with some slots, and never searched | Fixed |
+| A capture was dated a tenth of a second after its hold's expiry | Fixed |
+| A notice of files that were set aside hid why a leader refused everything | Fixed |
+| Of two shards that were ordered together only one obeyed. The other's lost nodes returned with a move that the first lacked, and those slots had no owner | The forced shard now stays in doubt and lists `stranded_slots`. That needs a restore, so the operator erases such replicas |
+
+## Wrong guesses in the simulation itself
+
+- **Most losses lost nothing.** A machine that loses power keeps what it has sent in the network, and the survivor got it when the partition healed. That was so in 0.5.0 too. Resetting the
+  connections first raised the seeds that lose an acknowledged payment from 27% to 48%.
+- **The bait missed the tails.** With the cut of a tail taken out, 900 seeds passed, and 300 more that had only the likeliest shape. A deposed leader logs one entry, and in a young
+  cluster that paid nothing, since a shard's first payment to an account takes several. Nodes outside the partition also carried the first body to the new leader. Only the seeds from 43100000 on have the mended bait.
+- **The operator may not bring every node back.** Lost nodes return with old data because that finds more, but an obeyed order rests on their being gone. Three rules say which replicas are erased first, and
+  each came from a failed seed. They are limits of the product, and `Lineages.isAbandoned` has them.
+- The simulation does not compare replicas as the audit does. So a copy stays uncompared there, and its shard asks for the node that is away more often than a real one would.
+
+## Planted weakenings
+
+Each ran alone on the seeds of losses from 510000.
+
+| Weakening | Seeds until one failed | How |
+|---|---|---|
+| A copy that holds a handover is declined | 4 | The judge found the reason false |
+| A copy that lacks a handover is obeyed | 5 | The slots never agreed with the map |
+| A copy that lacks an arrival is obeyed | 9 | The cluster never settled |
+| A copy that lacks a forced quorum is obeyed | 32 | The cluster never settled |
+| The mending searches no other shard | 30 | The check of resent keys failed |
+| The mending walks no account | 31 | A request was never answered |
+| No tail is cut | 5, in seeds of four or six nodes, two shards and one loss. | A key had two transactions |
+
+## What a seed costs
+
+A seed with all faults takes about 1.7 s of a core, and one in 39 has a loss. So seeds of losses have a plan of their own, with a small cluster and no faults before, and take 1.1 to 1.2 s. They leave
+the probes before rare changes of a disk to the others, and compare replicas at every 256th entry. Their profile is flat.
+
+A JVM spent about two minutes of a core on compiling, and about one with less inlining. Its memory stayed under 3.5 GB, so it now runs 2,500 seeds and not 600.
