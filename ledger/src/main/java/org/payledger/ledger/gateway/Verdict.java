@@ -5,10 +5,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Milestones.Duty;
 import org.payledger.ledger.protocol.Milestones.Recovery;
+import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Reply.MoveHistory.Stage;
 
 /**
@@ -57,9 +59,11 @@ public sealed interface Verdict {
 
         private static long heldUntil(Milestones answer, int slot) {
             if (answer.moves().slots().shardOf(slot) == answer.shard()) return Long.MAX_VALUE;
-            return answer.moves().steps().stream()
-                    .filter(step -> step.stage() == Stage.SENT && step.move().covers(slot))
-                    .mapToLong(step -> step.move().started()).max().orElse(0);
+            Stream<Move> noted = answer.moves().steps().stream().filter(step -> step.stage() == Stage.SENT)
+                    .map(step -> step.move());
+            // Release 0.3.0 noted no handover.
+            return Stream.concat(noted, Stream.ofNullable(answer.handedOver())).filter(move -> move.covers(slot))
+                    .mapToLong(Move::started).max().orElse(0);
         }
     }
 

@@ -58,6 +58,22 @@ final class MilestonesTest extends ForcedLedger {
         assertThat(applied(key, payment)).isEqualTo(paid);
     }
 
+    /** Release 0.3.0 noted no handover, and the slot's first owner never had the claim. */
+    @Test
+    void aCommittedTailIsKeptThoughItsKeysSlotIsInAnUnfinishedMoveOfTheFirstReleases() {
+        open(RuleVersion.V0_3);
+        String tag = account("basket", THIRD);
+        int unpaid = survivor.entries();
+        applied("{" + tag + "}order", payment);
+        int slot = SlotMap.slotOf(tag);
+        Move move = ((Reply.Moving) world.send(THIRD, new Command.BeginMove(slot, slot + 1, LOSER))).move();
+        world.send(THIRD, new Command.Pack(move, new byte[0]));
+        upgrade();
+        assertThat(world.order(Map.of(SURVIVOR, unpaid))).isEmpty();
+        mend();
+        assertThat(balance(shop)).isEqualTo(100);
+    }
+
     /** No mending brings back the claim of a refusal from before cluster version 5, so its key may pay elsewhere. */
     @ParameterizedTest
     @CsvSource({"false," + SURVIVOR, "true," + SURVIVOR, "true," + THIRD})
