@@ -27,6 +27,7 @@ We built the last. The old repairs are frozen, and finish what an older release 
 | An old refusal whose claim was lost [cut a committed tail](bugs/old-refusal-cuts-committed-tail.md) | 1 of the first 75,000 | It is no evidence |
 | A whole copy was declined, since a new move's homes passed for those of a wider move that an older release had lost | 1 of the first 100,000 | A named handover accounts for its own homes |
 | Trying out a deposed leader's entry of 0.3.0 threw, since it was asked for the funds of an account of which it had only a part | 1 of the first 100,000 | A part never acts as a home. Only what threw has changed |
+| An unfinished move of 0.3.0 [cut a committed tail](bugs/old-move-cuts-committed-tail.md) | 1 of the first 125,000 | Its source is asked for the claim |
 | A deposed leader opened an account in another currency, and the balance added both | A tester, a model, on real nodes | The tail is cut at a row that another shard has differently |
 | A claim that was rebuilt without its tag hid the key's renewal after a second search, and the key paid again | 1 seed in 10,000 after an upgrade | It follows the renewal |
 | A restored shard never ended a new doubt | 15 of the first 800 | Its janitor looks again whenever it is unsound |
@@ -52,18 +53,40 @@ No test caught the last at first, and we guessed that older guards made the rule
 while its successor served them, and then a key pays twice if the move is faster than the search. In the stories the search is short, so `MilestonesTest` stalls it. The source and the
 move's driver each enforce the rule, and either passes that test alone.
 
+## The long run
+
+The aim was 50,000 new seeds of each of the five kinds. We ran 26,500 of each, since the machine was shared, and only the last 1,500 on the code with every fix. The whole aim costs about 400 core-minutes.
+
+| Seeds of each kind | Commit | Failures | Fixed by |
+|---|---|---|---|
+| 7000000 to 7004999 | 27cf8365 | 7001303, with no moves, paid twice | ef2eca76 |
+| 7005000 to 7009999 | 27cf8365 | None | |
+| 7010000 to 7014999 | ef2eca76 | 7011579, after an upgrade, never ended its mending | 439d91cf |
+| 7015000 to 7019999 | ef2eca76 | So did 7015240. After an upgrade 7019048 threw, and after an older order 7019708 declined a whole copy | 439d91cf, f0d00d92 |
+| 7020000 to 7024999 | 439d91cf | 7022178, after an upgrade, cut committed entries. So did 7020532 and 7021771, after an older order | df3cdcfa for the first |
+| 7025000 to 7026499 | df3cdcfa | None | |
+
+Seven of the eight failures needed an older release's entries, and their rate did not fall during the run. So those two kinds probably hold more.
+
+**Seeds 7020532 and 7021771 still fail.** Release 0.5.0 forced a copy that lacked a payment, and the key's shard lost the claim and rightly found no result. No other shard learned of the first forced quorum.
+After the upgrade a rival copy with the payment in its tail is obeyed, as an old mending. Its check finds no claim and cuts the tail, though the entry had been committed before the first loss.
+The cut pays nothing twice, and the first order had already discarded those entries. But only proof may cut, and the mending could have tied the result to its key again.
+The likely fix, which is untried, is that a missing claim proves nothing for a copy that may have had a rival. `ForcedQuorumTest` pins the first seed as a known issue.
+
 ## What it costs
 
-This is what came of the first order after each loss, in seeds 6000000 to 6002999. The stories pick old copies on purpose and time their losses at milestones, so these are no forecast for a real cluster.
+This is what came of the first order after each loss, in seeds 7005000 to 7009999. The stories pick old copies on purpose and time their losses at milestones, so these are no forecast for a real cluster.
 They also demand that copies which lack no milestone are obeyed.
 
 | Kind | Orders | Obeyed | Lacks a forced quorum | Lacks a handover | Lacks an arrival, or proof of an old move |
 |---|---|---|---|---|---|
-| No moves | 12,040 | 65% | 35% | | |
-| Growth | 12,011 | 36% | 40% | 13% | 10% |
-| Moves anywhere | 11,998 | 39% | 39% | 13% | 9% |
-| After an upgrade | 12,009 | 37% | 35% | 13% | 15% |
-| After an older release's order | 11,886 | 40% | 43% | 9% | 8% |
+| No moves | 20,039 | 65% | 35% | | |
+| Growth | 19,921 | 38% | 39% | 13% | 10% |
+| Moves anywhere | 19,887 | 38% | 39% | 13% | 10% |
+| After an upgrade | 19,888 | 37% | 35% | 13% | 15% |
+| After an older release's order | 20,119 | 40% | 43% | 8% | 8% |
+
+In all, 56% of 99,854 orders were declined.
 
 - Release 0.5.0 obeyed all of those. The operator now needs a later copy, or a backup.
 - A copy with an arrival in its tail searches every retained key.

@@ -2,8 +2,10 @@ package org.payledger.ledger.simulation;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.payledger.testkit.KnownIssue;
 
 /**
  * Shards lose the ends of their logs, three times or more. A copy that lacks no milestone must be obeyed. Afterwards every account
@@ -17,5 +19,12 @@ final class ForcedQuorumTest {
         StorySeeds.tell(StorySeeds.oneIn(10),
                 seed -> new JudgedStory(seed, kind, outcome -> orders.merge(outcome, 1, Integer::sum)).run());
         System.out.println(kind + ", the first order after each loss: " + orders);
+    }
+
+    /** Release 0.5.0 had already discarded those entries, by forcing another copy that no shard remembers. */
+    @Test
+    @KnownIssue(symptom = "shard 1 keeps its committed entries.*was false")
+    void aRivalOfAnOlderReleasesSurvivorKeepsTheEntriesWhoseClaimsWereLost() {
+        new JudgedStory(7020532, JudgedStory.Kind.FORCED_BEFORE, _ -> {}).run();
     }
 }
