@@ -1,7 +1,7 @@
 # Seeds on the way to 0.6.0
 
 The aim was 50,000 new seeds of whole nodes that all pass on the final code, with forced quorums crossed with second losses, growth and wrong clocks, and as many of bare shards.
-**That aim was not met.** The nodes' code changed four times during the run, and the seeds below failed. [The manual](../docs/simulation.md) has the totals, how often each
+**That aim was not met.** Fewer ran, the nodes' code changed several times meanwhile, and the seeds below failed. [The manual](../docs/simulation.md) has the totals, how often each
 crossing was met, and the share of orders that were declined. Bare shards have no consensus and force no quorum, so their seeds have none of the crossings.
 
 ## The runs
@@ -11,19 +11,20 @@ crossing was met, and the share of orders that were declined. Bare shards have n
 | Whole nodes, losses | a23c55c3 | 1,140 to 1,200 from each of 30100000, 30110000 and so on to 30220000 | 15,220 | 4 |
 | Whole nodes, losses | 85da576b | 300 to 360 from each of 33000000, 33010000 and so on to 33050000 | 1,920 | 3 |
 | Whole nodes, losses | d00ade6d | 240 to 280 from each of 38100000, 38110000 and so on to 38290000 | 5,180 | 2 |
-| Whole nodes, losses | ef2eca76 | 60 to 400 from each of 40100000, 40110000 and so on to 40290000 | 5,060 | 1 |
-| Whole nodes, losses | ef2eca76 | 220 to 260 from each of 43100000, 43110000 and so on to 43170000 | 1,940 | 1 |
+| Whole nodes, losses | ef2eca76 | 60 to 940 from each of 40100000, 40110000 and so on to 40290000 | 11,280 | 2 |
+| Whole nodes, losses | ef2eca76 | 720 to 760 from each of 43100000, 43110000 and so on to 43170000 | 5,960 | 2 |
+| Whole nodes, losses | 439d91cf | 280 to 300 from each of 44100000, 44110000 and so on to 44160000 | 2,040 | 0 |
 | Whole nodes, all faults | a23c55c3 | 840 from 30900000 and 820 from 31900000 | 1,660 | 1 |
 | Whole nodes, all faults | d00ade6d | 200 from 39000000 | 200 | 0 |
-| Whole nodes, all faults | ef2eca76 | 300 from 41000000 | 300 | 0 |
+| Whole nodes, all faults | ef2eca76 | 700 from 41000000 | 700 | 0 |
 | Bare shards | a23c55c3 | 18,500 from 32000000 | 18,500 | 0 |
 | Bare shards | 85da576b | 4,400 from 34000000 | 4,400 | 0 |
 | Bare shards | d00ade6d | 4,460 from 39100000 and 4,880 from 39125000 | 9,340 | 0 |
-| Bare shards | ef2eca76 | 6,860 from 42000000 and 6,460 from 42025000 | 13,320 | 0 |
+| Bare shards | ef2eca76 | 11,940 from 42000000 and 11,580 from 42025000 | 23,520 | 0 |
 
 ## Every failure in them
 
-Each cause has been mended. A change makes a seed play differently, so a replay that passes shows little unless only the judge changed. No seed paid a key twice.
+Each cause has been mended, unless its row says otherwise. A change makes a seed play differently, so a replay that passes shows little unless only the judge changed. No seed paid a key twice.
 
 | Seeds | In | Cause |
 |---|---|---|
@@ -32,7 +33,8 @@ Each cause has been mended. A change makes a seed play differently, so a replay 
 | 30220003, 38240106 | The judge of orders | It missed a forced quorum whose survivor never served |
 | 30900362 | The judge | It did not know of an earlier fault's order, which still bound a peer. It then missed a refusal that only the answer's file had |
 | 33010164, 33010187, 33050341 | The judge | An unread order was set aside with its replica, and the refusal before it was taken for its own |
-| 40200098, 43140112 | The judge | It looked every 40 ms, and missed a leader that was still catching up and a leap of a clock that lasted 20 ms |
+| 40200098, 40290745, 43140112 | The judge | It looked every 40 ms, and missed a leader that was still catching up and a leap of a clock that lasted 20 ms |
+| 43120577 | The judge | **Not yet mended.** An order was still open during the next loss's partition, and rightly found a shard out of reach. The judge knows only of the operator's own cuts |
 | 30131157 | The operator | It waited for an order that the command had refused |
 
 ## What the seeds found before
@@ -71,11 +73,11 @@ Each ran alone on the seeds of losses from 510000.
 | A copy that lacks a forced quorum is obeyed | 32 | The cluster never settled |
 | The mending searches no other shard | 30 | The check of resent keys failed |
 | The mending walks no account | 31 | A request was never answered |
-| No tail is cut | 5, in seeds of four or six nodes, two shards and one loss. | A key had two transactions |
+| No tail is cut | 5, in seeds of four or six nodes, two shards and one loss. Of the usual seeds, 400 passed | A key had two transactions |
 
 ## What a seed costs
 
 A seed with all faults takes about 1.7 s of a core, and one in 39 has a loss. So seeds of losses have a plan of their own, with a small cluster and no faults before, and take 1.1 to 1.2 s. They leave
 the probes before rare changes of a disk to the others, and compare replicas at every 256th entry. Their profile is flat.
 
-A JVM spent about two minutes of a core on compiling, and about one with less inlining. Its memory stayed under 3.5 GB, so it now runs 2,500 seeds and not 600.
+A JVM spends one to two minutes of a core on compiling. Its memory stayed under 3.5 GB, so it now runs 2,500 seeds and not 600.
