@@ -82,6 +82,7 @@ final class Losses {
         if (random.nextInt(8) != 0) doomed.forEach(cluster.simulation.network()::reset);
         doomed.forEach(id -> cluster.machine(id).losePower());
         cluster.simulation.network().heal();
+        rescue.notePartition(false);
         rivals.forEach(id -> rescue.bringBack(id, false));
         if (random.nextInt(3) == 0) clocks.jump(someNodes());
         traffic.burst(1, 5000);
@@ -121,6 +122,8 @@ final class Losses {
         List<Integer> cutOff = cluster.ids().stream().filter(id -> !doomed.contains(id) && !outsiders.contains(id))
                 .toList();
         cutOff.forEach(id -> doomed.forEach(other -> cluster.simulation.network().cut(id, other)));
+        cluster.diary.note("nodes " + doomed + " are cut off from " + cutOff);
+        rescue.notePartition(true);
         if (!doomed.isEmpty()) bait.lay(doomed, cutOff);
         if (random.nextBoolean()) clocks.jump(random.nextBoolean() ? doomed : someNodes());
         for (int left = 3; left > 0; left--)

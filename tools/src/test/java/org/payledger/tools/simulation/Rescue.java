@@ -25,6 +25,7 @@ final class Rescue {
     private final Set<Holder> declined = new HashSet<>();
     private final Map<Integer, Long> retryNanos = new HashMap<>();
     private boolean networkIsCut;
+    private boolean isPartitioned;
     private boolean finished;
     /** An old copy and an old map together may know nothing of a growth, and then no order can be judged. */
     private boolean mapMayBeOld = true;
@@ -51,8 +52,13 @@ final class Rescue {
 
     /** Follows the orders from now until {@link #finish}. */
     void watch() {
-        orders.follow(networkIsCut, this::ended);
+        orders.follow(networkIsCut || isPartitioned, this::ended);
         if (!finished) cluster.scheduler.after(Duration.ofMillis(40), this::watch);
+    }
+
+    /** Says whether the next loss's partition is in place, in which an order that is still open finds nodes silent. */
+    void notePartition(boolean lasts) {
+        isPartitioned = lasts;
     }
 
     void finish() {
@@ -66,7 +72,7 @@ final class Rescue {
      */
     void bringBack(int id, boolean empty) {
         if (cluster.machine(id).process() != null) return;
-        orders.follow(networkIsCut, this::ended);
+        orders.follow(networkIsCut || isPartitioned, this::ended);
         List<Holder> copies = orders.shards().mapToObj(shard -> new Holder(id, shard)).toList();
         List<Holder> abandoned = copies.stream().filter(cluster.lineages::isAbandoned).toList();
         if (empty || !abandoned.isEmpty()) {
