@@ -34,7 +34,7 @@ Each cause has been mended, unless its row says otherwise. A change makes a seed
 | 30900362 | The judge | It did not know of an earlier fault's order, which still bound a peer. It then missed a refusal that only the answer's file had |
 | 33010164, 33010187, 33050341 | The judge | An unread order was set aside with its replica, and the refusal before it was taken for its own |
 | 40200098, 40290745, 43140112 | The judge | It looked every 40 ms, and missed a leader that was still catching up and a leap of a clock that lasted 20 ms |
-| 43120577 | The judge | **Not yet mended.** An order was still open during the next loss's partition, and rightly found a shard out of reach. The judge knows only of the operator's own cuts |
+| 43120577 | The judge | **Mended afterwards.** An order was still open during the next loss's partition, and rightly found a shard out of reach. The judge knows only of the operator's own cuts |
 | 30131157 | The operator | It waited for an order that the command had refused |
 
 ## What the seeds found before

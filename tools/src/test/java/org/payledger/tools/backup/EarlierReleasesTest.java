@@ -104,10 +104,10 @@ class EarlierReleasesTest {
         int port = moveToFreePorts(cluster);
         Map<Path, ByteBuffer> before = filesOf(cluster.directory(0).data());
         try (var node1 = new ServerSocket(port + 3, 10, InetAddress.ofLiteral("127.0.0.1"))) {
+            node1.setSoTimeout(120_000);
             Process node0 = cluster.start(0);
-            try (Socket asked = node1.accept()) {
-                // The start of release 0.3.0's greeting.
-                asked.getOutputStream().write(new byte[]{'P', 'L', 'D', 'G', 0, 0, 0, 3, 0, 0, 0, 1});
+            // It calls once to ask, and once more to learn why that failed.
+            try (Socket _ = greetAsRelease030(node1); Socket _ = greetAsRelease030(node1)) {
                 assertThat(node0.waitFor()).isNotZero();
             }
             assertThat(cluster.log(0)).content().contains("node 1 runs an earlier release");
@@ -115,6 +115,12 @@ class EarlierReleasesTest {
         } finally {
             cluster.destroy();
         }
+    }
+
+    private static Socket greetAsRelease030(ServerSocket node) throws IOException {
+        Socket caller = node.accept();
+        caller.getOutputStream().write(new byte[]{'P', 'L', 'D', 'G', 0, 0, 0, 3, 0, 0, 0, 1});
+        return caller;
     }
 
     private static Map<Path, ByteBuffer> filesOf(Path directory) throws IOException {
