@@ -62,6 +62,7 @@ public final class Auditor implements AutoCloseable {
         rounds.scheduleWithFixedDelay(this::round, ROUND.toMillis(), ROUND.toMillis(), TimeUnit.MILLISECONDS);
         comparisons.scheduleWithFixedDelay(this::compare, COMPARISON.toMillis(), COMPARISON.toMillis(),
                 TimeUnit.MILLISECONDS);
+        comparisons.scheduleWithFixedDelay(this::compareCopies, 0, ROUND.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     public void addTo(Routes routes) {
@@ -143,15 +144,23 @@ public final class Auditor implements AutoCloseable {
     }
 
     private void compare() {
-        watches.forEach((shard, watch) -> {
-            try {
-                try (StoreView view = site.view(shard).join()) {
-                    watch.compareWith(peers, view);
-                }
-                watch.compareRows(peers, ROWS_BUDGET.dividedBy(Math.max(1, watches.size())));
-            } catch (RuntimeException e) {
-                LOG.debug("Could not compare shard {} with its peers", shard, e);
+        watches.forEach(this::compare);
+    }
+
+    private void compare(int shard, Watch watch) {
+        try {
+            try (StoreView view = site.view(shard).join()) {
+                watch.compareWith(peers, view);
             }
+            watch.compareRows(peers, ROWS_BUDGET.dividedBy(Math.max(1, watches.size())));
+        } catch (RuntimeException e) {
+            LOG.debug("Could not compare shard {} with its peers", shard, e);
+        }
+    }
+
+    private void compareCopies() {
+        watches.forEach((shard, watch) -> {
+            if (isUncompared(shard)) compare(shard, watch);
         });
     }
 

@@ -216,15 +216,16 @@ public final class Server implements AutoCloseable {
     /**
      * Lets the replicas catch up before clients compete with them. Until then a client is refused at once and tries
      * another node. A replica that finds no leader is not waited for once it has replayed its own log, since the other
-     * shards may be serving.
+     * shards may be serving. A new copy is also compared first, since whoever sees a healthy node may stop another.
      */
     private void awaitCatchingUp() {
         long start = System.nanoTime();
         long workedNanos = start;
         for (long appliedBefore = 0;; LockSupport.parkNanos(MILLISECONDS.toNanos(20))) {
             long now = System.nanoTime();
-            List<ReplicaStatus> behind = node.hosts().all().stream().map(host -> host.replica().status())
-                    .filter(status -> !status.caughtUp()).toList();
+            List<ReplicaStatus> behind = node.hosts().all().stream()
+                    .filter(host -> !host.replica().status().caughtUp() || auditor.isUncompared(host.number()))
+                    .map(host -> host.replica().status()).toList();
             long applied = behind.stream().mapToLong(ReplicaStatus::appliedIndex).sum();
             if (applied != appliedBefore || behind.stream()
                     .anyMatch(status -> status.isOpening() || status.leader() != ReplicaStatus.NO_LEADER)) {
