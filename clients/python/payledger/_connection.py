@@ -13,7 +13,6 @@ from ._outcome import Problem, read_problem
 
 _BUFFER_BYTES = 256 * 1024
 _MOST_LINE_BYTES = 16 << 20
-_NEXT_ADDRESS_SECONDS = 0.25
 _decode = json.JSONDecoder().raw_decode
 
 
@@ -70,10 +69,10 @@ class Connection:
     async def _run(self) -> None:
         tls = self._endpoint.tls
         try:
+            # Each address has its own link. Racing them here would leak a socket if the task were cancelled.
             reader, self._writer = await asyncio.open_connection(
                 self._endpoint.address or self._url.hostname, self._url.port or (443 if tls else 80),
-                ssl=tls, server_hostname=self._url.hostname if tls else None, limit=_BUFFER_BYTES,
-                happy_eyeballs_delay=_NEXT_ADDRESS_SECONDS)
+                ssl=tls, server_hostname=self._url.hostname if tls else None, limit=_BUFFER_BYTES)
             self._writer.write(self._early)
             await self._read(reader)
         except (OSError, EOFError, ValueError, asyncio.LimitOverrunError) as error:
