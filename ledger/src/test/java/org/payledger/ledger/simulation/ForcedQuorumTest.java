@@ -2,10 +2,9 @@ package org.payledger.ledger.simulation;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.payledger.testkit.KnownIssue;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Shards lose the ends of their logs, three times or more. A copy that lacks no milestone must be obeyed. Afterwards every account
@@ -21,10 +20,10 @@ final class ForcedQuorumTest {
         System.out.println(kind + ", the first order after each loss: " + orders);
     }
 
-    /** Release 0.5.0 had already discarded those entries, by forcing another copy that no shard remembers. */
-    @Test
-    @KnownIssue(symptom = "shard 1 keeps its committed entries.*was false")
-    void aRivalOfAnOlderReleasesSurvivorKeepsTheEntriesWhoseClaimsWereLost() {
-        new JudgedStory(7020532, JudgedStory.Kind.FORCED_BEFORE, _ -> {}).run();
+    /** Release 0.5.0 lost some of its entries by forcing another copy, which no shard remembers. */
+    @ParameterizedTest
+    @ValueSource(longs = {7020532, 7021771})
+    void aRivalOfAnOlderReleasesSurvivorKeepsAllThatTheShardStillHad(long seed) {
+        new JudgedStory(seed, JudgedStory.Kind.FORCED_BEFORE, _ -> {}).run();
     }
 }

@@ -66,10 +66,16 @@ final class SimulatedShard {
             itsCircumstances.add(new Circumstances(last.version, last.forcedQuorums, last.ended, last.ended, false));
         }
 
+        /** How many of its committed entries the shard still has. A forced quorum has lost the rest. */
+        int stillCommitted() {
+            int most = Math.min(committed, log.size());
+            return IntStream.range(0, most).filter(entry -> !itsLog.get(entry).equals(log.get(entry))).findFirst()
+                    .orElse(most);
+        }
+
         /** Whether all that it had committed still is, and no later entry forced the quorum or changed the shard's slots. */
         boolean lacksNoMilestone() {
-            return committed <= log.size() && itsLog.subList(0, committed).equals(log.subList(0, committed))
-                    && committed >= lastMilestone(RuleVersion.LATEST);
+            return stillCommitted() == committed && committed >= lastMilestone(RuleVersion.LATEST);
         }
 
         boolean hasLoggedAlone() {

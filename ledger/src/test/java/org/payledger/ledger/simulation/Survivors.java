@@ -26,9 +26,10 @@ final class Survivors {
 
     /**
      * @param known how many entries it knows to be committed
+     * @param due how many it must keep: all that are committed, and that no earlier forced quorum has lost
      * @param isWhole whether it lacks no milestone and remembers none that was lost, as the log shows
      */
-    private record Candidate(Copy copy, int known, boolean isWhole) {}
+    private record Candidate(Copy copy, int known, int due, boolean isWhole) {}
 
     private final World world;
     private final SplittableRandom random;
@@ -98,7 +99,7 @@ final class Survivors {
             boolean mayRememberTooMuch = stray.copy.hasLoggedAlone()
                     && (stray.copy.endsBeforeVersion6() || stray.losses < losses
                             || stray.copy.committed < entriesAfterLastLoss.getOrDefault(number, 0));
-            candidates.add(new Candidate(stray.copy, known,
+            candidates.add(new Candidate(stray.copy, known, stray.copy.stillCommitted(),
                     known >= unnamed && !mayRememberTooMuch && stray.copy.lacksNoMilestone()));
         }
         return candidates;
@@ -127,10 +128,9 @@ final class Survivors {
         Map<Integer, List<SimulatedShard.LogEntry>> committed = new TreeMap<>();
         candidates.forEach((number, left) -> {
             SimulatedShard shard = world.shards.get(number);
-            Copy copy = left.getFirst().copy;
-            copy.takeOver();
+            left.getFirst().copy.takeOver();
             known.put(number, left.getFirst().known);
-            committed.put(number, List.copyOf(shard.log.subList(0, copy.committed)));
+            committed.put(number, List.copyOf(shard.log.subList(0, left.getFirst().due)));
         });
         Optional<String> refusal = new SimulatedOrder(world, known).give(() -> random.nextInt(8) == 0, meanwhile);
         committed.forEach((shard, entries) -> assertThat(
