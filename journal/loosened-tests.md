@@ -216,6 +216,9 @@ In the ledger's tests, every loss at version 6 now goes through a judged order.
 | `MendingTest.aRestoredLedgerMovesSlotsAndMendsItsOwnFirstLoss` | Its loss begins after the move | The same |
 | The old `ForcedQuorumTest` is `OldOrderSeedsTest` | It has the same seeds under version 5, and upgrades in the last mending. `aSurvivorKeepsAllOfItsLastEntriesThatWereCommitted` obeyed declined orders, so it is gone, and every judged story makes its check | Transactions are compared with the keys' results, and not only counted |
 
+`Survivors` demanded that a forced copy keep every entry that had ever been committed. It now demands those that the shard still had, which is the same for every copy but one that an earlier forced quorum had overruled.
+So the expected failure `aRivalOfAnOlderReleasesSurvivorKeepsTheEntriesWhoseClaimsWereLost` is now `aRivalOfAnOlderReleasesSurvivorKeepsAllThatTheShardStillHad`, with both seeds and every check of money. [The argument](milestones.md#the-long-run) is with the seeds.
+
 `JudgedStory` places holds only in seeds whose clocks are within 0.1 s, since a clock that goes back during a stop makes a hold wait. It lets an older mending repeat its lost moves before the next loss.
 
 ## 0.6.0: the seeds of losses

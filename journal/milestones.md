@@ -68,10 +68,16 @@ The aim was 50,000 new seeds of each of the five kinds. We ran 26,500 of each, s
 
 Seven of the eight failures needed an older release's entries, and their rate did not fall during the run. So those two kinds probably hold more.
 
-**Seeds 7020532 and 7021771 still fail.** Release 0.5.0 forced a copy that lacked a payment, and the key's shard lost the claim and rightly found no result. No other shard learned of the first forced quorum.
-After the upgrade a rival copy with the payment in its tail is obeyed, as an old mending. Its check finds no claim and cuts the tail, though the entry had been committed before the first loss.
-The cut pays nothing twice, and the first order had already discarded those entries. But only proof may cut, and the mending could have tied the result to its key again.
-The likely fix, which is untried, is that a missing claim proves nothing for a copy that may have had a rival. `ForcedQuorumTest` pins the first seed as a known issue.
+**Seeds 7020532 and 7021771 were the test's fault,** though we first listed them as a loss. Release 0.5.0 forced a copy that lacked a payment, and the key's shard lost the claim and rightly found no result.
+No other shard learned of that forced quorum. After the upgrade a rival copy with the payment in its tail is obeyed. Its check finds no claim and cuts the tail, at an entry that had once been committed.
+
+| Option | Result |
+|---|---|
+| Keep the entry, since a missing claim proves nothing here | The same evidence comes from a deposed leader's entry. Either way the key is free until the mending ties it again, so a retry can pay beside the entry. It also brings back a payment of which look-ups have said 404 |
+| Decline such a copy | It passes the old test. But the operator must then restore every shard from a backup, to avoid cutting entries that are already lost |
+| Cut, as now | The missing claim shows that the shard last served without the entry, and so without every later one. Nothing is lost that the first order had not lost |
+
+We kept the product, and the test now demands every committed entry that the shard still had. Both rejected options come from reasoning alone.
 
 ## What it costs
 

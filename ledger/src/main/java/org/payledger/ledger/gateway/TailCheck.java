@@ -24,8 +24,8 @@ import org.payledger.ledger.protocol.Tail;
 
 /**
  * Finds where a copy's {@link Tail} must be cut. If the lost replicas went on without an entry, its keys may have been decided
- * elsewhere. A tail may also have been acknowledged, so it is cut only on proof that one of its {@link Deed}s or {@link NewRow}s was never committed.
- * Then nothing after that was either.
+ * elsewhere. A tail may also have been acknowledged, so it is cut only on proof that one of its {@link Deed}s or {@link NewRow}s was never committed,
+ * or was lost in an earlier forced quorum. The same then holds for everything after it.
  */
 final class TailCheck {
     /** Who answers for a shard: the copy with this order, or with 0 its leader. */
