@@ -23,6 +23,8 @@ import org.payledger.ledger.protocol.ReplyReader;
 
 /** Sends commands and queries, those of one loop turn in one frame per shard, and carries the clock between shards. */
 final class Calls {
+    static final int VERSION_6 = 6;
+
     private static final int MAX_FRAME_BYTES = 128 * 1024;
     private static final int MAX_FRAME_CALLS = 1024;
     /** With the pauses of {@link #pause}, a slot may be between shards for about two seconds. */
@@ -215,7 +217,7 @@ final class Calls {
     CompletableFuture<Boolean> hasVersion6(int shard) {
         return read(shard, new Query.Status()).thenApply(reply -> {
             Integer version = ((Reply.Status) reply).status().version();
-            return version != null && version >= Gateway.VERSION_6;
+            return version != null && version >= VERSION_6;
         });
     }
 

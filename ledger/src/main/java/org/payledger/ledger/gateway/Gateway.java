@@ -39,7 +39,7 @@ public final class Gateway {
     /** Stands for this release's own cluster version, at which no request has to be looked at. */
     public static final int ALL_SWITCHED_ON = Integer.MAX_VALUE;
     /** The {@link #clusterVersion} at which the rules of release 0.6.0 are on. */
-    public static final int VERSION_6 = 6;
+    public static final int VERSION_6 = Calls.VERSION_6;
 
     private static final int REGISTERS_SHARD = 0;
 

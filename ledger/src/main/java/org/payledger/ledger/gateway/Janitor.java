@@ -97,12 +97,12 @@ public final class Janitor {
 
     /** Whether a shard has mended all that its forced quorums lost. */
     public static CompletableFuture<Boolean> hasMended(Gateway gateway, int shard) {
-        return Mender.hasMended(gateway.calls, shard);
+        return Soundness.hasMended(gateway.calls, shard);
     }
 
     /** Those of the first so many shards that have not. See {@link Mender#unmended}. */
     public static CompletableFuture<List<Integer>> unmended(Gateway gateway, int shards, boolean skipsSilent) {
-        return Mender.unmended(gateway.calls, shards, skipsSilent);
+        return Soundness.unmended(gateway.calls, shards, skipsSilent);
     }
 
     /** Says how often the shard's quorum has been forced. Later runs mend its keys and accounts after each time. */

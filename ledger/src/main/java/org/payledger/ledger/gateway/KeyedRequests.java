@@ -342,7 +342,7 @@ final class KeyedRequests {
         return calls.atOwner(key.slot(), shard -> calls.read(shard, new Query.FindKey(key, 0)))
                 .thenCompose(reply -> switch (reply) {
                     case Reply.Claimed claim -> calls.read(claim.shard(), new Query.FindKey(key, claim.time()));
-                    case Reply.Forgotten _ -> throw expiring();
+                    case Reply.Forgotten _ -> throw Unavailable.expiring();
                     default -> completedFuture(reply);
                 })
                 .thenApply(reply -> switch (reply) {
@@ -361,7 +361,7 @@ final class KeyedRequests {
             case Reply.Leapt _ -> throw new Unavailable(
                     "the hold's expiry time may have passed during a stop or a jump of the clocks; the hold can still be voided",
                     false);
-            default -> throw expiring();
+            default -> throw Unavailable.expiring();
         };
     }
 
@@ -390,9 +390,5 @@ final class KeyedRequests {
             case Order.Hold hold -> hold.customer();
             case Order.Capture _,Order.Release _,Order.Refund _,Order.Reversal _ -> null;
         };
-    }
-
-    static Unavailable expiring() {
-        return new Unavailable("the key is at the end of its retention", false);
     }
 }

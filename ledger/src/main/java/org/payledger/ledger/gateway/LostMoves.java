@@ -87,7 +87,7 @@ final class LostMoves {
             return completedFuture(true);
         List<Integer> sources = IntStream.range(0, histories.size())
                 .filter(other -> new MoveGaps(other, histories).oldest(null).isPresent()).boxed().toList();
-        return Futures.all(sources, source -> Mender.hasMended(calls, source))
+        return Futures.all(sources, source -> Soundness.hasMended(calls, source))
                 .thenApply(mended -> !mended.contains(false));
     }
 

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.protocol.Command;
@@ -36,44 +35,13 @@ final class Mender implements AccountWalk.Extras {
         this.forcedQuorums = forcedQuorums;
     }
 
-    static CompletableFuture<Boolean> hasMended(Calls calls, int shard) {
-        return calls.doubts(shard).thenCombine(
-                register(calls, shard),
-                (state, mended) -> state.doubt() == null && Mended.count(mended) >= state.forcedQuorums());
-    }
-
-    /** @param skipsSilent whether to leave out a shard that does not answer. Otherwise that fails it */
-    static CompletableFuture<List<Integer>> unmended(Calls calls, int shards, boolean skipsSilent) {
-        List<Integer> all = IntStream.range(0, shards).boxed().toList();
-        return Futures
-                .all(all, shard -> skipsSilent
-                        ? hasMended(calls, shard).exceptionally(_ -> true)
-                        : hasMended(calls, shard))
-                .thenApply(mended -> all.stream().filter(shard -> !mended.get(shard)).toList());
-    }
-
-    /** Has a shard hold its accounts back and mend them, as if it had been forced. */
-    static CompletableFuture<Reply> makeDue(Calls calls, int shard) {
-        return register(calls, shard).thenCompose(mended -> calls.write(shard, Mended.set(mended, Mended.DUE)))
-                .thenApply(Unavailable::unlessOutdated)
-                .thenApply(reply -> {
-                    if (reply instanceof Reply.Absent) throw Unavailable.whileMending(shard);
-                    return reply;
-                });
-    }
-
-    private static CompletableFuture<Register> register(Calls calls, int shard) {
-        return calls.read(shard, new Query.GetRegister(Mended.REGISTER))
-                .thenApply(reply -> ((Reply.Value) reply).register());
-    }
-
     void lookAgain() {
         done = false;
     }
 
     CompletableFuture<Boolean> run() {
         if (done) return completedFuture(true);
-        return register(calls, shard).thenCompose(mended -> {
+        return Soundness.register(calls, shard).thenCompose(mended -> {
             done = forcedQuorums == Mended.count(mended);
             return done ? completedFuture(true) : calls.doubts(shard).thenCompose(state -> mend(mended, state));
         });

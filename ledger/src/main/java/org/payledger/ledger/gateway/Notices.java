@@ -185,7 +185,7 @@ final class Notices {
             case Reply.Kept _ -> Delivery.PARKED;
             case Reply.Absent _ -> Delivery.UNKNOWN_PAYMENT;
             case Reply.Backfilling _ -> throw Unavailable.whileBackfilling();
-            default -> throw KeyedRequests.expiring();
+            default -> throw Unavailable.expiring();
         };
     }
 

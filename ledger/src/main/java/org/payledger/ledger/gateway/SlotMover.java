@@ -37,7 +37,7 @@ final class SlotMover {
 
     /** A mending waits for a moment with no move, so none begins meanwhile. It waits for a shard that is down anyway. */
     CompletableFuture<Pause> move(int from, int to, int target) {
-        return Mender.unmended(calls, calls.shards(), true).thenCompose(due -> {
+        return Soundness.unmended(calls, calls.shards(), true).thenCompose(due -> {
             if (!due.isEmpty()) throw Unavailable.whileMending(due.getFirst());
             return moveEach(from, to, target);
         });
@@ -102,7 +102,7 @@ final class SlotMover {
         Command.Accept onlyIfDone = new Command.Accept(move, -1, source, null);
         // Rather now than after every claim has been copied.
         if (calls.isOutdated(move.source(), since)) throw Unavailable.outdated();
-        return Mender.hasMended(calls, move.source()).thenCompose(isMended -> isMended && source.doubt() == null
+        return Soundness.hasMended(calls, move.source()).thenCompose(isMended -> isMended && source.doubt() == null
                 ? completedFuture(accept)
                 : calls.relay(move.target(), since, onlyIfDone).thenCompose(reply -> reply instanceof Reply.Ok
                         ? completedFuture(onlyIfDone)
@@ -120,7 +120,7 @@ final class SlotMover {
         if (doubt != null && target.forcedQuorums() == 0 && target.doubt() == null) {
             throw Unavailable.whileMending(move.source());
         }
-        return Mender.makeDue(calls, move.target()).thenCompose(_ -> doubt == null
+        return Soundness.makeDue(calls, move.target()).thenCompose(_ -> doubt == null
                 ? completedFuture(accept)
                 : new LostTime(calls, move.source()).widen(doubt).thenApply(wide -> new Command.Accept(move,
                         accept.forcedQuorums(), new Reply.Doubting(source.forcedQuorums(), wide, source.password()),

@@ -72,4 +72,8 @@ public final class Unavailable extends CompletionException {
     public synchronized Throwable fillInStackTrace() {
         return this;
     }
+
+    static Unavailable expiring() {
+        return new Unavailable("the key is at the end of its retention", false);
+    }
 }

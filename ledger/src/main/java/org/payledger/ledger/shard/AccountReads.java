@@ -27,10 +27,10 @@ final class AccountReads {
     private final AccountBook book;
     private final History history;
     private final Holds holds;
-    private final LostClaims lost;
+    private final Recovery recovery;
 
-    AccountReads(Territory territory, AccountBook book, History history, Holds holds, LostClaims lost) {
-        this.lost = lost;
+    AccountReads(Territory territory, AccountBook book, History history, Holds holds, Recovery recovery) {
+        this.recovery = recovery;
         this.holds = holds;
         this.territory = territory;
         this.book = book;
@@ -102,7 +102,7 @@ final class AccountReads {
         Query.BalanceAt.Tracing tracing = query.tracing();
         if (tracing != null)
             return new Reply.Trace(history.trace(part, tracing, query.asOf()), territory.shardsKnown(),
-                    lost.mayHaveChanged(query.asOf()));
+                    recovery.mayHaveChanged(query.asOf()));
         return new Reply.Amount(part == null ? Exact.ZERO : history.balanceAt(part, query.asOf()));
     }
 

@@ -13,16 +13,16 @@ import org.payledger.ledger.store.Table;
 final class BackfillWait {
     private final Rows<Rows.Present> rows;
     private final Header header;
-    private final LostClaims lost;
+    private final Recovery recovery;
     private final boolean added;
     private boolean waiting;
 
     /** @param added whether the shard is younger than its ledger, and so cannot tell at which version that began */
-    BackfillWait(Store store, Header header, LostClaims lost, boolean added) {
+    BackfillWait(Store store, Header header, Recovery recovery, boolean added) {
         this.added = added;
         rows = new Rows<>(store, Table.REGISTERS, Rows.Present.class);
         this.header = header;
-        this.lost = lost;
+        this.recovery = recovery;
         waiting = isOn(store);
     }
 
@@ -45,7 +45,7 @@ final class BackfillWait {
     }
 
     Reply refusal() {
-        return new Reply.Backfilling(lost.forcedQuorums());
+        return new Reply.Backfilling(recovery.forcedQuorums());
     }
 
     /** Once the shard's own pages have run out, tells its janitor to ask the others. */
@@ -55,11 +55,11 @@ final class BackfillWait {
 
     /** A mending may first have to start the other shards' walks again. */
     private boolean mayEnd() {
-        return waiting && lost.isSound();
+        return waiting && recovery.isSound();
     }
 
     Reply end(Command.EndBackfill command) {
-        if (!mayEnd() || command.forcedQuorums() != lost.forcedQuorums()) return Reply.ABSENT;
+        if (!mayEnd() || command.forcedQuorums() != recovery.forcedQuorums()) return Reply.ABSENT;
         waiting = false;
         rows.delete(RowKeys.BACKFILL_WAIT);
         return Reply.OK;

@@ -1,5 +1,7 @@
 package org.payledger.ledger.shard;
 
+import static org.payledger.ledger.shard.PaymentPart.NO_CHARGE;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,8 +18,6 @@ import org.payledger.ledger.model.PaymentTotals;
 
 /** Which charge a payment is bound to, and so its totals and what is odd about it. All follow from its state alone. */
 final class Binding {
-    /** Stands where the index of an attempt would, for whatever names no charge. */
-    static final int NO_CHARGE = -1;
 
     /** The index of the attempt that is bound, or {@link #NO_CHARGE}. */
     final int bound;

@@ -68,12 +68,12 @@ final class EarlyNotices {
     private final OldParkedFacts old;
     private final Payments payments;
     private final Anomalies anomalies;
-    private final LostClaims lost;
+    private final Recovery recovery;
     private final KeyReuse reuse;
     private final MessageDigest sha256 = Hashes.sha256();
 
     EarlyNotices(LedgerRules rules, Header header, Territory territory, Journal journal, KeyBook keys,
-            ParkedNotices parked, OldParkedFacts old, Payments payments, Anomalies anomalies, LostClaims lost,
+            ParkedNotices parked, OldParkedFacts old, Payments payments, Anomalies anomalies, Recovery recovery,
             KeyReuse reuse) {
         this.rules = rules;
         this.header = header;
@@ -84,7 +84,7 @@ final class EarlyNotices {
         this.old = old;
         this.payments = payments;
         this.anomalies = anomalies;
-        this.lost = lost;
+        this.recovery = recovery;
         this.reuse = reuse;
     }
 
@@ -321,7 +321,7 @@ final class EarlyNotices {
         boolean owner = territory.owns(key.slot());
         if (owner) {
             Claim claim = keys.claim(RowKeys.key(key));
-            if (claim == null && lost.inDoubt()) return new Verdict.Wait();
+            if (claim == null && recovery.inDoubt()) return new Verdict.Wait();
             if (claim != null && claim.shard() != territory.shard) {
                 return new Verdict.PassOn(new Reply.Claimed(claim.shard(), claim.time(), true));
             }

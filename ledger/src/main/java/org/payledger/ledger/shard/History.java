@@ -40,7 +40,7 @@ final class History {
         if (++account.unmarked == ENTRIES_PER_MARK) {
             account.unmarked = 0;
             key.truncate(0);
-            RowKeys.mark(key, account, time, position);
+            RowKeys.mark(key, account.bytes, account.keyLength, time, position);
             account.writeBalance(marks.encoder());
             marks.putEncoded(key.array(), key.size());
         }

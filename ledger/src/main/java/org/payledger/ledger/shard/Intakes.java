@@ -37,14 +37,14 @@ final class Intakes {
     private final Rows<Stored> rows;
     private final Territory territory;
     private final KeyBook keys;
-    private final Fences fences;
+    private final MoveRecovery recovery;
     private final MilestoneBook milestones;
 
-    Intakes(Store store, Territory territory, KeyBook keys, Fences fences, MilestoneBook milestones) {
+    Intakes(Store store, Territory territory, KeyBook keys, MoveRecovery recovery, MilestoneBook milestones) {
         rows = new Rows<>(store, Table.REGISTERS, Stored.class);
         this.territory = territory;
         this.keys = keys;
-        this.fences = fences;
+        this.recovery = recovery;
         this.milestones = milestones;
     }
 
@@ -125,12 +125,12 @@ final class Intakes {
 
     private List<Intake> valid() {
         Stored stored = rows.get(RowKeys.INTAKES);
-        return stored != null && Objects.equals(stored.password, fences.password()) ? stored.all : List.of();
+        return stored != null && Objects.equals(stored.password, recovery.password()) ? stored.all : List.of();
     }
 
     /** Any other intake of the same slots becomes void, since its claims may have been discarded. */
     private void save(Move move, @Nullable Intake intake) {
-        rows.put(RowKeys.INTAKES, new Stored(fences.password(), Stream
+        rows.put(RowKeys.INTAKES, new Stored(recovery.password(), Stream
                 .concat(valid().stream().filter(other -> !other.move.overlaps(move)), Stream.ofNullable(intake))
                 .toList()));
     }

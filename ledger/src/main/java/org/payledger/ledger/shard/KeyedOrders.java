@@ -25,13 +25,13 @@ final class KeyedOrders {
     private final Orders orders;
     private final EarlyNotices early;
     private final Moves moves;
-    private final LostClaims lost;
+    private final Recovery recovery;
     private final PassedClaims passed;
     private final MessageDigest sha256 = Hashes.sha256();
     private long earliestReplaced = Long.MAX_VALUE;
 
     KeyedOrders(Header header, Territory territory, Journal journal, KeyBook keys, Orders orders, EarlyNotices early,
-            Moves moves, LostClaims lost, PassedClaims passed) {
+            Moves moves, Recovery recovery, PassedClaims passed) {
         this.header = header;
         this.territory = territory;
         this.journal = journal;
@@ -39,22 +39,22 @@ final class KeyedOrders {
         this.orders = orders;
         this.early = early;
         this.moves = moves;
-        this.lost = lost;
+        this.recovery = recovery;
         this.passed = passed;
     }
 
     Reply apply(KeyedCommand command) {
         if (command.claims) return claim(command);
-        return lost.fences.barsFrame() ? lost.fences.refusal() : execute(command, command.claimTime);
+        return recovery.barsFrame() ? recovery.refusal() : execute(command, command.claimTime);
     }
 
     /** A shard in doubt shows no claim, since any may be one that the lost replicas never had, or had replaced. */
     private Reply claim(KeyedCommand command) {
         if (!territory.owns(command.slot)) return territory.moved(command.slot);
         Claim claim = keys.claim(command);
-        if (claim == null) return lost.inDoubt() ? lost.doubts() : claimFirst(command);
+        if (claim == null) return recovery.inDoubt() ? recovery.doubts() : claimFirst(command);
         Reply reply = claimAgain(command, claim);
-        return lost.inDoubt() ? lost.doubts() : reply;
+        return recovery.inDoubt() ? recovery.doubts() : reply;
     }
 
     private Reply claimAgain(KeyedCommand command, Claim claim) {
@@ -71,7 +71,7 @@ final class KeyedOrders {
     private Reply claimFirst(KeyedCommand command) {
         if (passed.mayInclude(command)) return new Reply.Forgotten();
         if (header.parkedKeys > 0 && !early.clearForClaim(command.key()))
-            return new Reply.Backfilling(lost.forcedQuorums());
+            return new Reply.Backfilling(recovery.forcedQuorums());
         boolean sharesRow = header.follows(RuleVersion.V0_4);
         Reply reply = Reply.LATER;
         if (command.hasOrder() && command.shard == territory.shard) {
@@ -93,12 +93,12 @@ final class KeyedOrders {
 
     /** Only the key's shard knows how long it will keep the key, and so whether a late execution is safe. */
     Reply renew(Command.Renew command) {
-        if (lost.fences.barsFrame()) return lost.fences.refusal();
+        if (recovery.barsFrame()) return recovery.refusal();
         KeyHash key = command.claim().key();
         byte[] row = RowKeys.key(key);
         Claim lapsed = territory.owns(key.slot()) ? keys.claim(row) : null;
         if (lapsed == null || lapsed.time() != command.lapsedTime()) return claim(KeyedCommand.of(command.claim()));
-        if (lost.inDoubt()) return lost.doubts();
+        if (recovery.inDoubt()) return recovery.doubts();
         if (!keys.reallyPastWindow(lapsed.time())) {
             put(key, new Claim(lapsed.fingerprint(), lapsed.shard(), header.clock));
             return claim(KeyedCommand.of(command.claim()));
@@ -113,12 +113,12 @@ final class KeyedOrders {
 
     /** The shard that the claim names can never execute its order, since the order's subject is not there. */
     Reply redirect(Command.Redirect command) {
-        if (lost.fences.barsFrame()) return lost.fences.refusal();
+        if (recovery.barsFrame()) return recovery.refusal();
         Command.ClaimKey next = command.claim();
         byte[] row = RowKeys.key(next.key());
         Claim old = territory.owns(next.key().slot()) ? keys.claim(row) : null;
         if (old != null && old.time() == command.oldTime()) {
-            if (lost.inDoubt()) return lost.doubts();
+            if (recovery.inDoubt()) return recovery.doubts();
             put(next.key(), new Claim(old.fingerprint(), next.shard(), header.clock));
         }
         return claim(KeyedCommand.of(next));
@@ -139,7 +139,7 @@ final class KeyedOrders {
     Reply adopt(Command.Adopt command) {
         KeyHash key = command.claim().key();
         if (!territory.owns(key.slot())) return territory.moved(key.slot());
-        if (lost.inDoubt()) return lost.doubts();
+        if (recovery.inDoubt()) return recovery.doubts();
         Claim known = keys.claim(RowKeys.key(key));
         if ((known == null ? 0 : known.time()) != command.replaced()) return Reply.LATER;
         if (known == null) moves.used(key.slot(), key.digest().high(), command.claim().claim().time());
@@ -150,7 +150,7 @@ final class KeyedOrders {
     Reply claimOf(long prefix) {
         int slot = KeyHash.slotOf(prefix);
         if (!territory.owns(slot)) return territory.moved(slot);
-        if (lost.inDoubt()) return lost.doubts();
+        if (recovery.inDoubt()) return recovery.doubts();
         for (Rows.Row<ClaimRow> row : keys.claims.page(RowKeys.key(KeyHash.firstWith(prefix)),
                 key -> RowKeys.keyOf(key).prefix() == prefix, 1).rows()) {
             Claim claim = row.value().claim();
@@ -171,9 +171,9 @@ final class KeyedOrders {
 
     /** Executes an order whose claim has no result. It stores a refusal, and leaves a transaction's position to its caller. */
     private Reply executeFirst(KeyedCommand command, long claimTime) {
-        if (lost.holdsBack()) return lost.doubts();
+        if (recovery.holdsBack()) return recovery.doubts();
         boolean late = keys.pastWindow(claimTime);
-        if ((late && header.ageing.timed()) || lost.isFenced(command.slot, claimTime)) return new Reply.Lapsed();
+        if ((late && header.ageing.timed()) || recovery.isFenced(command.slot, claimTime)) return new Reply.Lapsed();
         journal.executing(KeyHash.prefix(command.slot, command.keyHigh));
         Reply reply;
         if (late) {
@@ -213,7 +213,7 @@ final class KeyedOrders {
 
     /** The reply that sends a gateway to step 2 of a key that is known to be claimed here. */
     Reply claimed(KeyHash key) {
-        if (lost.inDoubt()) return lost.doubts();
+        if (recovery.inDoubt()) return recovery.doubts();
         Claim claim = Objects.requireNonNull(keys.claim(RowKeys.key(key)));
         return new Reply.Claimed(claim.shard(), claim.time(), false);
     }
@@ -225,8 +225,8 @@ final class KeyedOrders {
             Claim claim = keys.claim(RowKeys.key(key));
             return claim == null ? Reply.ABSENT : new Reply.Claimed(claim.shard(), claim.time(), false);
         }
-        boolean isDoubted = query.claimTime() == 0 && lost.inDoubt() && territory.owns(key.slot());
-        if (isDoubted) return lost.doubts();
+        boolean isDoubted = query.claimTime() == 0 && recovery.inDoubt() && territory.owns(key.slot());
+        if (isDoubted) return recovery.doubts();
         boolean isPassed = query.claimTime() == 0 && territory.owns(key.slot()) && passed.mayInclude(key)
                 && keys.claim(RowKeys.key(key)) == null;
         return isPassed ? new Reply.Forgotten() : find(key, query.claimTime());
@@ -238,9 +238,9 @@ final class KeyedOrders {
         long claimTime = knownClaimTime;
         if (claimTime == 0) {
             if (!territory.owns(key.slot())) return territory.moved(key.slot());
-            if (lost.inDoubt() && header.follows(RuleVersion.V0_5)) return lost.doubts();
+            if (recovery.inDoubt() && header.follows(RuleVersion.V0_5)) return recovery.doubts();
             Claim claim = keys.claim(row);
-            if (claim == null) return lost.inDoubt() ? lost.doubts() : Reply.ABSENT;
+            if (claim == null) return recovery.inDoubt() ? recovery.doubts() : Reply.ABSENT;
             if (claim.shard() != territory.shard) return claimed(key);
             claimTime = claim.time();
         }

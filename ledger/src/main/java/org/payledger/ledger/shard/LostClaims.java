@@ -28,7 +28,7 @@ import org.payledger.ledger.store.Table;
  * and the key would then pay again. So the shard is <b>in doubt</b>, and neither makes nor shows a claim, until it has been
  * given those that the other shards' results imply. It is <b>sound</b> once its accounts have been mended too.
  */
-public final class LostClaims {
+public final class LostClaims implements MoveRecovery {
     private record Stored(int forcedQuorums, @Nullable Doubt doubt) {}
 
     /** @param oldLossMicros as it was before this duty arose */
@@ -90,8 +90,8 @@ public final class LostClaims {
         new Registers(store).set(new Command.SetRegister(RESTORED, 0, Codec.of(Long.class).encode(timeMicros)));
     }
 
-    /** Whether a restore or a forced quorum may have changed the past up to a time, since it was first read. */
-    boolean mayHaveChanged(long asOf) {
+    @Override
+    public boolean mayHaveChanged(long asOf) {
         Register restored = registers.get(RESTORED);
         return (restored.version() > 0 && Codec.of(Long.class).decode(restored.value()) < asOf) || inDoubt()
                 || fences.wasForcedAfter(asOf);
@@ -101,23 +101,50 @@ public final class LostClaims {
         return Objects.requireNonNullElse(rows.get(RowKeys.DOUBT), new Stored(0, null));
     }
 
-    boolean inDoubt() {
+    @Override
+    public boolean inDoubt() {
         return state.doubt != null;
     }
 
-    boolean isSound() {
+    @Override
+    public boolean isSound() {
         return state.doubt == null && mended >= state.forcedQuorums;
     }
 
-    /** Whether to put off whatever would spend, refuse or hand over on the strength of rows that may lack something. */
-    boolean holdsBack() {
+    @Override
+    public boolean holdsBack() {
         return !isSound() && header.follows(RuleVersion.V0_5);
     }
 
-    /** A home that has yet to be mended may lack some of its parts, and so would show a wrong balance. */
-    Reply asSoundHome(int slot, Supplier<Reply> answer) {
+    @Override
+    public Reply asSoundHome(int slot, Supplier<Reply> answer) {
         if (!territory.owns(slot)) return territory.moved(slot);
         return isSound() ? answer.get() : doubts();
+    }
+
+    @Override
+    public boolean barsFrame() {
+        return fences.barsFrame();
+    }
+
+    @Override
+    public Reply refusal() {
+        return fences.refusal();
+    }
+
+    @Override
+    public @Nullable Long password() {
+        return fences.password();
+    }
+
+    @Override
+    public boolean hasBeenForcedSince(int shard, int forcedQuorums) {
+        return fences.hasBeenForcedSince(shard, forcedQuorums);
+    }
+
+    @Override
+    public MilestoneBook milestones() {
+        return milestones;
     }
 
     Reply getRegister(String name) {
@@ -192,19 +219,21 @@ public final class LostClaims {
         return isSound() ? Duty.NONE : due;
     }
 
-    /** Whether the shard must end its search before it sends anything more of the slots that are leaving. */
-    boolean searchesFirst() {
+    @Override
+    public boolean searchesFirst() {
         return inDoubt() && due != Duty.OLD_MENDING;
     }
 
-    Milestones.Recovery recovery() {
+    @Override
+    public Milestones.Recovery recovery() {
         boolean hasLost = inDoubt() || duty() == Duty.KEYS_AND_ACCOUNTS || duty() == Duty.OLD_MENDING;
         long sound = hasLost ? Mended.soundMicros(registers.get(Mended.SOUND_REGISTER)) : header.clock;
         return new Milestones.Recovery(duty(), inDoubt(),
                 state.doubt == null ? sound : Math.min(sound, state.doubt.after()));
     }
 
-    Milestones.Older olderMilestones() {
+    @Override
+    public Milestones.Older olderMilestones() {
         return fences.testimony(oldLossMicros(), state.forcedQuorums, state.doubt);
     }
 
@@ -231,7 +260,8 @@ public final class LostClaims {
         dues.put(RowKeys.DUTY, next);
     }
 
-    int forcedQuorums() {
+    @Override
+    public int forcedQuorums() {
         return state.forcedQuorums;
     }
 
@@ -239,7 +269,8 @@ public final class LostClaims {
      * Slots that come to a forced shard before it is mended are in doubt too, since it may have served them already. A source
      * that gave them up during an old mending's doubt has sent too few claims, so the search then goes back as far as its own.
      */
-    void received(Move move, Reply.Doubting from) {
+    @Override
+    public void received(Move move, Reply.Doubting from) {
         fences.slotsArrived(from);
         if (duty() == Duty.KEYS_AND_ACCOUNTS) beginDoubt(state.forcedQuorums, milestones.entry());
         Doubt doubt = state.doubt;
@@ -253,13 +284,14 @@ public final class LostClaims {
                 new Doubt(territory.shard, state.forcedQuorums, after, slots, fences.password())));
     }
 
-    /** Whether the claim may have been lost, and the key claimed again. */
-    boolean isFenced(int slot, long claimTime) {
+    @Override
+    public boolean isFenced(int slot, long claimTime) {
         return (state.doubt != null && header.follows(RuleVersion.V0_4) && state.doubt.covers(slot, claimTime))
                 || fences.stops(slot, claimTime);
     }
 
-    Reply doubts() {
+    @Override
+    public Reply doubts() {
         return new Reply.Doubting(state.forcedQuorums, state.doubt, fences.password());
     }
 

@@ -47,7 +47,7 @@ final class Moves {
     private final KeyBook keys;
     private final KeyUses uses;
     private final EarlyNotices early;
-    private final LostClaims lost;
+    private final MoveRecovery recovery;
     private final MoveLog log;
     private final MilestoneBook milestones;
     final Intakes intakes;
@@ -57,12 +57,12 @@ final class Moves {
     private long copiedAt;
 
     Moves(Store store, Header header, Territory territory, AccountBook book, Postings postings, KeyBook keys,
-            KeyUses uses, EarlyNotices early, LostClaims lost, MoveLog log, PassedClaims passed) {
+            KeyUses uses, EarlyNotices early, MoveRecovery recovery, MoveLog log, PassedClaims passed) {
         this.passed = passed;
-        this.lost = lost;
+        this.recovery = recovery;
         this.log = log;
-        milestones = lost.milestones;
-        intakes = new Intakes(store, territory, keys, lost.fences, milestones);
+        milestones = recovery.milestones();
+        intakes = new Intakes(store, territory, keys, recovery, milestones);
         inherited = new InheritedGaps(store, header);
         packed = new Rows<>(store, Table.REGISTERS, Parcel.class);
         arrived = new Rows<>(store, Table.REGISTERS, Rows.Present.class);
@@ -95,7 +95,7 @@ final class Moves {
         }
         Move leaving = territory.leaving();
         // A move that waits for the doubt to end gives way to one that the doubt waits for, and is resumed afterwards.
-        boolean givesWay = leaving != null && lost.inDoubt() && territory.owns(leaving.from())
+        boolean givesWay = leaving != null && recovery.inDoubt() && territory.owns(leaving.from())
                 && command.remembered() != Stage.RECEIVING;
         if (leaving == null || givesWay) territory.setLeaving(move);
         if (command.remembered() == Stage.RECEIVED && move.equals(territory.leaving())) handOver(move);
@@ -118,12 +118,12 @@ final class Moves {
     /** Answers for a move that is under way. For any other, the reply says that it has ended. */
     Reply during(Move move, Supplier<Reply> answer) {
         if (!move.equals(territory.leaving())) return Reply.ABSENT;
-        return lost.searchesFirst() ? Reply.LATER : answer.get();
+        return recovery.searchesFirst() ? Reply.LATER : answer.get();
     }
 
     /** Like {@link #during}, for a step that relies on those before it, which a forced quorum may have undone. */
     Reply sending(Move move, Supplier<Reply> step) {
-        return during(move, () -> lost.fences.barsFrame() ? lost.fences.refusal() : step.get());
+        return during(move, () -> recovery.barsFrame() ? recovery.refusal() : step.get());
     }
 
     /**
@@ -136,7 +136,7 @@ final class Moves {
         }
         Move leaving = territory.leaving();
         if (leaving != null && leaving.overlaps(move)) return Reply.LATER;
-        return lost.fences.barsFrame() ? lost.fences.refusal() : action.get();
+        return recovery.barsFrame() ? recovery.refusal() : action.get();
     }
 
     boolean isLeaving(int slot) {
@@ -201,7 +201,7 @@ final class Moves {
     Reply claims(Move move, byte[] cursor) {
         if (!move.equals(territory.leaving()) && !hasEnded(move)) return Reply.ABSENT;
         // A claim in doubt may yet give way to an earlier one, and the target would keep the later.
-        boolean waits = lost.searchesFirst() || (lost.inDoubt() && territory.owns(move.from()));
+        boolean waits = recovery.searchesFirst() || (recovery.inDoubt() && territory.owns(move.from()));
         if (waits && move.equals(territory.leaving())) return Reply.LATER;
         noteCopying(move);
         if (KeyUses.isCursor(cursor)) return uses.page(move, cursor);
@@ -262,7 +262,7 @@ final class Moves {
     private Reply packNext(Move move, byte[] cursor) {
         if (territory.owns(move.from())) {
             // The slots may not leave without their lost claims.
-            if (header.follows(RuleVersion.V0_4) && lost.inDoubt()) return Reply.LATER;
+            if (header.follows(RuleVersion.V0_4) && recovery.inDoubt()) return Reply.LATER;
             handOver(move);
             if (header.follows(RuleVersion.V0_5)) return packNext(move, RowKeys.FIRST);
         }
@@ -351,8 +351,8 @@ final class Moves {
         Move move = command.move();
         // A restore sets the counts back, so they cannot be compared with a fence's. The password does that job.
         boolean sourceWasForced = !header.follows(RuleVersion.V0_5)
-                && lost.fences.hasBeenForcedSince(move.source(), command.source().forcedQuorums());
-        if (command.forcedQuorums() != lost.forcedQuorums() || sourceWasForced) return Reply.LATER;
+                && recovery.hasBeenForcedSince(move.source(), command.source().forcedQuorums());
+        if (command.forcedQuorums() != recovery.forcedQuorums() || sourceWasForced) return Reply.LATER;
         if (header.follows(RuleVersion.V0_6)) {
             Consignment last = command.consignment();
             if (last == null || !intakes.holdsAllBefore(move, last)) return Reply.OUTDATED;
@@ -361,7 +361,7 @@ final class Moves {
         }
         log.note(move, Stage.RECEIVED);
         territory.reassign(move);
-        lost.received(move, command.source());
+        recovery.received(move, command.source());
         return Reply.OK;
     }
 
@@ -388,8 +388,8 @@ final class Moves {
         var binding = new Reply.MoveHistory(all.slots(), all.leaving(),
                 all.steps().stream().filter(step -> step.stage() != Stage.RECEIVING || hasHomeOf(step.move())).toList(),
                 all.oldArrivals());
-        return new Milestones(territory.shard, false, lost.recovery(), milestones.forcings(), milestones.handovers(),
-                binding, milestones.isEnding(all.leaving()), lost.olderMilestones());
+        return new Milestones(territory.shard, false, recovery.recovery(), milestones.forcings(), milestones.handovers(),
+                binding, milestones.isEnding(all.leaving()), recovery.olderMilestones());
     }
 
     /** Whether a home has come in a slot of the move that has yet to arrive. */

@@ -1,6 +1,6 @@
 package org.payledger.ledger.shard;
 
-import static org.payledger.ledger.shard.Binding.NO_CHARGE;
+import static org.payledger.ledger.shard.PaymentPart.NO_CHARGE;
 
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -58,7 +58,7 @@ record OldRequests(Store store, PaymentRows rows, Anomalies anomalies) {
     }
 
     private static Stream<Attempt> failedCharges(Refund refund, List<Attempt> attempts) {
-        return refund.attempts().stream().filter(index -> index != Binding.NO_CHARGE).map(attempts::get)
+        return refund.attempts().stream().filter(index -> index != PaymentPart.NO_CHARGE).map(attempts::get)
                 .filter(PaymentDraft::cancels);
     }
 

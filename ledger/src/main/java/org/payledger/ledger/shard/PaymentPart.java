@@ -1,7 +1,5 @@
 package org.payledger.ledger.shard;
 
-import static org.payledger.ledger.shard.Binding.NO_CHARGE;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,6 +11,9 @@ import org.payledger.ledger.model.Fact;
 
 /** All that is known of one refund or dispute. Joining a report is commutative and idempotent. */
 public sealed interface PaymentPart {
+    /** Stands where the index of an attempt would, for whatever names no charge. */
+    static final int NO_CHARGE = -1;
+
     /** The index of the attempt that the processor reported it under. */
     int attempt();
 

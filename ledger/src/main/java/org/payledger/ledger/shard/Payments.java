@@ -112,7 +112,7 @@ final class Payments {
                         : new Cause.Reported(earlier, notice),
                 aids);
         if (!(reply instanceof Reply.Posted || reply instanceof Reply.Ok)) return reply;
-        boolean followed = !misfit && (draft.attempt == Binding.NO_CHARGE || after.matterOf(draft.attempt) == null);
+        boolean followed = !misfit && (draft.attempt == PaymentPart.NO_CHARGE || after.matterOf(draft.attempt) == null);
         return followed ? Reply.OK : new Reply.Contradicted();
     }
 

@@ -162,8 +162,8 @@ public final class RowKeys {
     }
 
     /** Writes the key of a mark, which is {@link #marks} and then as for {@link #timed}. */
-    static void mark(Encoder out, Account account, long time, long position) {
-        out.writeRaw(account.bytes, SLOT_BYTES, account.keyLength - SLOT_BYTES);
+    static void mark(Encoder out, byte[] accountKey, int keyLength, long time, long position) {
+        out.writeRaw(accountKey, SLOT_BYTES, keyLength - SLOT_BYTES);
         out.writeByte(0);
         out.writeFixed(time);
         out.writeFixed(position << ((Long.BYTES - POSITION_BYTES) * Byte.SIZE));
