@@ -16,6 +16,7 @@
   <modules>
     <module>testkit</module>
     <module>runtime</module>
+    <module>codec</module>
     <module>ledger</module>
     <module>storage</module>
     <module>net</module>
@@ -66,6 +67,11 @@
       <dependency>
         <groupId>org.payledger</groupId>
         <artifactId>payledger-runtime</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.payledger</groupId>
+        <artifactId>payledger-codec</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

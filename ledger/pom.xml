@@ -16,6 +16,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.payledger</groupId>
+      <artifactId>payledger-codec</artifactId>
+    </dependency>
+    <dependency>
       <groupId>net.jqwik</groupId>
       <artifactId>jqwik</artifactId>
     </dependency>

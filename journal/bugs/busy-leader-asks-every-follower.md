@@ -8,7 +8,7 @@
 
 **Fix.** The first follower has four times as long as is usual, between 25 and 250 ms, and each follower's wait is counted from its own question.
 
-**Test.** `PollsTest`.
+**Test.** `ReplyVerifierTest`.
 
 **Not shown.** In one run after the fix, under 2% of polls asked both, and the rate and the reads' waits were like those of 0.4.0 in the next run. But the machine's load changed from run to run, and the old code also did well when that was lower.
 So it is not known how much of the tester's slowdown this explains.

@@ -9,6 +9,6 @@ The timer follows the usual wait, so it grew to its limit.
 
 **Fix.** A poll is judged again as soon as the other followers have been asked. With one paused, the median is now 4 ms (one run, on a busy machine).
 
-**Test.** `PollsTest.oneThatIsKnownToBeSilentIsNotWaitedForWhenTheOtherAbstains`.
+**Test.** `ReplyVerifierTest.oneThatIsKnownToBeSilentIsNotWaitedForWhenTheOtherAbstains`.
 
 **Cost.** None. Two followers of 0.4.0 are still asked in turn, since either may have been upgraded.

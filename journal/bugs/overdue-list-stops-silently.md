@@ -8,7 +8,7 @@
 
 **Fix.** The limit is gone. The search for silent payments is a query, so that holds at once. Slow charges are listed by a rule, which keeps the limit until cluster version 5.
 
-**Test.** `AnomaliesTest.everyOverduePaymentIsListedHoweverManyAreOpen`.
+**Test.** `CasesTest.everyOverduePaymentIsListedHoweverManyAreOpen`.
 
 **Cost.** Two rows, or about 200 bytes, for each overdue payment. After a long outage of the processor, other exceptions are far down the list, though `status` counts each kind.
 

@@ -10,6 +10,6 @@
 
 A new notice also [restarted the day of those before it](new-notice-restarts-the-day.md).
 
-**Test.** `AnomaliesTest.aFactIsNotAppliedAfterTheWindowEvenIfNoSweepHasComeToIt`.
+**Test.** `CasesTest.aFactIsNotAppliedAfterTheWindowEvenIfNoSweepHasComeToIt`.
 
 **Cost.** While any notice waits on a shard, a new key there looks once more for its own.

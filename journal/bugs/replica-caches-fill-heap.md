@@ -7,7 +7,7 @@
 - **Fix.** The replicas of a node share an eighth of the heap for those caches, and it is divided again when one is opened or deleted. A
   replica remembers at most 2,000 debtors by name, and beyond that only their slots.
   A store lets go of the buffers that a page of large records needed.
-- **Test.** `ManyShardsTest` and `PendingPaymentsTest`.
+- **Test.** `ManyShardsTest` and `RecentPaymentCacheTest`.
 - **Cost.** With more than one replica for each 64 MB of heap, more success notices read the store, and a follower that lags is sooner
   served from the disk.
 - **What stays.** Each replica still needs a few megabytes for its log's index and its own objects, so a count of shards

@@ -2,7 +2,7 @@ import java.nio.file.*;
 import java.util.*;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import org.payledger.ledger.codec.Decoder;
+import org.payledger.codec.Decoder;
 import org.payledger.ledger.gateway.*;
 import org.payledger.ledger.model.*;
 import org.payledger.ledger.shard.*;

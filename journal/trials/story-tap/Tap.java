@@ -10,8 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Decoder;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Decoder;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 

@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.payledger.consensus.log.Witness;
-import org.payledger.ledger.codec.Since;
+import org.payledger.codec.Since;
+import org.payledger.consensus.log.DiskFreshnessMarker;
 
 /**
  * An operator's order that one replica go on as its group's only member.
@@ -22,7 +22,7 @@ public record ForceOrder(List<Integer> gone, boolean unused,
         @Since(value = 5, ignorable = true) @Nullable Long watchedMillis,
         @Since(value = 5, ignorable = true) @Nullable String map) {
     /** A node that was stopped before this time began, and starts after it, is too late to be sure. */
-    public static final Duration WATCH = Duration.of(Witness.MAX_AGE_MICROS * 21 / 20, ChronoUnit.MICROS);
+    public static final Duration WATCH = Duration.of(DiskFreshnessMarker.MAX_AGE_MICROS * 21 / 20, ChronoUnit.MICROS);
 
     /** How a replica's problem begins once it has declined an order, and while it waits for other groups. */
     public static final String DECLINED = "it declined to force a quorum: ";

@@ -27,12 +27,16 @@ final class ArchitectureTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             # A payment's path is one-way: http, api, the ledger's gateway, routing, host.
-            server.http          | ledger.gateway runtime
-            server.auth          | server.http server.registers ledger.gateway ledger.model ledger.codec storage.files runtime
-            server.registers     | ledger.gateway ledger.model
-            server.api           | server.http server.auth ledger.gateway ledger.model net
-            server.routing       | server.host ledger.gateway ledger.codec net runtime
-            server.host          | server.config ledger.* consensus runtime storage storage.files
+            server.http          | ledger.gateway.. runtime
+            server.auth          | server.http server.registers ledger.gateway.. ledger.model codec storage.files runtime
+            server.registers     | ledger.gateway.. ledger.model
+            server.api           | server.http server.auth ledger.gateway.. ledger.model net
+            server.routing       | server.host.. ledger.gateway.. codec net runtime
+            server.host..        | server.config ledger.. codec consensus runtime storage storage.files
+            server.host.time     | ledger.. codec runtime
+            server.host.log      | server.host.time server.config ledger.. codec consensus runtime storage storage.files
+            server.host.verification | server.host.log ledger.. codec consensus runtime
+            server.host.reads    | server.host.log server.host.verification ledger.. codec consensus runtime storage
             # What the processor expects must not come from the code that it checks.
             tools.processor.model | tools.processor.model
             # Everyday commands know the ledger only by its HTTP API.
@@ -65,7 +69,7 @@ final class ArchitectureTest {
     @Test
     void aNodeHasNoThreadClockOrChanceOfItsOwn() {
         noClasses().that()
-                .resideInAnyPackage("..server.node", "..server.host", "..server.routing", "..server.cluster")
+                .resideInAnyPackage("..server.node", "..server.host..", "..server.routing", "..server.cluster")
                 .should().dependOnClassesThat()
                 .belongToAnyOf(Thread.class, Executors.class, ThreadLocalRandom.class, LockSupport.class)
                 .orShould().callMethod(System.class, "nanoTime").orShould()
@@ -77,8 +81,8 @@ final class ArchitectureTest {
     @Test
     void onlyAHostAndTheAuditSeeInsideAShard() {
         noClasses().that()
-                .resideOutsideOfPackages("..server.host", "..server.audit", "..server.backup", "..server.process")
-                .should().dependOnClassesThat().resideInAnyPackage("..ledger.shard", "..ledger.store").check(CODE);
+                .resideOutsideOfPackages("..server.host..", "..server.audit", "..server.backup", "..server.process")
+                .should().dependOnClassesThat().resideInAnyPackage("..ledger.shard..", "..ledger.store").check(CODE);
     }
 
     @Test

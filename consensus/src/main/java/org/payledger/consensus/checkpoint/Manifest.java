@@ -1,10 +1,10 @@
 package org.payledger.consensus.checkpoint;
 
 import java.util.List;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Decoder;
 import org.payledger.consensus.core.Membership;
 import org.payledger.consensus.core.Position;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Decoder;
 
 /**
  * Describes a checkpoint. A new field goes at the end.

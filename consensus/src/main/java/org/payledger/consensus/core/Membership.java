@@ -3,8 +3,8 @@ package org.payledger.consensus.core;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Decoder;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Decoder;
 
 /**
  * The nodes of a group, each list in rising order.

@@ -2,8 +2,8 @@ package org.payledger.consensus.core;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Since;
-import org.payledger.ledger.codec.Tag;
+import org.payledger.codec.Since;
+import org.payledger.codec.Tag;
 
 /**
  * What replicas send each other. Any may be lost, repeated, delayed or overtaken. A new field goes at the end of its

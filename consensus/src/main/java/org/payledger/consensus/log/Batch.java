@@ -4,10 +4,10 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Decoder;
 import org.payledger.consensus.core.Entry;
 import org.payledger.consensus.core.Position;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Decoder;
 
 /**
  * The layout of a batch, and a reusable buffer that builds one.

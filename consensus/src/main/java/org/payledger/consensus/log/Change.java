@@ -1,8 +1,8 @@
 package org.payledger.consensus.log;
 
+import org.payledger.codec.Tag;
 import org.payledger.consensus.core.Entry;
 import org.payledger.consensus.core.HardState;
-import org.payledger.ledger.codec.Tag;
 
 /** A record of the log. A new field goes at the end of its record. */
 public sealed interface Change {

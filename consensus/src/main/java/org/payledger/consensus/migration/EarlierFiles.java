@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Tag;
 import org.payledger.consensus.checkpoint.Manifest;
 import org.payledger.consensus.checkpoint.StoredFile;
 import org.payledger.consensus.core.Entry;
@@ -16,8 +18,6 @@ import org.payledger.consensus.core.Membership;
 import org.payledger.consensus.core.Position;
 import org.payledger.consensus.log.Change;
 import org.payledger.consensus.log.Log;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Tag;
 import org.payledger.storage.files.SealedFile;
 
 /**

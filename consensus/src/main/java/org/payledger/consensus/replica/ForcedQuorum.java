@@ -12,7 +12,7 @@ import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.core.Position;
 import org.payledger.consensus.core.Raft;
 import org.payledger.consensus.core.Trust;
-import org.payledger.consensus.log.Witness;
+import org.payledger.consensus.log.DiskFreshnessMarker;
 import org.payledger.consensus.replica.Request.Answer;
 import org.payledger.consensus.replica.Request.Purpose;
 import org.slf4j.Logger;
@@ -114,7 +114,7 @@ final class ForcedQuorum {
         notice = new Notice(given, now,
                 now + Math.max(ForceOrder.WATCH.toNanos(), timeouts(ELECTION_TIMEOUTS + BINDING_TIMEOUTS)));
         if (now < boundUntil) decline("a peer has the same order, and a better claim");
-        if (ageMicros > Witness.MAX_AGE_MICROS) decline("it may have been given before a pause");
+        if (ageMicros > DiskFreshnessMarker.MAX_AGE_MICROS) decline("it may have been given before a pause");
         if (notice != null && given.map() != null) learn(notice, given.map());
     }
 

@@ -6,9 +6,9 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.LaterFormat;
 import org.payledger.consensus.core.Diverged;
 import org.payledger.consensus.log.Damaged;
-import org.payledger.ledger.codec.LaterFormat;
 import org.payledger.storage.UnknownFormat;
 import org.payledger.storage.files.UnreadableFile;
 

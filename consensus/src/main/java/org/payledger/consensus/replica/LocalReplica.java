@@ -19,7 +19,7 @@ import org.payledger.consensus.core.Leader;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Message;
 import org.payledger.consensus.core.RaftLog;
-import org.payledger.consensus.log.Witness;
+import org.payledger.consensus.log.DiskFreshnessMarker;
 import org.payledger.consensus.replica.Halt.Remedy;
 import org.payledger.consensus.replica.Opening.Plan;
 import org.payledger.runtime.Loop;
@@ -432,7 +432,8 @@ final class LocalReplica<A> implements Replica<A> {
         long ageMicros = clock.wallMicros() - lookedAtMicros;
         if (run != null && run == finder) {
             order.order(given, ageMicros, now);
-        } else if (finder == null && repair.hasNoFiles() && given.unused() && ageMicros <= Witness.MAX_AGE_MICROS) {
+        } else if (finder == null && repair.hasNoFiles() && given.unused()
+                && ageMicros <= DiskFreshnessMarker.MAX_AGE_MICROS) {
             open(new Plan.Begin(given));
         } else {
             order.miss();

@@ -7,14 +7,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.MalformedException;
 import org.payledger.consensus.Consensus;
 import org.payledger.consensus.ConsensusOptions;
 import org.payledger.consensus.Replica;
 import org.payledger.consensus.Roster;
 import org.payledger.consensus.StateMachine;
-import org.payledger.consensus.log.Witness;
-import org.payledger.ledger.codec.Decoder;
-import org.payledger.ledger.codec.MalformedException;
+import org.payledger.consensus.log.DiskFreshnessMarker;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
 import org.payledger.runtime.Loop;
@@ -27,7 +27,7 @@ public final class NodeConsensus implements Consensus {
     private final Loops loops;
     private final Roster roster;
     private final Map<Integer, LocalReplica<?>> replicas = new ConcurrentHashMap<>();
-    private final Map<Integer, Witness> witnesses = new ConcurrentHashMap<>();
+    private final Map<Integer, DiskFreshnessMarker> witnesses = new ConcurrentHashMap<>();
 
     public NodeConsensus(ConsensusOptions options, Network network, Loops loops, Roster roster) {
         this.roster = roster;
@@ -89,8 +89,8 @@ public final class NodeConsensus implements Consensus {
     }
 
     private Site site(int group, Supplier<? extends Collection<Integer>> peers) {
-        Witness witness = witnesses.computeIfAbsent(group,
-                _ -> new Witness(options.witnessDirectory().resolve("group-" + group), options.bootId()));
+        DiskFreshnessMarker witness = witnesses.computeIfAbsent(group,
+                _ -> new DiskFreshnessMarker(options.witnessDirectory().resolve("group-" + group), options.bootId()));
         return new Site(group, options, network, loops.ofShard(group), loops.all().size(), witness, peers, roster);
     }
 

@@ -3,8 +3,8 @@ package org.payledger.consensus.replica;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.payledger.codec.Codec;
 import org.payledger.consensus.Origin;
-import org.payledger.ledger.codec.Codec;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.files.SealedFile;
 

@@ -1,7 +1,7 @@
 package org.payledger.consensus.replica;
 
 import org.payledger.consensus.core.Timing;
-import org.payledger.consensus.log.Witness;
+import org.payledger.consensus.log.DiskFreshnessMarker;
 import org.payledger.runtime.Loop;
 
 /**
@@ -31,7 +31,7 @@ final class ReplicaClock {
         lastNanos = nanos;
         long before = wallMicros;
         wallMicros = loop.wallMicros();
-        if (wallMicros - before > Witness.MAX_AGE_MICROS + maxStepNanos / 1000) onLeap.run();
+        if (wallMicros - before > DiskFreshnessMarker.MAX_AGE_MICROS + maxStepNanos / 1000) onLeap.run();
         return now;
     }
 

@@ -13,8 +13,8 @@ import org.payledger.consensus.core.Membership;
 import org.payledger.consensus.core.Position;
 import org.payledger.consensus.core.RaftLog;
 import org.payledger.consensus.log.Damaged;
+import org.payledger.consensus.log.DiskFreshnessMarker;
 import org.payledger.consensus.log.Log;
-import org.payledger.consensus.log.Witness;
 import org.payledger.consensus.migration.EarlierFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,15 +60,15 @@ record ReplicaFiles(Log log, Manifest checkpoint) implements Closeable {
 
     /** Asks the witness whether the replica is sure. This comes before any other write, which would raise the serial. */
     boolean consult(Site site, int generation, long nonce, long nowMicros, long startedAtMicros) throws IOException {
-        Witness.Finding finding = site.witness().judge(log, startedAtMicros);
-        if (finding != Witness.Finding.CURRENT) log.fork((int) nonce);
-        if (finding == Witness.Finding.OLD && !log.state().damaged()) {
+        DiskFreshnessMarker.Finding finding = site.witness().judge(log, startedAtMicros);
+        if (finding != DiskFreshnessMarker.Finding.CURRENT) log.fork((int) nonce);
+        if (finding == DiskFreshnessMarker.Finding.OLD && !log.state().damaged()) {
             LOG.warn("The log of group {} is older than its witness, so it has lost writes", site.group());
             log.write(log.state().withDamage(), 0, List.of());
         }
         // A checkpoint that was copied from a peer, or taken ahead of the log's fsync, replaces the log.
         if (!meetsCheckpoint()) log.reset(checkpoint.index() + 1);
-        boolean sure = finding == Witness.Finding.CURRENT && !log.state().damaged();
+        boolean sure = finding == DiskFreshnessMarker.Finding.CURRENT && !log.state().damaged();
         if (sure) site.witness().vouch(log, generation, nowMicros);
         else
             site.witness().erase();

@@ -2,10 +2,10 @@ package org.payledger.consensus.replica;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Since;
+import org.payledger.codec.Tag;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Position;
-import org.payledger.ledger.codec.Since;
-import org.payledger.ledger.codec.Tag;
 
 /** What one replica asks of another, outside the Raft protocol. */
 sealed interface Request {

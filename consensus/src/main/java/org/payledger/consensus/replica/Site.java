@@ -7,22 +7,22 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Decoder;
 import org.payledger.consensus.ConsensusOptions;
 import org.payledger.consensus.Roster;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Message;
 import org.payledger.consensus.core.Timing;
-import org.payledger.consensus.log.Witness;
-import org.payledger.ledger.codec.Decoder;
+import org.payledger.consensus.log.DiskFreshnessMarker;
 import org.payledger.net.Lane;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
 import org.payledger.runtime.Loop;
 
 /** What stays the same from one run of a replica to the next. */
-record Site(int group, ConsensusOptions options, Network network, Loop loop, int cores, Witness witness,
+record Site(int group, ConsensusOptions options, Network network, Loop loop, int cores, DiskFreshnessMarker witness,
         Supplier<? extends Collection<Integer>> hint, Roster roster, Timing timing, ReplicaDirectory directory) {
-    Site(int group, ConsensusOptions options, Network network, Loop loop, int cores, Witness witness,
+    Site(int group, ConsensusOptions options, Network network, Loop loop, int cores, DiskFreshnessMarker witness,
             Supplier<? extends Collection<Integer>> hint, Roster roster) {
         this(group, options, network, loop, cores, witness, hint, roster,
                 new Timing(options.electionTimeout().toNanos()),

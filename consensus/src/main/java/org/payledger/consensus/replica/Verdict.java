@@ -1,11 +1,11 @@
 package org.payledger.consensus.replica;
 
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.Encoder;
+import org.payledger.codec.Since;
 import org.payledger.consensus.replica.Request.Answer;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Decoder;
-import org.payledger.ledger.codec.Encoder;
-import org.payledger.ledger.codec.Since;
 
 /**
  * A node's reply to a {@link Request.Claim}. Its bytes start with the answer, which is all that 0.4.0 reads or writes.

@@ -1,13 +1,13 @@
 package org.payledger.consensus.replica;
 
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.Encoder;
+import org.payledger.codec.MalformedException;
 import org.payledger.consensus.core.Entry;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Message;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Decoder;
-import org.payledger.ledger.codec.Encoder;
-import org.payledger.ledger.codec.MalformedException;
 
 /**
  * The bytes between replicas: a version, the group, and then a {@link Request}, or the sender's lineage and a

@@ -179,12 +179,16 @@ class LogTest {
     void aWitnessSpeaksOnlyForItsOwnLogInOneBootAndForSeconds() throws IOException {
         Path file = disk.root().resolve("witness");
         Log log = created(1);
-        new Witness(file, "boot").vouch(log, 0, 0);
-        assertThat(new Witness(file, "boot").judge(log, Witness.MAX_AGE_MICROS)).isEqualTo(Witness.Finding.CURRENT);
-        assertThat(new Witness(file, "boot").judge(log, Witness.MAX_AGE_MICROS + 1)).isEqualTo(Witness.Finding.NOTHING);
-        assertThat(new Witness(file, "another").judge(log, 0)).isEqualTo(Witness.Finding.NOTHING);
+        new DiskFreshnessMarker(file, "boot").vouch(log, 0, 0);
+        assertThat(new DiskFreshnessMarker(file, "boot").judge(log, DiskFreshnessMarker.MAX_AGE_MICROS))
+                .isEqualTo(DiskFreshnessMarker.Finding.CURRENT);
+        assertThat(new DiskFreshnessMarker(file, "boot").judge(log, DiskFreshnessMarker.MAX_AGE_MICROS + 1))
+                .isEqualTo(DiskFreshnessMarker.Finding.NOTHING);
+        assertThat(new DiskFreshnessMarker(file, "another").judge(log, 0))
+                .isEqualTo(DiskFreshnessMarker.Finding.NOTHING);
         Disk.deleteTree(directory);
-        assertThat(new Witness(file, "boot").judge(created(2), 0)).isEqualTo(Witness.Finding.NOTHING);
+        assertThat(new DiskFreshnessMarker(file, "boot").judge(created(2), 0))
+                .isEqualTo(DiskFreshnessMarker.Finding.NOTHING);
     }
 
     @Test

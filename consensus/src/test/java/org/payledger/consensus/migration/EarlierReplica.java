@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.payledger.codec.Codec;
 import org.payledger.consensus.checkpoint.Checkpoints;
 import org.payledger.consensus.checkpoint.Manifest;
 import org.payledger.consensus.core.Membership;
@@ -15,7 +16,6 @@ import org.payledger.consensus.core.Position;
 import org.payledger.consensus.migration.EarlierFiles.Configuration;
 import org.payledger.consensus.migration.EarlierFiles.EarlierChange;
 import org.payledger.consensus.migration.EarlierFiles.Member;
-import org.payledger.ledger.codec.Codec;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.SealedFile;
 

@@ -2,8 +2,8 @@ package org.payledger.consensus.replica;
 
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import org.payledger.codec.Decoder;
 import org.payledger.consensus.core.Message;
-import org.payledger.ledger.codec.Decoder;
 import org.payledger.net.Lane;
 import org.payledger.net.Network;
 import org.payledger.net.Service;

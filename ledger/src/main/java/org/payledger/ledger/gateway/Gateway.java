@@ -10,9 +10,39 @@ import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Codec;
+import org.payledger.codec.Codec;
+import org.payledger.ledger.gateway.accounts.AccountView;
+import org.payledger.ledger.gateway.accounts.Balance;
+import org.payledger.ledger.gateway.accounts.BalanceReads;
+import org.payledger.ledger.gateway.accounts.Creation;
+import org.payledger.ledger.gateway.accounts.Invitations;
+import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
+import org.payledger.ledger.gateway.accounts.SubAccount;
+import org.payledger.ledger.gateway.accounts.SubAccountReads;
+import org.payledger.ledger.gateway.calls.Calls;
+import org.payledger.ledger.gateway.calls.EveryShard;
+import org.payledger.ledger.gateway.calls.Futures;
+import org.payledger.ledger.gateway.calls.LostIds;
+import org.payledger.ledger.gateway.calls.Page;
+import org.payledger.ledger.gateway.calls.ShardPort;
+import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.gateway.history.Listings;
+import org.payledger.ledger.gateway.history.PaymentList;
+import org.payledger.ledger.gateway.history.PaymentPages;
+import org.payledger.ledger.gateway.history.Snapshot;
+import org.payledger.ledger.gateway.history.Snapshots;
+import org.payledger.ledger.gateway.history.Statement;
+import org.payledger.ledger.gateway.history.Statements;
+import org.payledger.ledger.gateway.history.Timelines;
+import org.payledger.ledger.gateway.moves.Pause;
+import org.payledger.ledger.gateway.moves.SlotMover;
+import org.payledger.ledger.gateway.notices.Delivery;
+import org.payledger.ledger.gateway.notices.Notices;
+import org.payledger.ledger.gateway.orders.FutureOutcome;
+import org.payledger.ledger.gateway.orders.KeyedRequests;
+import org.payledger.ledger.gateway.orders.Submitter;
 import org.payledger.ledger.model.AccountDefinition;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.LedgerRules;
@@ -32,7 +62,7 @@ import org.payledger.ledger.protocol.Reply;
 
 /**
  * The ledger's operations. A future fails with {@link Unavailable} when the outcome is unknown, and with
- * {@link Invalid} for a bad cursor or time. Callers check the syntax of ids and that currencies exist. A page's
+ * {@code Invalid} for a bad cursor or time. Callers check the syntax of ids and that currencies exist. A page's
  * {@code limit} is at least 1, and a page that is not the last may be short.
  */
 public final class Gateway {
@@ -44,10 +74,10 @@ public final class Gateway {
     private static final int REGISTERS_SHARD = 0;
 
     final LedgerRules rules;
-    final Calls calls;
-    final SpanReads spans;
-    final Errands errands;
-    final Notices notices;
+    public final Calls calls;
+    public final SubAccountReads spans;
+    public final PrerequisiteFetcher fetcher;
+    public final Notices notices;
 
     private final IntSupplier switchedOn;
     private final Ids ids;
@@ -72,13 +102,13 @@ public final class Gateway {
         this.rules = rules;
         ids = new Ids(rules);
         calls = new Calls(port, map);
-        spans = new SpanReads(calls);
+        spans = new SubAccountReads(calls);
         reads = new BalanceReads(port, calls, spans);
         Invitations invitations = new Invitations(calls, rules.idleMicros());
-        errands = new Errands(calls, spans, invitations);
+        fetcher = new PrerequisiteFetcher(calls, spans, invitations);
         lostIds = new LostIds(calls, rules);
-        notices = new Notices(calls, errands, lostIds, ids);
-        keyed = new KeyedRequests(calls, errands, invitations, lostIds, notices);
+        notices = new Notices(calls, fetcher, lostIds, ids);
+        keyed = new KeyedRequests(calls, fetcher, invitations, lostIds, notices);
         snapshots = new Snapshots(calls, spans);
         statements = new Statements(calls, spans, snapshots);
         listings = new Listings(calls);
@@ -125,12 +155,12 @@ public final class Gateway {
     }
 
     public CompletableFuture<Outcome<AccountDefinition>> createAccount(AccountDefinition definition) {
-        return new Creation(calls, errands, definition).start();
+        return new Creation(calls, fetcher, definition).start();
     }
 
     /** Executes an order at most once for its key. A replay gives the same transaction or refusal. */
     public CompletableFuture<Outcome<Recorded>> submit(String key, Order order) {
-        return submit(key, order, Errands.ALWAYS);
+        return submit(key, order, PrerequisiteFetcher.ALWAYS);
     }
 
     /**
@@ -151,7 +181,7 @@ public final class Gateway {
     }
 
     public CompletableFuture<Delivery> notify(TransactionId payment, Fact fact) {
-        return notify(payment, Notice.of(fact), Errands.ALWAYS);
+        return notify(payment, Notice.of(fact), PrerequisiteFetcher.ALWAYS);
     }
 
     public CompletableFuture<Delivery> notify(TransactionId payment, Notice notice, BooleanSupplier wanted) {
@@ -159,7 +189,7 @@ public final class Gateway {
     }
 
     public CompletableFuture<Delivery> notifyByKey(String key, Fact fact) {
-        return notifyByKey(key, Notice.of(fact), Errands.ALWAYS);
+        return notifyByKey(key, Notice.of(fact), PrerequisiteFetcher.ALWAYS);
     }
 
     public CompletableFuture<Delivery> notifyByKey(String key, Notice notice, BooleanSupplier wanted) {
@@ -168,7 +198,7 @@ public final class Gateway {
 
     /** For a notice from the processor's list of events, which puts it before a time. */
     public CompletableFuture<Delivery> notifyByKey(String key, Notice notice, long listedMicros) {
-        return notices.deliverByKey(key, notice, listedMicros, Errands.ALWAYS);
+        return notices.deliverByKey(key, notice, listedMicros, PrerequisiteFetcher.ALWAYS);
     }
 
     /** Whether a key has expired before, so that it names no payment for a notice. It is false before cluster version 6. */
@@ -178,16 +208,16 @@ public final class Gateway {
 
     /** Lists a notice whose payment id does not parse. */
     public CompletableFuture<Delivery> notifyUnknown(String id, Notice notice) {
-        return flag(Anomaly.Kind.UNKNOWN_PAYMENT, id, notice.describe()).thenApply(_ -> Delivery.UNKNOWN_PAYMENT);
+        return flag(Case.Kind.UNKNOWN_PAYMENT, id, notice.describe()).thenApply(_ -> Delivery.UNKNOWN_PAYMENT);
     }
 
     /** Lists a matter for an operator, once however often it is flagged. A long subject or detail is cut short. */
-    public CompletableFuture<Void> flag(Anomaly.Kind kind, String subject, String detail) {
+    public CompletableFuture<Void> flag(Case.Kind kind, String subject, String detail) {
         return notices.flag(kind, subject, detail).thenRun(() -> {});
     }
 
     /** Takes a matter that was flagged off the list, unless an operator has closed it. */
-    public CompletableFuture<Void> withdraw(Anomaly.Kind kind, String subject, String detail) {
+    public CompletableFuture<Void> withdraw(Case.Kind kind, String subject, String detail) {
         return notices.withdraw(kind, subject, detail).thenRun(() -> {});
     }
 
@@ -288,17 +318,17 @@ public final class Gateway {
         return Futures.attempt(() -> listings.feed(shard, from, cursor, limit));
     }
 
-    public CompletableFuture<Page<Anomaly.Listed>> anomalies(boolean open, @Nullable String cursor, int limit) {
-        return Futures.attempt(() -> listings.anomalies(open, cursor, limit, null));
+    public CompletableFuture<Page<Case.Listed>> cases(boolean open, @Nullable String cursor, int limit) {
+        return Futures.attempt(() -> listings.cases(open, cursor, limit, null));
     }
 
-    /** Like {@link #anomalies}, but a shard that does not answer is named to {@code skipped} and left out of the page. */
-    public CompletableFuture<Page<Anomaly.Listed>> reachableAnomalies(boolean open, @Nullable String cursor, int limit,
+    /** Like {@link #cases}, but a shard that does not answer is named to {@code skipped} and left out of the page. */
+    public CompletableFuture<Page<Case.Listed>> reachableCases(boolean open, @Nullable String cursor, int limit,
             IntConsumer skipped) {
-        return Futures.attempt(() -> listings.anomalies(open, cursor, limit, skipped));
+        return Futures.attempt(() -> listings.cases(open, cursor, limit, skipped));
     }
 
-    public CompletableFuture<Optional<Anomaly.Listed>> closeAnomaly(String id, String note) {
+    public CompletableFuture<Optional<Case.Listed>> closeCase(String id, String note) {
         return listings.close(id, note);
     }
 

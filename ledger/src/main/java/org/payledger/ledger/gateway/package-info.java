@@ -3,7 +3,6 @@
  * dies between any two steps, a retry through any other finishes the work. One thread owns a {@link Gateway}, and its
  * futures complete on that thread.
  *
- * <p>An <b>invitation</b> fetches the opening of a payee's part before it is missed. A <b>sweep</b> visits the shards once
- * for all the waiting reads of <b>wide</b> accounts. What a gateway remembers for either is only a hint.
+ * <p>Each package uses only those before it: calls, accounts, notices, orders, history, moves, this one, recovery, janitor.
  */
 package org.payledger.ledger.gateway;

@@ -2,8 +2,8 @@ package org.payledger.ledger.model;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Added;
-import org.payledger.ledger.codec.Tag;
+import org.payledger.codec.Added;
+import org.payledger.codec.Tag;
 
 /** Why a transaction was written. */
 public sealed interface Cause {

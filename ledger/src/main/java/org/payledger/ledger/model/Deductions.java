@@ -1,6 +1,6 @@
 package org.payledger.ledger.model;
 
-import org.payledger.ledger.codec.Exact;
+import org.payledger.codec.Exact;
 
 /** What a payment's succeeded refunds, lost disputes and open disputes ask of it, which may be more than it has. */
 public record Deductions(Exact refunded, Exact lost, Exact open) {

@@ -4,7 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.security.MessageDigest;
-import org.payledger.ledger.codec.Fixed;
+import org.payledger.codec.Fixed;
 
 /** The first 128 bits of a SHA-256. */
 public record Digest(@Fixed long high, @Fixed long low) {

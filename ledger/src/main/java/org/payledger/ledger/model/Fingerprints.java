@@ -1,7 +1,7 @@
 package org.payledger.ledger.model;
 
 import java.security.MessageDigest;
-import org.payledger.ledger.codec.Codec;
+import org.payledger.codec.Codec;
 
 /** What binds a key to its order. */
 public final class Fingerprints {

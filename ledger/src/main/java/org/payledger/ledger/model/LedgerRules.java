@@ -6,7 +6,7 @@ package org.payledger.ledger.model;
  * @param ledgerId random; makes ids from other ledgers invalid
  * @param windowMicros how long after its claim a key may first be executed, and how long an early fact waits
  * @param retentionMicros how long after that a key is kept, or {@link #FOR_EVER}
- * @param pendingMicros how long a payment may stay pending before it is an anomaly
+ * @param pendingMicros how long a payment may stay pending before it is a case
  * @param idleMicros how long a sub-account may go without an entry before it is retired
  */
 public record LedgerRules(long ledgerId, long windowMicros, long retentionMicros, long pendingMicros,

@@ -2,7 +2,7 @@ package org.payledger.ledger.model;
 
 import java.util.Comparator;
 import java.util.List;
-import org.payledger.ledger.codec.Codec;
+import org.payledger.codec.Codec;
 
 /** A caller's own labels, kept in order of name so that their order in the request does not matter. */
 public record Metadata(List<Label> labels) {

@@ -1,7 +1,7 @@
 package org.payledger.ledger.model;
 
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Tag;
+import org.payledger.codec.Tag;
 
 /**
  * What one notification says about a payment. A {@code time} is the processor's, in microseconds, or 0 if it gave none.

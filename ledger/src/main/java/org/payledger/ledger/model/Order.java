@@ -4,7 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Tag;
+import org.payledger.codec.Tag;
 
 /**
  * What a keyed request asks for. A key is bound to the hash of its order's encoding. Constructors throw

@@ -2,7 +2,7 @@ package org.payledger.ledger.model;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Since;
+import org.payledger.codec.Since;
 
 /**
  * The running totals of a payment's facts. Its size does not depend on how many refunds and disputes there are.

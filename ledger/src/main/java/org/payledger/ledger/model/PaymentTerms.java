@@ -2,7 +2,7 @@ package org.payledger.ledger.model;
 
 import java.math.BigInteger;
 import java.util.List;
-import org.payledger.ledger.codec.Exact;
+import org.payledger.codec.Exact;
 
 /** A payment as it was made, and the function from its facts to its money. */
 public record PaymentTerms(String customer, String merchant, long amount, long fee, String currency) {

@@ -1,7 +1,7 @@
 package org.payledger.ledger.model;
 
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Decoder;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Decoder;
 
 /** What names a journal record, read from any of its {@linkplain ShortRecords forms}. It may be used again. */
 public final class RecordHead {

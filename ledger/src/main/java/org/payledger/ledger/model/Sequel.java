@@ -1,7 +1,7 @@
 package org.payledger.ledger.model;
 
 import java.util.List;
-import org.payledger.ledger.codec.Tag;
+import org.payledger.codec.Tag;
 
 /** What has happened to a transaction since it was written. */
 public sealed interface Sequel {

@@ -2,17 +2,17 @@ package org.payledger.ledger.model;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Since;
+import org.payledger.codec.Since;
 
 /**
  * A shard at one instant.
  *
- * @param openAnomalies a count for each {@link Anomaly.Kind}, by ordinal
+ * @param openCases a count for each {@link Case.Kind}, by ordinal
  * @param parkedKeys how many keys have facts waiting for their payment
  * @param shardsKnown one more than the highest shard that it has exchanged slots with, or than the first shards
  * @param recordsToBackfill how many from before cluster version 5 it has yet to go through, or null if it is done
  * @param version the cluster version of its latest entry, or null before 5
  */
-public record ShardStatus(long clock, long lastPosition, List<Total> totals, List<Long> openAnomalies,
+public record ShardStatus(long clock, long lastPosition, List<Total> totals, List<Long> openCases,
         long parkedKeys, int shardsKnown, @Since(5) @Nullable Long recordsToBackfill,
         @Since(5) @Nullable Integer version) {}

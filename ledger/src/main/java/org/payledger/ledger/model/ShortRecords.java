@@ -3,9 +3,9 @@ package org.payledger.ledger.model;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Decoder;
-import org.payledger.ledger.codec.MalformedException;
-import org.payledger.ledger.codec.ShortForm;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.MalformedException;
+import org.payledger.codec.ShortForm;
 
 /**
  * The short forms of the two transactions that nearly all of a journal is. A full one starts with its time, which is

@@ -1,7 +1,7 @@
 package org.payledger.ledger.model;
 
 import java.math.BigInteger;
-import org.payledger.ledger.codec.Exact;
+import org.payledger.codec.Exact;
 
 /** A sum of balances in one currency. */
 public record Total(String currency, Exact net) {

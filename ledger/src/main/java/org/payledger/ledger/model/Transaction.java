@@ -1,9 +1,9 @@
 package org.payledger.ledger.model;
 
 import java.util.List;
-import org.payledger.ledger.codec.Added;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.ShortForm;
+import org.payledger.codec.Added;
+import org.payledger.codec.Codec;
+import org.payledger.codec.ShortForm;
 
 /**
  * One journal record. To read one from a journal, use {@link ShortRecords#read(java.util.function.LongFunction, long)}.

@@ -1,6 +1,6 @@
 package org.payledger.ledger.model;
 
-import org.payledger.ledger.codec.Added;
+import org.payledger.codec.Added;
 /**
  * Where a transaction is. {@link Ids} turns it into text.
  *

@@ -2,12 +2,12 @@ package org.payledger.ledger.protocol;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Exact;
-import org.payledger.ledger.codec.Since;
-import org.payledger.ledger.codec.Tag;
+import org.payledger.codec.Exact;
+import org.payledger.codec.Since;
+import org.payledger.codec.Tag;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.KeyHash;
@@ -23,18 +23,19 @@ public sealed interface Command {
 
     /** Step 2, on the shard that the claim names. Only old logs have {@code early} facts, once parked under the key. */
     @Tag(2)
-    record Execute(KeyHash key, long claimTime, Order order, List<Fact> early, List<Aid> aids) implements Command {}
+    record Execute(KeyHash key, long claimTime, Order order, List<Fact> early,
+            List<Evidence> evidence) implements Command {}
 
     @Tag(3)
-    record Create(AccountDefinition definition, List<Aid> aids) implements Command {}
+    record Create(AccountDefinition definition, List<Evidence> evidence) implements Command {}
 
     /** In old logs only: see {@link Deliver}. */
     @Tag(4)
-    record Notify(TransactionId payment, Fact fact, List<Aid> aids) implements Command {}
+    record Notify(TransactionId payment, Fact fact, List<Evidence> evidence) implements Command {}
 
     /** In old logs only: see {@link DeliverByKey}. */
     @Tag(5)
-    record NotifyKey(String key, long claimTime, Fact fact, List<Aid> aids) implements Command {}
+    record NotifyKey(String key, long claimTime, Fact fact, List<Evidence> evidence) implements Command {}
 
     /** In old logs only: lists a fact whose payment id this ledger never issued. */
     @Tag(6)
@@ -42,14 +43,14 @@ public sealed interface Command {
 
     /** Lists a matter that was noticed outside the ledger. */
     @Tag(40)
-    record Flag(Anomaly.Kind kind, String subject, String detail) implements Command {}
+    record Flag(Case.Kind kind, String subject, String detail) implements Command {}
 
     /** In old logs only: forgets parked facts, which have been dealt with or else are listed as unmatched. */
     @Tag(7)
     record Unpark(KeyHash key, List<Fact> facts, boolean unmatched) implements Command {}
 
     @Tag(100)
-    record Deliver(TransactionId payment, Notice notice, List<Aid> aids) implements Command {}
+    record Deliver(TransactionId payment, Notice notice, List<Evidence> evidence) implements Command {}
 
     /**
      * First to the key's shard, with claim time 0, then to the shard that its claim names.
@@ -57,7 +58,8 @@ public sealed interface Command {
      * @param listed the time before which the processor's list of events puts the notice, or 0
      */
     @Tag(101)
-    record DeliverByKey(String key, long claimTime, Notice notice, long listed, List<Aid> aids) implements Command {}
+    record DeliverByKey(String key, long claimTime, Notice notice, long listed,
+            List<Evidence> evidence) implements Command {}
 
     /** Asks a key's shard whether a notice may name its payment by that key. The reply is Absent if a use of it has ended. */
     @Tag(213)
@@ -79,7 +81,7 @@ public sealed interface Command {
      *        0 if the key has none
      */
     @Tag(104)
-    record ReviewParked(String key, @Nullable Long claimTime, List<Aid> aids) implements Command {}
+    record ReviewParked(String key, @Nullable Long claimTime, List<Evidence> evidence) implements Command {}
 
     /** To the shard that a referral names. */
     @Tag(105)
@@ -107,11 +109,11 @@ public sealed interface Command {
 
     /** To a home: gives rights to a part. */
     @Tag(10)
-    record Ask(int shard, Need need, List<Aid> aids) implements Command {}
+    record Ask(int shard, Need need, List<Evidence> evidence) implements Command {}
 
     /** To a home: repays what the account can of its debt. */
     @Tag(11)
-    record Repay(String account, List<Aid> aids) implements Command {}
+    record Repay(String account, List<Evidence> evidence) implements Command {}
 
     /** To an idle part: stops posting and gives up all rights. */
     @Tag(12)
@@ -119,7 +121,7 @@ public sealed interface Command {
 
     /** To a home: keeps a retired part's final sums. */
     @Tag(13)
-    record Freeze(String account, Reply.Part part) implements Command, Relayed {}
+    record SettleSubAccount(String account, Reply.Part part) implements Command, Relayed {}
 
     /** To a retired part: the home has frozen it, so nothing is left to do. */
     @Tag(14)
@@ -140,7 +142,7 @@ public sealed interface Command {
      */
     @Tag(180)
     @Since(5)
-    record Witness(long since, long slowedMicros, long micros) implements Command {}
+    record ReportElapsedTime(long since, long slowedMicros, long micros) implements Command {}
 
     /** Lists these payments if they are still pending, and notes that all up to a position have been looked at. */
     @Tag(16)
@@ -167,7 +169,7 @@ public sealed interface Command {
     record ForgetKeys(long before) implements Command {}
 
     @Tag(17)
-    record CloseAnomaly(Digest digest, String note) implements Command {}
+    record CloseCase(Digest digest, String note) implements Command {}
 
     @Tag(18)
     record SetRegister(String name, long expectedVersion, byte[] value) implements Command {}
@@ -251,13 +253,13 @@ public sealed interface Command {
 
     /** To a part: brings an opening that no other command did. */
     @Tag(54)
-    record Open(Aid.Opening opening) implements Command, Relayed {}
+    record Open(Evidence.Opening opening) implements Command, Relayed {}
 
     /** To every other shard, before its results are searched: no claim that may be lost gets a result from now on. */
     @Tag(124)
     record Fence(Doubt doubt) implements Command {}
 
-    /** Does what {@link Aid.Dated} does, for a command that has no aids. */
+    /** Does what {@link Evidence.Dated} does, for a command that has no aids. */
     @Tag(126)
     record Dated(long since, Relayed command) implements Command {}
 

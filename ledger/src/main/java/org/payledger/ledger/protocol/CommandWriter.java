@@ -1,8 +1,8 @@
 package org.payledger.ledger.protocol;
 
 import java.util.List;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Encoder;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Encoder;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 
@@ -11,7 +11,7 @@ public final class CommandWriter {
     static final int CLAIM_KEY = Codec.tagOf(Command.ClaimKey.class);
     static final int EXECUTE = Codec.tagOf(Command.Execute.class);
     static final int PAYMENT = Codec.tagOf(Order.Payment.class);
-    static final Codec<Aid> AIDS = Codec.of(Aid.class);
+    static final Codec<Evidence> EVIDENCE = Codec.of(Evidence.class);
 
     private CommandWriter() {}
 
@@ -40,14 +40,14 @@ public final class CommandWriter {
 
     /** Writes a {@link Command.Execute}, with an order that is already encoded. */
     public static void execute(Encoder out, int slot, long keyHigh, long keyLow, long claimTime, byte[] order, int from,
-            int length, List<Aid> aids) {
+            int length, List<Evidence> evidence) {
         start(out, EXECUTE, slot, keyHigh, keyLow);
         out.writeLong(claimTime);
         out.writeRaw(order, from, length);
         out.writeInt(0);
-        out.writeInt(aids.size());
-        for (int i = 0; i < aids.size(); i++) {
-            AIDS.write(out, aids.get(i));
+        out.writeInt(evidence.size());
+        for (int i = 0; i < evidence.size(); i++) {
+            EVIDENCE.write(out, evidence.get(i));
         }
     }
 

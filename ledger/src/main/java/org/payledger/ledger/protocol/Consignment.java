@@ -1,7 +1,7 @@
 package org.payledger.ledger.protocol;
 
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Fixed;
+import org.payledger.codec.Fixed;
 
 /**
  * The place of a command among those that one driver sends to a move's target.

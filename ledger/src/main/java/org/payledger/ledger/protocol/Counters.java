@@ -1,6 +1,6 @@
 package org.payledger.ledger.protocol;
 
-import org.payledger.ledger.codec.Exact;
+import org.payledger.codec.Exact;
 
 /**
  * One side's count of the rights that have passed between a part and its home. Both only grow.

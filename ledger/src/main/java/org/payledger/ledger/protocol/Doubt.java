@@ -1,7 +1,7 @@
 package org.payledger.ledger.protocol;
 
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Since;
+import org.payledger.codec.Since;
 import org.payledger.ledger.model.SlotMap;
 
 /**

@@ -1,6 +1,6 @@
 package org.payledger.ledger.protocol;
 
-import org.payledger.ledger.codec.Fixed;
+import org.payledger.codec.Fixed;
 
 /**
  * That a shard's quorum was forced. It is named by its log entry, and by each order under which the copy had answered, since

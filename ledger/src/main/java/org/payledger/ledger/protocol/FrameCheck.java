@@ -2,9 +2,9 @@ package org.payledger.ledger.protocol;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Decoder;
-import org.payledger.ledger.codec.Exact;
-import org.payledger.ledger.codec.MalformedException;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.Exact;
+import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Digest;
@@ -56,20 +56,20 @@ public final class FrameCheck {
         if (command.claims) shard(command.shard);
         time(command.claimTime);
         require(command.early.isEmpty(), "early facts");
-        if (command.aided) aids(command.aids);
+        if (command.aided) evidence(command.evidence);
     }
 
     private static void command(Command command) {
         switch (command) {
             case Command.ClaimKey _,Command.Execute _ -> keyed(KeyedCommand.of(command));
-            case Command.Deliver deliver -> aids(deliver.aids());
+            case Command.Deliver deliver -> evidence(deliver.evidence());
             case Command.DeliverByKey deliver -> {
                 time(deliver.claimTime());
-                aids(deliver.aids());
+                evidence(deliver.evidence());
             }
             case Command.Create create -> {
                 definition(create.definition());
-                aids(create.aids());
+                evidence(create.evidence());
             }
             case Command.Renew renew -> command(renew.claim());
             case Command.Redirect redirect -> command(redirect.claim());
@@ -80,11 +80,11 @@ public final class FrameCheck {
             }
             case Command.CheckKey check -> key(check.key());
             case Command.ForgetParked forget -> key(forget.key());
-            case Command.ReviewParked review -> aids(review.aids());
+            case Command.ReviewParked review -> evidence(review.evidence());
             case Command.Dated dated -> command((Command) dated.command());
             case Command.Join join -> shard(join.shard());
             case Command.Invite invite -> shard(invite.shard());
-            case Command.Open open -> aid(open.opening());
+            case Command.Open open -> item(open.opening());
             case Command.Gather gather -> {
                 counters(gather.home());
                 amount(gather.wanted());
@@ -93,11 +93,11 @@ public final class FrameCheck {
                 shard(ask.shard());
                 amount(ask.need().missing());
                 counters(ask.need().counters());
-                aids(ask.aids());
+                evidence(ask.evidence());
             }
-            case Command.Repay repay -> aids(repay.aids());
+            case Command.Repay repay -> evidence(repay.evidence());
             case Command.Retire retire -> link(retire.link());
-            case Command.Freeze freeze -> part(freeze.part());
+            case Command.SettleSubAccount freeze -> part(freeze.part());
             case Command.Remind remind -> {
                 if (remind.home() != null) link(remind.home().link());
             }
@@ -142,7 +142,7 @@ public final class FrameCheck {
             case Command.Restate restate -> key(restate.key());
             case Command.Adopt adopt -> parcel(adopt.claim());
             case Command.Refer refer -> shard(refer.referral().shard());
-            case Command.Flag _,Command.Withdraw _,Command.ForgetReferral _,Command.Rest _,Command.Tick _,Command.Expire _,Command.Witness _,Command.CloseAnomaly _,Command.SetRegister _ ->
+            case Command.Flag _,Command.Withdraw _,Command.ForgetReferral _,Command.Rest _,Command.Tick _,Command.Expire _,Command.ReportElapsedTime _,Command.CloseCase _,Command.SetRegister _ ->
                 {
                 }
             case Command.Notify _,Command.NotifyKey _,Command.NotifyUnknown _,Command.Unpark _,Command.Own _ ->
@@ -150,19 +150,19 @@ public final class FrameCheck {
         }
     }
 
-    private static void aids(List<Aid> aids) {
-        for (int i = 0; i < aids.size(); i++) {
-            aid(aids.get(i));
+    private static void evidence(List<Evidence> evidence) {
+        for (int i = 0; i < evidence.size(); i++) {
+            item(evidence.get(i));
         }
     }
 
-    private static void aid(Aid aid) {
-        switch (aid) {
-            case Aid.Opening opening -> shard(opening.shard());
-            case Aid.Yield yielded -> counters(yielded.counters());
-            case Aid.Grant grant -> counters(grant.counters());
-            case Aid.Solvency solvency -> amount(solvency.inflow());
-            case Aid.Unknown _,Aid.Bound _,Aid.Exhausted _,Aid.Dated _,Aid.Amended _ -> {
+    private static void item(Evidence item) {
+        switch (item) {
+            case Evidence.Opening opening -> shard(opening.shard());
+            case Evidence.Yield yielded -> counters(yielded.counters());
+            case Evidence.Grant grant -> counters(grant.counters());
+            case Evidence.Solvency solvency -> amount(solvency.inflow());
+            case Evidence.Unknown _,Evidence.Bound _,Evidence.Exhausted _,Evidence.Dated _,Evidence.Amended _ -> {
             }
         }
     }

@@ -2,10 +2,10 @@ package org.payledger.ledger.protocol;
 
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Decoder;
-import org.payledger.ledger.codec.Encoder;
-import org.payledger.ledger.codec.MalformedException;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.Encoder;
+import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.Order;
 
 /**

@@ -1,6 +1,6 @@
 package org.payledger.ledger.protocol;
 
-import org.payledger.ledger.codec.Fixed;
+import org.payledger.codec.Fixed;
 
 /**
  * That a source stopped serving the slots of a move.

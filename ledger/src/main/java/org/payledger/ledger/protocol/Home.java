@@ -1,6 +1,6 @@
 package org.payledger.ledger.protocol;
 
-import org.payledger.ledger.codec.Exact;
+import org.payledger.codec.Exact;
 
 /**
  * What only an account's home knows. Its debt, {@code borrowed - repaid}, mirrors the balance of {@code owed:}.

@@ -1,7 +1,7 @@
 package org.payledger.ledger.protocol;
 
 import java.util.List;
-import org.payledger.ledger.codec.Exact;
+import org.payledger.codec.Exact;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 

@@ -2,8 +2,8 @@ package org.payledger.ledger.protocol;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Decoder;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Decoder;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.KeyHash;
@@ -33,7 +33,7 @@ public final class KeyedCommand {
     /** The order, if there is one and it is not a payment. */
     public @Nullable Order other;
     public List<Fact> early = List.of();
-    public List<Aid> aids = List.of();
+    public List<Evidence> evidence = List.of();
     /** False only if it has no aids. It saves a call that lists of several classes make slow. */
     public boolean aided;
 
@@ -61,7 +61,7 @@ public final class KeyedCommand {
         other = ordered && !pays ? Frames.ORDERS.read(in) : null;
         early = claims || in.skipIf(0) ? List.of() : FACTS.readList(in);
         aided = !claims && !in.skipIf(0);
-        aids = aided ? CommandWriter.AIDS.readList(in) : List.of();
+        evidence = aided ? CommandWriter.EVIDENCE.readList(in) : List.of();
         return true;
     }
 

@@ -2,7 +2,7 @@ package org.payledger.ledger.protocol;
 
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.payledger.ledger.codec.Codec;
+import org.payledger.codec.Codec;
 import org.payledger.ledger.model.Register;
 
 /** The register in which a shard keeps how many of its forced quorums have had their accounts mended. */

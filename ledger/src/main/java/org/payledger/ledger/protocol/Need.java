@@ -1,8 +1,8 @@
 package org.payledger.ledger.protocol;
 
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Exact;
-import org.payledger.ledger.codec.Since;
+import org.payledger.codec.Exact;
+import org.payledger.codec.Since;
 
 /**
  * A debit that its shard can neither make nor refuse alone.

@@ -2,8 +2,8 @@ package org.payledger.ledger.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Exact;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Exact;
 import org.payledger.ledger.model.AccountKind;
 
 /**

@@ -1,8 +1,8 @@
 package org.payledger.ledger.protocol;
 
 import java.util.List;
-import org.payledger.ledger.codec.Since;
-import org.payledger.ledger.codec.Tag;
+import org.payledger.codec.Since;
+import org.payledger.codec.Tag;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.KeyHash;
 

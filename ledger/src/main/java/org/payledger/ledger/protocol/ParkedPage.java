@@ -2,7 +2,7 @@ package org.payledger.ledger.protocol;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Since;
+import org.payledger.codec.Since;
 import org.payledger.ledger.model.Notice;
 
 /**

@@ -1,7 +1,7 @@
 package org.payledger.ledger.protocol;
 
-import org.payledger.ledger.codec.Decoder;
-import org.payledger.ledger.codec.MalformedException;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.Order;
 

@@ -2,10 +2,10 @@ package org.payledger.ledger.protocol;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Fixed;
-import org.payledger.ledger.codec.Since;
-import org.payledger.ledger.codec.Tag;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.codec.Fixed;
+import org.payledger.codec.Since;
+import org.payledger.codec.Tag;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.TransactionId;
 
@@ -19,7 +19,7 @@ public sealed interface Query {
     /** Whether the reply can be long, so that the query should have a frame to itself. */
     default boolean bulky() {
         return switch (this) {
-            case Homes _,Entries _,Records _,Anomalies _,ParkedNotices _,Referrals _,Claims _,Packed _,FormerHomes _,ImpliedClaims _,MilestonesOf _,RivalResults _,NextToDiscard _,RivalRows _ ->
+            case Homes _,Entries _,Records _,Cases _,ParkedNotices _,Referrals _,Claims _,Packed _,FormerHomes _,ImpliedClaims _,MilestonesOf _,RivalResults _,NextToDiscard _,RivalRows _ ->
                 true;
             default -> false;
         };
@@ -129,7 +129,7 @@ public sealed interface Query {
     record Status() implements Query {}
 
     @Tag(11)
-    record Anomalies(boolean open, Anomaly.Rank after, int limit) implements Query {}
+    record Cases(boolean open, Case.Rank after, int limit) implements Query {}
 
     @Tag(12)
     record GetRegister(String name) implements Query {}

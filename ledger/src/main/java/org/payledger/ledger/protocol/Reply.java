@@ -2,11 +2,11 @@ package org.payledger.ledger.protocol;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Exact;
-import org.payledger.ledger.codec.Since;
-import org.payledger.ledger.codec.Tag;
+import org.payledger.codec.Exact;
+import org.payledger.codec.Since;
+import org.payledger.codec.Tag;
 import org.payledger.ledger.model.AccountKind;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Entry;
@@ -122,11 +122,11 @@ public sealed interface Reply {
     }
 
     @Tag(13)
-    record Aided(Aid aid) implements Reply {}
+    record Provided(Evidence item) implements Reply {}
 
     /** @param added whether the shard was not among the account's active parts before */
     @Tag(80)
-    record Invited(Aid.Opening opening, boolean added, int activeLinks) implements Reply {}
+    record Invited(Evidence.Opening opening, boolean added, int activeLinks) implements Reply {}
 
     /** The fact is durable, and waits for its payment. */
     @Tag(14)
@@ -191,7 +191,7 @@ public sealed interface Reply {
     record Status(ShardStatus status) implements Reply {}
 
     @Tag(22)
-    record Anomalies(List<Anomaly.Listed> anomalies) implements Reply {}
+    record Cases(List<Case.Listed> cases) implements Reply {}
 
     @Tag(23)
     record Value(Register register) implements Reply {}
@@ -261,9 +261,9 @@ public sealed interface Reply {
 
     /** @param full whether the page was ended by its limit or its size, so that more may follow */
     @Tag(102)
-    record AnomalyPage(List<Anomaly.Listed> anomalies, boolean full) implements Reply {}
+    record CasePage(List<Case.Listed> cases, boolean full) implements Reply {}
 
-    /** The ledger does not follow the notice as it was given, and has listed an anomaly. */
+    /** The ledger does not follow the notice as it was given, and has listed a case. */
     @Tag(51)
     record Contradicted() implements Reply {}
 

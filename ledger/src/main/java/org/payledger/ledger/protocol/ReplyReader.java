@@ -1,8 +1,8 @@
 package org.payledger.ledger.protocol;
 
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Decoder;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Decoder;
 
 /** Reads a frame of replies one at a time, and makes no record for the two that nearly every payment gets. */
 public final class ReplyReader {

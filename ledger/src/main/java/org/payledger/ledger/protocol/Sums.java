@@ -1,6 +1,6 @@
 package org.payledger.ledger.protocol;
 
-import org.payledger.ledger.codec.Exact;
+import org.payledger.codec.Exact;
 
 /** What has been posted to and held on one part of an account. Each sum only grows. */
 public record Sums(Exact credits, Exact debits, Exact reserved, Exact released) {

@@ -4,13 +4,15 @@ import java.util.BitSet;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Decoder;
-import org.payledger.ledger.codec.Encoder;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.Encoder;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.keys.LiveClaims;
+import org.payledger.ledger.shard.state.Effort;
 import org.payledger.ledger.store.StoreReader;
 
 /**
@@ -97,7 +99,7 @@ public final class ComparedQueries {
             case Query.HomeOf _,Query.PartOf _,Query.OutlineOf _,Query.SharesOf _,Query.BalanceAt _,Query.Homes _ ->
                 true;
             case Query.Find _,Query.FindSmall _,Query.FindKey _,Query.ClaimOf _,Query.Timeline _ -> true;
-            case Query.Entries _,Query.Records _,Query.Anomalies _,Query.GetRegister _ -> true;
+            case Query.Entries _,Query.Records _,Query.Cases _,Query.GetRegister _ -> true;
             case Query.Claims _,Query.Packed _,Query.FormerHomes _ -> true;
             default -> false;
         };

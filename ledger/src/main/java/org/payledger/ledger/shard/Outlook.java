@@ -5,6 +5,8 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.protocol.SuccessNotice;
+import org.payledger.ledger.shard.keys.EarlierUses;
+import org.payledger.ledger.shard.state.OwnedSlots;
 
 /**
  * What a shard's state says about where a command may lead, beyond the rows that it names.
@@ -17,7 +19,7 @@ import org.payledger.ledger.protocol.SuccessNotice;
  * @param pending whether a notice is known to read nothing
  * @param idle whether a tick is known to have nothing to do
  */
-record Outlook(Territory.Tenure tenure, boolean parked, boolean holds, long overduePosition,
+record Outlook(OwnedSlots.Tenure tenure, boolean parked, boolean holds, long overduePosition,
         EarlierUses.@Nullable Foresight uses,
         IntPredicate owes, Predicate<SuccessNotice> pending, BooleanSupplier idle) {
     /** The same for another thread, which must not ask the shard. */

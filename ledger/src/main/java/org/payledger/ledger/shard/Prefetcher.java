@@ -7,12 +7,22 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Decoder;
-import org.payledger.ledger.codec.Encoder;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.Encoder;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.SuccessNotice;
+import org.payledger.ledger.shard.accounts.Debts;
+import org.payledger.ledger.shard.accounts.Holds;
+import org.payledger.ledger.shard.journal.Journal;
+import org.payledger.ledger.shard.keys.Resends;
+import org.payledger.ledger.shard.moves.Moves;
+import org.payledger.ledger.shard.payments.KeyReuse;
+import org.payledger.ledger.shard.payments.OverduePayments;
+import org.payledger.ledger.shard.state.GuardedStore;
+import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.OwnedSlots;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 
@@ -28,7 +38,7 @@ public final class Prefetcher {
     private final StoreReader store;
     private final GuardedStore guard;
     private final Header header;
-    private final Territory territory;
+    private final OwnedSlots ownedSlots;
     private final Moves moves;
     private final Debts debts;
     private final Holds holds;
@@ -39,9 +49,9 @@ public final class Prefetcher {
     /** A copy of a shard never needs one. */
     private @Nullable ReadSet readSet;
 
-    Prefetcher(Shard shard, StoreReader store, GuardedStore guard, Header header, Territory territory,
+    Prefetcher(Shard shard, StoreReader store, GuardedStore guard, Header header, OwnedSlots ownedSlots,
             Journal journal, Moves moves, Debts debts, Holds holds, OverduePayments overdue, KeyReuse reuse) {
-        this.territory = territory;
+        this.ownedSlots = ownedSlots;
         this.shard = shard;
         this.guard = guard;
         this.header = header;
@@ -113,7 +123,7 @@ public final class Prefetcher {
     }
 
     private Outlook outlook() {
-        return new Outlook(territory.tenure(), header.parkedKeys > 0, holds.mayBeOpen(), header.overduePosition,
+        return new Outlook(ownedSlots.tenure(), header.parkedKeys > 0, holds.mayBeOpen(), header.overduePosition,
                 reuse.foresight(), owes, pending, idle);
     }
 

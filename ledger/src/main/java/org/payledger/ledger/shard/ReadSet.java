@@ -7,8 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Decoder;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Decoder;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Entry;
@@ -22,13 +22,22 @@ import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.model.TransactionId;
-import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.KeyedCommand;
 import org.payledger.ledger.protocol.PaymentOrder;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.SuccessNotice;
+import org.payledger.ledger.shard.accounts.Account;
+import org.payledger.ledger.shard.accounts.TwoAges;
+import org.payledger.ledger.shard.keys.ClaimRow;
+import org.payledger.ledger.shard.keys.EarlierUses;
+import org.payledger.ledger.shard.keys.NamedRows;
+import org.payledger.ledger.shard.payments.KeyReuse;
+import org.payledger.ledger.shard.payments.ParkedNotices;
+import org.payledger.ledger.shard.payments.Payments;
+import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 
@@ -154,7 +163,7 @@ final class ReadSet {
             rows.add(Table.RESULTS, RowKeys.result(key, command.claimTime, command.keyHigh, command.keyLow),
                     RowKeys.RESULT_BYTES);
         }
-        if (command.aided) add(command.aids);
+        if (command.aided) add(command.evidence);
         if (command.pays) add(command.payment);
         if (command.other != null) add(execution(command, command.other));
         if (outlook.parked() && mayHaveParked(command.key())) {
@@ -167,7 +176,7 @@ final class ReadSet {
 
     /** No claim of its time can have lapsed or have a result, so a rehearsal gets as far as the order. */
     private static Command execution(KeyedCommand command, Order order) {
-        return new Command.Execute(command.key(), Long.MAX_VALUE, order, List.of(), command.aids);
+        return new Command.Execute(command.key(), Long.MAX_VALUE, order, List.of(), command.evidence);
     }
 
     private boolean mayHaveParked(KeyHash hash) {
@@ -227,12 +236,12 @@ final class ReadSet {
                 return foresee(execute.order());
             }
             case Command.Deliver deliver -> {
-                add(deliver.aids());
+                add(deliver.evidence());
                 return foresee(deliver.payment().position(), deliver.payment(), deliver.notice());
             }
             case Command.DeliverByKey deliver -> {
                 KeyHash hash = KeyHash.of(sha256, deliver.key());
-                add(deliver.aids());
+                add(deliver.evidence());
                 EarlierUses.Foresight uses = deliver.claimTime() == 0 ? outlook.uses() : null;
                 if (uses != null && (uses.forEveryNotice() || KeyReuse.isAgeless(deliver.notice()))) {
                     uses.name(rows, hash);
@@ -241,7 +250,7 @@ final class ReadSet {
                 if (position != 0) return foresee(position, null, deliver.notice());
                 ClaimRow claim = deliver.claimTime() == 0 ? rows.claimOf(hash) : null;
                 boolean passedOn = claim != null && claim.claim().shard() != outlook.tenure().shard();
-                return passedOn || (areMattersResident() && store.isResident(Table.NOTICES)
+                return passedOn || (areCasesResident() && store.isResident(Table.NOTICES)
                         && store.isResident(Table.PARKED));
             }
             case Command.CheckKey(KeyHash hash) -> {
@@ -250,7 +259,7 @@ final class ReadSet {
                 if (uses != null) uses.name(rows, hash);
             }
             case Command.Create create -> {
-                add(create.aids());
+                add(create.evidence());
                 addAccount(create.definition().id());
                 if (!create.definition().currency().equals(fundedCurrency)) {
                     fundedCurrency = create.definition().currency();
@@ -265,7 +274,7 @@ final class ReadSet {
             case Command.Open open -> addAccount(open.opening().account());
             case Command.Gather gather -> addAccount(gather.account(), ALL);
             case Command.Ask ask -> {
-                add(ask.aids());
+                add(ask.evidence());
                 addAccount(ask.need().account(), ALL);
                 addAccount(Accounts.owed(ask.need().account()));
             }
@@ -286,13 +295,13 @@ final class ReadSet {
         byte[] record = Payments.onlyConfirms(notice) ? rows.record(position) : null;
         boolean plain = record != null && head.read(new Decoder(record)).isPayment && (id == null || head.isNamedBy(id))
                 && position > outlook.overduePosition() && sequel(position) == null;
-        return plain || (foreseePosting(position) && areMattersResident());
+        return plain || (foreseePosting(position) && areCasesResident());
     }
 
     /** For a command that may post to the accounts of an earlier transaction, or raise a matter about it. */
     private boolean foreseePosting(long position) {
         byte[] record = rows.record(position);
-        if (record == null || record[0] == ShortRecords.SUCCESS) return areMattersResident();
+        if (record == null || record[0] == ShortRecords.SUCCESS) return areCasesResident();
         Transaction earlier = Transaction.CODEC.decode(record);
         for (Entry entry : earlier.entries()) {
             addAccount(entry.account(), Math.abs(entry.amount()));
@@ -309,7 +318,7 @@ final class ReadSet {
         }
         Sequel sequel = sequel(position);
         return (!hasParts(sequel) || store.isResident(Table.PAYMENT_PARTS))
-                && (!(earlier.cause() instanceof Cause.Payment) || areMattersResident());
+                && (!(earlier.cause() instanceof Cause.Payment) || areCasesResident());
     }
 
     /** For a look-up of a transaction. An open hold's age takes further rows. */
@@ -330,14 +339,14 @@ final class ReadSet {
     }
 
     /** The rows of matters are found by their words, which only the rules know. */
-    private boolean areMattersResident() {
+    private boolean areCasesResident() {
         return store.isResident(Table.EXCEPTIONS);
     }
 
-    private void add(List<Aid> aids) {
-        for (int i = 0; i < aids.size(); i++) {
-            Aid aid = aids.get(i);
-            if (!(aid instanceof Aid.Dated || aid instanceof Aid.Amended)) addAccount(aid.account());
+    private void add(List<Evidence> evidence) {
+        for (int i = 0; i < evidence.size(); i++) {
+            Evidence item = evidence.get(i);
+            if (!(item instanceof Evidence.Dated || item instanceof Evidence.Amended)) addAccount(item.account());
         }
     }
 

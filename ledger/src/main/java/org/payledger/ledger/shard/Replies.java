@@ -1,9 +1,13 @@
 package org.payledger.ledger.shard;
 
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Encoder;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Encoder;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.accounts.Holds;
+import org.payledger.ledger.shard.journal.Journal;
+import org.payledger.ledger.shard.payments.Payments;
+import org.payledger.ledger.shard.state.Header;
 
 /**
  * The frame of replies that a leader is writing. A transaction that is only {@linkplain Reply.Located located} is read

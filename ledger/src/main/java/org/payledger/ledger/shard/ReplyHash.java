@@ -1,7 +1,7 @@
 package org.payledger.ledger.shard;
 
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Encoder;
+import org.payledger.codec.Encoder;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Reply;

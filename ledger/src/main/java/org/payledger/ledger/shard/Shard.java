@@ -5,11 +5,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Decoder;
-import org.payledger.ledger.codec.Encoder;
-import org.payledger.ledger.codec.MalformedException;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.Encoder;
+import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.AccountDefinition;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.KeyHash;
@@ -18,9 +18,9 @@ import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
-import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.FrameCheck;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.KeyedCommand;
@@ -31,6 +31,52 @@ import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Referral;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.SuccessNotice;
+import org.payledger.ledger.shard.accounts.Account;
+import org.payledger.ledger.shard.accounts.AccountBook;
+import org.payledger.ledger.shard.accounts.AccountReads;
+import org.payledger.ledger.shard.accounts.AccountRecovery;
+import org.payledger.ledger.shard.accounts.History;
+import org.payledger.ledger.shard.accounts.Holds;
+import org.payledger.ledger.shard.accounts.Postings;
+import org.payledger.ledger.shard.accounts.Recount;
+import org.payledger.ledger.shard.accounts.ReplacedRows;
+import org.payledger.ledger.shard.accounts.SubAccounts;
+import org.payledger.ledger.shard.cases.Cases;
+import org.payledger.ledger.shard.journal.Journal;
+import org.payledger.ledger.shard.keys.BackfillWait;
+import org.payledger.ledger.shard.keys.KeyBook;
+import org.payledger.ledger.shard.keys.KeyUses;
+import org.payledger.ledger.shard.keys.PassedClaims;
+import org.payledger.ledger.shard.keys.Resends;
+import org.payledger.ledger.shard.moves.MoveLog;
+import org.payledger.ledger.shard.moves.Moves;
+import org.payledger.ledger.shard.orders.KeyedNotices;
+import org.payledger.ledger.shard.orders.KeyedOrders;
+import org.payledger.ledger.shard.orders.Orders;
+import org.payledger.ledger.shard.payments.Backfill;
+import org.payledger.ledger.shard.payments.EarlyNotices;
+import org.payledger.ledger.shard.payments.KeyReuse;
+import org.payledger.ledger.shard.payments.OldParkedFacts;
+import org.payledger.ledger.shard.payments.OldPayments;
+import org.payledger.ledger.shard.payments.OverduePayments;
+import org.payledger.ledger.shard.payments.ParkedNotices;
+import org.payledger.ledger.shard.payments.Payments;
+import org.payledger.ledger.shard.recovery.Fences;
+import org.payledger.ledger.shard.recovery.ImpliedClaims;
+import org.payledger.ledger.shard.recovery.LostClaims;
+import org.payledger.ledger.shard.recovery.RivalResults;
+import org.payledger.ledger.shard.state.Effort;
+import org.payledger.ledger.shard.state.GuardedStore;
+import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.Overlay;
+import org.payledger.ledger.shard.state.OwnedSlots;
+import org.payledger.ledger.shard.state.Registers;
+import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.ledger.shard.state.Stopwatch;
+import org.payledger.ledger.shard.time.ClockJumps;
+import org.payledger.ledger.shard.time.Cuts;
+import org.payledger.ledger.shard.time.Horizons;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.StoreReader;
 
@@ -47,18 +93,18 @@ public final class Shard {
     private final Prefetcher prefetcher;
     private final long keyLifeMicros;
     private final Header header;
-    final Territory territory;
+    final OwnedSlots ownedSlots;
     final Journal journal;
     private final Recount recount;
     final AccountBook book;
     private final Postings postings;
-    private final Spans spans;
-    private final Mending mending;
+    private final SubAccounts spans;
+    private final AccountRecovery mending;
     final KeyBook keys;
     private final Horizons horizons;
-    private final Leaps leaps;
+    private final ClockJumps jumps;
     private final Holds holds;
-    private final Anomalies anomalies;
+    private final Cases cases;
     private final Payments payments;
     private final OverduePayments overdue;
     private final OldParkedFacts oldParked;
@@ -97,41 +143,41 @@ public final class Shard {
         };
         header = new Header(store, rules);
         keyLifeMicros = rules.keyLifeMicros();
-        territory = new Territory(number, genesis, store, header);
+        ownedSlots = new OwnedSlots(number, genesis, store, header);
         journal = new Journal(number, store, header);
         recount = new Recount(rows, header);
-        book = new AccountBook(store, header, territory);
-        leaps = new Leaps(header, number < genesis.shards());
-        holds = new Holds(store, header, book, journal, leaps);
+        book = new AccountBook(store, header, ownedSlots);
+        jumps = new ClockJumps(header, number < genesis.shards());
+        holds = new Holds(store, header, book, journal, jumps);
         History history = new History(store, journal);
-        postings = new Postings(store, header, territory, book, journal, history, holds);
-        spans = new Spans(rules, header, territory, book, postings, holds);
-        mending = new Mending(header, territory, book, postings, spans);
-        keys = new KeyBook(store, rules, header, territory);
-        horizons = new Horizons(header, territory, number < genesis.shards());
+        postings = new Postings(store, header, ownedSlots, book, journal, history, holds);
+        spans = new SubAccounts(rules, header, ownedSlots, book, postings, holds);
+        mending = new AccountRecovery(header, ownedSlots, book, postings, spans);
+        keys = new KeyBook(store, rules, header, ownedSlots);
+        horizons = new Horizons(header, ownedSlots, number < genesis.shards());
         fences = new Fences(store, header, keys);
-        lost = new LostClaims(store, header, territory, fences, new Registers(store));
-        implied = new ImpliedClaims(territory, journal, keys, fences);
-        anomalies = new Anomalies(number, genesis, store, rules, header);
-        overdue = new OverduePayments(store, rules, header, journal, anomalies);
-        payments = new Payments(store, header, journal, postings, anomalies, overdue,
-                new OldPayments(header, journal, postings, anomalies, overdue));
-        oldParked = new OldParkedFacts(store, header, anomalies);
+        lost = new LostClaims(store, header, ownedSlots, fences, new Registers(store));
+        implied = new ImpliedClaims(ownedSlots, journal, keys, fences);
+        cases = new Cases(number, genesis, store, rules, header);
+        overdue = new OverduePayments(store, rules, header, journal, cases);
+        payments = new Payments(store, header, journal, postings, cases, overdue,
+                new OldPayments(header, journal, postings, cases, overdue));
+        oldParked = new OldParkedFacts(store, header, cases);
         KeyUses uses = new KeyUses(store, rules, header);
         backfill = new Backfill(store, header, journal, keys, uses, payments);
         backfillWait = new BackfillWait(store, header, lost, number >= genesis.shards());
-        KeyReuse reuse = new KeyReuse(store, rules, header, leaps, keys, uses);
-        early = new EarlyNotices(rules, header, territory, journal, keys, new ParkedNotices(store, header, oldParked),
-                oldParked, payments, anomalies, lost, reuse);
+        KeyReuse reuse = new KeyReuse(store, rules, header, jumps, keys, uses);
+        early = new EarlyNotices(rules, header, ownedSlots, journal, keys, new ParkedNotices(store, header, oldParked),
+                oldParked, payments, cases, lost, reuse);
         orders = new Orders(header, book, journal, postings, holds, payments);
-        moveLog = new MoveLog(store, header, territory);
+        moveLog = new MoveLog(store, header, ownedSlots);
         PassedClaims passed = new PassedClaims(store, rules, header, uses);
-        moves = new Moves(store, header, territory, book, postings, keys, uses, early, lost, moveLog, passed);
-        keyed = new KeyedOrders(header, territory, journal, keys, orders, early, moves, lost, passed);
-        keyedNotices = new KeyedNotices(header, journal, keyed, payments, early, anomalies, oldParked, reuse);
-        accounts = new AccountReads(territory, book, history, holds, lost);
+        moves = new Moves(store, header, ownedSlots, book, postings, keys, uses, early, lost, moveLog, passed);
+        keyed = new KeyedOrders(header, ownedSlots, journal, keys, orders, early, moves, lost, passed);
+        keyedNotices = new KeyedNotices(header, journal, keyed, payments, early, cases, oldParked, reuse);
+        accounts = new AccountReads(ownedSlots, book, history, holds, lost);
         replies = new Replies(header, journal, payments, holds);
-        prefetcher = new Prefetcher(this, rows, store, header, territory, journal, moves, postings.debts, holds,
+        prefetcher = new Prefetcher(this, rows, store, header, ownedSlots, journal, moves, postings.debts, holds,
                 overdue, reuse);
     }
 
@@ -178,7 +224,7 @@ public final class Shard {
         boolean justForced = forcedQuorums > lost.forcedQuorums();
         if (header.follows(RuleVersion.V0_3)) lost.noteForcedQuorums(forcedQuorums, leaderClockMicros, reachesVersion6);
         fences.beginEntry();
-        long time = leaps.timeOfEntry(leaderClockMicros, stopwatch);
+        long time = jumps.timeOfEntry(leaderClockMicros, stopwatch);
         leaveFor(time);
         holds.enter(stopwatch, time);
         header.ageing.enter(stopwatch, header.clock, time);
@@ -188,7 +234,7 @@ public final class Shard {
 
     /** Before {@link #begin}: says how far the clocks have jumped beyond the entry's date, while the nodes doubt that. */
     public void doubtClocks(long micros) {
-        leaps.doubt(micros);
+        jumps.doubt(micros);
     }
 
     /**
@@ -226,7 +272,7 @@ public final class Shard {
 
     public void end() {
         for (Account debtor : book.debtors()) {
-            if (territory.owns(debtor.slot())) postings.repay(debtor);
+            if (ownedSlots.owns(debtor.slot())) postings.repay(debtor);
         }
         book.save();
         journal.endRun();
@@ -269,7 +315,7 @@ public final class Shard {
 
     /** The slots that it owns, and where it last knew the others to be. */
     public SlotMap slots() {
-        return territory.map();
+        return ownedSlots.map();
     }
 
     /** How many forced quorums the entries so far have told of. */
@@ -305,7 +351,7 @@ public final class Shard {
 
     /** How far ledger time is behind the leader's date, if that is too far for it to follow by itself; otherwise 0. */
     public long lagMicros() {
-        return leaps.lagMicros();
+        return jumps.lagMicros();
     }
 
     public boolean mayHaveOpenHolds() {
@@ -323,8 +369,8 @@ public final class Shard {
     }
 
     public ShardStatus status() {
-        return new ShardStatus(header.clock, journal.lastPosition(), header.totals.list(), header.openAnomalies(),
-                header.parkedKeys, territory.shardsKnown(), backfill.recordsLeft(), header.statedVersion());
+        return new ShardStatus(header.clock, journal.lastPosition(), header.totals.list(), header.openCases(),
+                header.parkedKeys, ownedSlots.shardsKnown(), backfill.recordsLeft(), header.statedVersion());
     }
 
     /**
@@ -372,12 +418,12 @@ public final class Shard {
     }
 
     private Reply apply(KeyedCommand command) {
-        return command.aided && !admit(command.aids) ? fences.refusal() : keyed.apply(command);
+        return command.aided && !admit(command.evidence) ? fences.refusal() : keyed.apply(command);
     }
 
-    private boolean admit(List<Aid> aids) {
-        if (fences.isOutdated(aids)) return false;
-        spans.admit(aids);
+    private boolean admit(List<Evidence> evidence) {
+        if (fences.isOutdated(evidence)) return false;
+        spans.admit(evidence);
         return true;
     }
 
@@ -393,57 +439,58 @@ public final class Shard {
             case Command.ClaimKey _,Command.Execute _ -> apply(KeyedCommand.of(command));
             case Command.Renew renew -> keyed.renew(renew);
             case Command.Redirect redirect -> keyed.redirect(redirect);
-            case Command.Deliver(TransactionId payment, Notice notice, List<Aid> aids) ->
-                admit(aids) ? payments.notify(payment, notice, aids) : fences.refusal();
+            case Command.Deliver(TransactionId payment, Notice notice, List<Evidence> evidence) ->
+                admit(evidence) ? payments.notify(payment, notice, evidence) : fences.refusal();
             case Command.DeliverByKey deliver ->
-                admit(deliver.aids()) ? keyedNotices.deliver(deliver) : fences.refusal();
+                admit(deliver.evidence()) ? keyedNotices.deliver(deliver) : fences.refusal();
             case Command.CheckKey check -> keyedNotices.check(check);
             case Command.ReviewParked review ->
-                admit(review.aids()) ? early.review(review) : fences.refusal();
+                admit(review.evidence()) ? early.review(review) : fences.refusal();
             case Command.Park park -> early.receive(park);
             case Command.ForgetParked forget -> early.forget(forget);
-            case Command.Notify(TransactionId payment, Fact fact, List<Aid> aids) ->
-                apply(new Command.Deliver(payment, Notice.of(fact), aids));
-            case Command.NotifyKey(String key, long claimTime, Fact fact, List<Aid> aids) ->
-                apply(new Command.DeliverByKey(key, claimTime, Notice.of(fact), 0, aids));
-            case Command.Create(AccountDefinition definition, List<Aid> aids) ->
-                admit(aids)
-                        ? asUndoubtedHome(definition.id(), () -> orders.create(definition, aids))
+            case Command.Notify(TransactionId payment, Fact fact, List<Evidence> evidence) ->
+                apply(new Command.Deliver(payment, Notice.of(fact), evidence));
+            case Command.NotifyKey(String key, long claimTime, Fact fact, List<Evidence> evidence) ->
+                apply(new Command.DeliverByKey(key, claimTime, Notice.of(fact), 0, evidence));
+            case Command.Create(AccountDefinition definition, List<Evidence> evidence) ->
+                admit(evidence)
+                        ? asUndoubtedHome(definition.id(), () -> orders.create(definition, evidence))
                         : fences.refusal();
             case Command.NotifyUnknown(String id, Fact fact) ->
-                anomalies.flag(new Command.Flag(Anomaly.Kind.UNKNOWN_PAYMENT, id, Notice.of(fact).describe()));
-            case Command.Flag flag -> anomalies.flag(flag);
-            case Command.Withdraw withdraw -> anomalies.unflag(withdraw);
-            case Command.Refer(Referral referral) -> anomalies.accept(referral);
-            case Command.ForgetReferral(Referral referral) -> anomalies.forget(referral);
+                cases.flag(new Command.Flag(Case.Kind.UNKNOWN_PAYMENT, id, Notice.of(fact).describe()));
+            case Command.Flag flag -> cases.flag(flag);
+            case Command.Withdraw withdraw -> cases.unflag(withdraw);
+            case Command.Refer(Referral referral) -> cases.accept(referral);
+            case Command.ForgetReferral(Referral referral) -> cases.forget(referral);
             case Command.Unpark(KeyHash key, List<Fact> facts, boolean unmatched) -> {
                 oldParked.unpark(RowKeys.key(key), facts, unmatched);
                 yield Reply.OK;
             }
             case Command.Join(String account, int shard) -> asUndoubtedHome(account, () -> spans.join(account, shard));
             case Command.Invite(String id, int shard) -> asUndoubtedHome(id, () -> spans.invite(id, shard));
-            case Command.Open(Aid.Opening opening) -> {
+            case Command.Open(Evidence.Opening opening) -> {
                 spans.admit(List.of(opening));
                 yield Reply.OK;
             }
             case Command.Gather gather -> spans.gather(gather);
             case Command.Dated dated ->
                 fences.isOutdated(dated.since()) ? fences.refusal() : apply((Command) dated.command());
-            case Command.Ask ask -> fences.isOutdated(ask.aids())
+            case Command.Ask ask -> fences.isOutdated(ask.evidence())
                     ? fences.refusal()
                     : asUndoubtedHome(ask.need().account(), () -> spans.ask(ask));
-            case Command.Repay repay -> fences.isOutdated(repay.aids())
+            case Command.Repay repay -> fences.isOutdated(repay.evidence())
                     ? fences.refusal()
                     : mending.asHome(repay.account(), () -> spans.repay(repay));
             case Command.Retire(String account, Link link) -> spans.retire(account, link);
-            case Command.Freeze(String id, Reply.Part part) -> mending.asHome(id, () -> spans.freeze(id, part));
+            case Command.SettleSubAccount(String id, Reply.Part part) ->
+                mending.asHome(id, () -> spans.freeze(id, part));
             case Command.Rest(String account, long epoch) -> spans.rest(account, epoch);
             case Command.Disown(String id, long settled) -> moves.disown(id, settled);
             case Command.Remind remind -> mending.remind(remind);
-            case Command.Unopen unopen -> territory.asHome(unopen.account(), () -> mending.unopen(unopen));
+            case Command.Unopen unopen -> ownedSlots.asHome(unopen.account(), () -> mending.unopen(unopen));
             case Command.Rejoin(String id, Reply.Standing part) -> mending.asHome(id, () -> mending.rejoin(id, part));
             case Command.Expire(String account) -> holds.expire(account);
-            case Command.Witness word -> holds.witness(word);
+            case Command.ReportElapsedTime word -> holds.witness(word);
             case Command.Tick _ -> {
                 holds.expireDue();
                 early.tick();
@@ -456,7 +503,7 @@ public final class Shard {
             case Command.Remember remember -> moves.remember(remember.uses());
             case Command.StepBackfill step -> backfill.step(step);
             case Command.EndBackfill end -> backfillWait.end(end);
-            case Command.CloseAnomaly(Digest digest, String note) -> anomalies.close(digest, note);
+            case Command.CloseCase(Digest digest, String note) -> cases.close(digest, note);
             case Command.SetRegister set -> lost.setRegister(set);
             case Command.Reclaim reclaim -> lost.reclaim(reclaim,
                     (key, claim) -> moves.reclaim(reclaim.doubt(), key, claim));
@@ -495,14 +542,14 @@ public final class Shard {
             // This throws again if it is the frame that is wrong.
             String kind = Frames.QUERIES.read(in).getClass().getSimpleName();
             replies.out().truncate(written);
-            replies.addToQuery(new Reply.Failed(kind + " failed on shard " + territory.shard + ": " + e.getClass()));
+            replies.addToQuery(new Reply.Failed(kind + " failed on shard " + ownedSlots.shard + ": " + e.getClass()));
         }
     }
 
     private Reply answer(Query query) {
         return switch (query) {
             case Query.HomeOf(String id, long asOf, var anyway) when asOf == 0 ->
-                anyway != null ? moves.lastHome(id) : territory.asHome(id, () -> accounts.home(id, 0));
+                anyway != null ? moves.lastHome(id) : ownedSlots.asHome(id, () -> accounts.home(id, 0));
             case Query.HomeOf(String id, long asOf, _) ->
                 lost.asSoundHome(SlotMap.slotOf(id), () -> accounts.home(id, asOf));
             case Query.PartOf(String id) -> spans.part(id);
@@ -520,13 +567,13 @@ public final class Shard {
             case Query.Timeline timeline -> journal.timeline(timeline);
             case Query.Recount asked -> recount.answer(asked);
             case Query.Status _ -> new Reply.Status(status());
-            case Query.Anomalies list -> anomalies.list(list);
+            case Query.Cases list -> cases.list(list);
             case Query.GetRegister(String name) -> lost.getRegister(name);
             case Query.Debtors(byte[] cursor) -> postings.debts.page(cursor, book);
             case Query.IdleParts(byte[] cursor) -> spans.idleParts(cursor);
             case Query.ParkedKeys(byte[] cursor) -> early.due(cursor);
             case Query.ParkedNotices parked -> early.read(parked);
-            case Query.Referrals _ -> anomalies.referrals();
+            case Query.Referrals _ -> cases.referrals();
             case Query.Horizon _ -> horizons.answer();
             case Query.Overdue _ -> overdue.find();
             case Query.Backfill _ -> backfillWait.after(backfill.page());

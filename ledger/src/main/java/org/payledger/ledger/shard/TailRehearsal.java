@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.payledger.ledger.codec.Decoder;
+import org.payledger.codec.Decoder;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
@@ -16,6 +16,11 @@ import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.NewRow;
 import org.payledger.ledger.protocol.Tail;
+import org.payledger.ledger.shard.keys.KeyResult;
+import org.payledger.ledger.shard.keys.Resends;
+import org.payledger.ledger.shard.recovery.RivalResults;
+import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.StoreReader;
 /** Tries a shard's next log entries on a copy of it, to find what a forced quorum would commit. */
 public final class TailRehearsal {
@@ -93,7 +98,7 @@ public final class TailRehearsal {
     private boolean lacksItsClaim(Deed deed, SlotMap slotsBefore) {
         int slot = deed.key().slot();
         Claim claim = copy.keys.claim(RowKeys.key(deed.key()));
-        boolean isOwnKey = copy.territory.owns(slot) || slotsBefore.shardOf(slot) == copy.territory.shard;
+        boolean isOwnKey = copy.ownedSlots.owns(slot) || slotsBefore.shardOf(slot) == copy.ownedSlots.shard;
         return isOwnKey && (claim == null || claim.time() != deed.time());
     }
 

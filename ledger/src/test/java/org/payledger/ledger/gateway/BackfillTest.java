@@ -14,14 +14,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.gateway.calls.Futures;
+import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.gateway.janitor.Backfiller;
+import org.payledger.ledger.gateway.janitor.FailedCharges;
+import org.payledger.ledger.gateway.notices.Delivery;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.testkit.KnownIssue;
 
 /** Once it is finalized, a ledger treats what it did before version 5 as that version would have. */
@@ -80,7 +85,7 @@ final class BackfillTest extends LedgerScript {
         pay(key);
         sweepAfter(0);
         assertThat(balance(shop)).isEqualTo(200);
-        assertThat(openAnomalies()).containsExactly(Anomaly.Kind.UNMATCHED);
+        assertThat(openCases()).containsExactly(Case.Kind.UNMATCHED);
     }
 
     @Test
@@ -93,7 +98,7 @@ final class BackfillTest extends LedgerScript {
         finalizeUpgrade();
         pay(key);
         assertThat(balance(shop)).isEqualTo(60);
-        assertThat(openAnomalies()).isEmpty();
+        assertThat(openCases()).isEmpty();
     }
 
     @Test
@@ -168,7 +173,7 @@ final class BackfillTest extends LedgerScript {
         sweepAfter(days * DAY);
         finalizeUpgrade();
         assertThat(refund(key)).isEqualTo(Delivery.APPLIED);
-        assertThat(openAnomalies()).isEmpty();
+        assertThat(openCases()).isEmpty();
     }
 
     @Test
@@ -239,7 +244,7 @@ final class BackfillTest extends LedgerScript {
     void eachDoubtfulRefundIsNamedOnce() {
         OneShard ledger = across("ask id=y amount=300; process charge=c; unrefund charge=c id=x amount=300;"
                 + " unrefund charge=c id=y amount=300; fail charge=c; succeed charge=d", null);
-        assertThat(ledger.open()).extracting(listed -> listed.anomaly().detail().split(" counts| of", 2)[0])
+        assertThat(ledger.open()).extracting(listed -> listed.raised().detail().split(" counts| of", 2)[0])
                 .containsExactlyInAnyOrder("the recorded refund y", "the refund x");
     }
 
@@ -296,6 +301,6 @@ final class BackfillTest extends LedgerScript {
     private void assertIsOnlyListed() {
         assertThat(refund(key)).as("a refund under a reused key").isEqualTo(Delivery.UNKNOWN_PAYMENT);
         assertThat(balance(shop)).isEqualTo(200);
-        assertThat(openAnomalies()).containsExactly(Anomaly.Kind.UNMATCHED);
+        assertThat(openCases()).containsExactly(Case.Kind.UNMATCHED);
     }
 }

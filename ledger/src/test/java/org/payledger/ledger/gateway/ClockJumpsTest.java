@@ -9,6 +9,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
@@ -76,7 +78,7 @@ final class ClockJumpsTest extends LedgerScript {
         sweepAfter(0);
         assertThat(value(submit(key, order))).isEqualTo(value(submit(key, order)));
         assertThat(balance(ann)).isEqualTo(940);
-        assertThat(openAnomalies()).isEmpty();
+        assertThat(openCases()).isEmpty();
     }
 
     @Test
@@ -95,7 +97,7 @@ final class ClockJumpsTest extends LedgerScript {
         assertThat(balance(ann)).isEqualTo(940);
         sweepAfter(2 * DAY);
         assertThat(balance(ann)).isEqualTo(940);
-        assertThat(openAnomalies()).isEmpty();
+        assertThat(openCases()).isEmpty();
     }
 
     /** Otherwise the claim, which has aged meanwhile, could be forgotten just after the payment. */
@@ -210,7 +212,7 @@ final class ClockJumpsTest extends LedgerScript {
         long since = hold(600).time();
         stopFor(50_000_000);
         hold(700);
-        world.send(0, new Command.Witness(since, 0, world.date(0) - since - 20_000_000));
+        world.send(0, new Command.ReportElapsedTime(since, 0, world.date(0) - since - 20_000_000));
         world.restart(0);
         world.await(gateway.tick(0));
         assertHeldAfter(since, new long[][]{{648, 200}, {652, 100}, {755, 100}, {758, 0}});
@@ -245,7 +247,7 @@ final class ClockJumpsTest extends LedgerScript {
         long placed = world.date(0) - offset;
         hold(700);
         restartWithDates(0);
-        world.send(0, new Command.Witness(since, 0, world.date(0) - since));
+        world.send(0, new Command.ReportElapsedTime(since, 0, world.date(0) - since));
         assertHeldAfter(since, new long[][]{{618, 200}, {622, 100}});
         assertHeldAfter(placed, new long[][]{{698, 100}, {702, 0}});
     }

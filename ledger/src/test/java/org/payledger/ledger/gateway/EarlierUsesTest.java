@@ -7,6 +7,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
+import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Recorded;
@@ -80,7 +82,8 @@ final class EarlierUsesTest {
 
     private void sendAll(String key, Delivery expected) {
         for (Notice notice : NOTICES) {
-            assertThat(ledger.await(ledger.gateway.notifyByKey(key, notice, Errands.ALWAYS))).isEqualTo(expected);
+            assertThat(ledger.await(ledger.gateway.notifyByKey(key, notice, PrerequisiteFetcher.ALWAYS)))
+                    .isEqualTo(expected);
         }
     }
 }

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Metadata;
@@ -16,7 +17,7 @@ import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** More holds expire together than the sweep can release, and no janitor runs. */
 final class ExpiredHoldsTest extends LedgerScript {

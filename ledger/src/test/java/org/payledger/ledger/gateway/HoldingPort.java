@@ -2,7 +2,8 @@ package org.payledger.ledger.gateway;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import org.payledger.ledger.codec.Decoder;
+import org.payledger.codec.Decoder;
+import org.payledger.ledger.gateway.calls.ShardPort;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
 

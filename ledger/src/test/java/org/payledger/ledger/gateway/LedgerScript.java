@@ -9,9 +9,13 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.accounts.AccountView;
+import org.payledger.ledger.gateway.calls.Page;
+import org.payledger.ledger.gateway.janitor.Janitor;
+import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
@@ -97,8 +101,8 @@ abstract class LedgerScript {
         return account(id).balance().longValueExact();
     }
 
-    List<Anomaly.Kind> openAnomalies() {
-        return world.await(gateway.anomalies(true, null, 100)).data().stream().map(listed -> listed.anomaly().kind())
+    List<Case.Kind> openCases() {
+        return world.await(gateway.cases(true, null, 100)).data().stream().map(listed -> listed.raised().kind())
                 .toList();
     }
 

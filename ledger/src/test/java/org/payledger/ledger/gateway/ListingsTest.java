@@ -6,9 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.payledger.ledger.gateway.calls.Cursors;
+import org.payledger.ledger.gateway.calls.Invalid;
+import org.payledger.ledger.gateway.calls.Page;
+import org.payledger.ledger.gateway.history.PaymentList;
+import org.payledger.ledger.gateway.history.Statement;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Tracked;
@@ -74,17 +79,17 @@ final class ListingsTest extends LedgerScript {
 
     @Test
     void soIsThatOfTheOpenExceptionsAmongTheClosed() {
-        List.of("a", "b").forEach(subject -> world.await(gateway.flag(Anomaly.Kind.UNFOLLOWED, subject, "")));
-        String cursor = world.await(gateway.anomalies(true, null, 1)).nextCursor();
-        assertRefused(gateway.anomalies(false, cursor, 10));
-        assertThat(world.await(gateway.anomalies(true, cursor, 10)).data()).hasSize(1);
+        List.of("a", "b").forEach(subject -> world.await(gateway.flag(Case.Kind.UNFOLLOWED, subject, "")));
+        String cursor = world.await(gateway.cases(true, null, 1)).nextCursor();
+        assertRefused(gateway.cases(false, cursor, 10));
+        assertThat(world.await(gateway.cases(true, cursor, 10)).data()).hasSize(1);
     }
 
     @Test
     void aCursorOfTheExceptionsThatRelease4GaveIsTaken() {
-        List.of("a", "b").forEach(subject -> world.await(gateway.flag(Anomaly.Kind.UNFOLLOWED, subject, "")));
-        Anomaly.Rank first = world.await(gateway.anomalies(true, null, 1)).data().getFirst().rank();
-        assertThat(world.await(gateway.anomalies(true, Cursors.format(Anomaly.Rank.class, first), 10)).data())
+        List.of("a", "b").forEach(subject -> world.await(gateway.flag(Case.Kind.UNFOLLOWED, subject, "")));
+        Case.Rank first = world.await(gateway.cases(true, null, 1)).data().getFirst().rank();
+        assertThat(world.await(gateway.cases(true, Cursors.format(Case.Rank.class, first), 10)).data())
                 .hasSize(1);
     }
 

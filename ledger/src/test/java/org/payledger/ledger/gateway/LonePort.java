@@ -3,6 +3,7 @@ package org.payledger.ledger.gateway;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.gateway.calls.ShardPort;
 
 /** A port to a ledger of one shard, which serves its calls in order and with no faults when {@link #runTasks} is called. */
 abstract class LonePort implements ShardPort {

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.LedgerRules;
@@ -15,8 +16,8 @@ import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.shard.Header;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.simulation.World;
 
 /** A key lasts 32 days of its shard's running, also once it has moved. Shards 0 and 1 give all their slots to shard 2. */

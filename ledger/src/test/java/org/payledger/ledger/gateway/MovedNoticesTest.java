@@ -9,9 +9,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
+import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.gateway.janitor.FailedCharges;
+import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Notice;
@@ -38,7 +42,7 @@ final class MovedNoticesTest extends LedgerScript {
         world.await(gateway.notifyByKey(key, REFUND));
         moveShardOne();
         sweepAfter(2 * DAY);
-        assertThat(openAnomalies()).containsExactly(Anomaly.Kind.UNMATCHED);
+        assertThat(openCases()).containsExactly(Case.Kind.UNMATCHED);
         assertNothingIsParked();
     }
 
@@ -49,11 +53,11 @@ final class MovedNoticesTest extends LedgerScript {
         world.await(gateway.notifyByKey(key, REFUND));
         moveShardOne();
         sweepAfter(DAY * 3 / 4);
-        assertThat(openAnomalies()).containsExactly(Anomaly.Kind.UNMATCHED);
+        assertThat(openCases()).containsExactly(Case.Kind.UNMATCHED);
         submit(key, payment(ann, shop, 100, 0));
         sweepAfter(2 * DAY);
         assertThat(balance(shop)).isEqualTo(60);
-        assertThat(openAnomalies()).containsExactly(Anomaly.Kind.UNMATCHED);
+        assertThat(openCases()).containsExactly(Case.Kind.UNMATCHED);
         assertNothingIsParked();
     }
 
@@ -67,13 +71,13 @@ final class MovedNoticesTest extends LedgerScript {
         submit(key, payment(ann, shop, 100, 0));
         sweepAfter(2 * DAY);
         assertThat(balance(shop)).isEqualTo(60);
-        assertThat(openAnomalies()).isEmpty();
+        assertThat(openCases()).isEmpty();
         assertNothingIsParked();
     }
 
     @Test
     void aFailedChargeThatWaitedIsReviewedUntilThatSucceedsWhereverItsPaymentIsMade() {
-        world.await(gateway.notifyByKey(key, Story.notice("fail charge=c of=100"), Errands.ALWAYS));
+        world.await(gateway.notifyByKey(key, Story.notice("fail charge=c of=100"), PrerequisiteFetcher.ALWAYS));
         moveShardOne();
         submit(key, payment(ann, shop, 100, 0));
         List<String> asked = new ArrayList<>();
@@ -103,16 +107,16 @@ final class MovedNoticesTest extends LedgerScript {
         grown.await(current.createAccount(new AccountDefinition("shop", AccountKind.MERCHANT, USD, 0, 0)));
         Recorded paid = value(grown.await(current.submit("order", payment("ann", "shop", 10, 0))));
         grown.await(current.notify(paid.id(), REFUND));
-        List<Anomaly.Listed> open = grown.await(current.anomalies(true, null, 10)).data();
-        assertThat(grown.shard(1).status().openAnomalies()).contains(1L);
+        List<Case.Listed> open = grown.await(current.cases(true, null, 10)).data();
+        assertThat(grown.shard(1).status().openCases()).contains(1L);
 
         assertThat(grown.await(old.hasShard(1))).isTrue();
-        assertThat(grown.await(old.anomalies(true, null, 10)).data()).isEqualTo(open);
-        assertThat(grown.await(old.closeAnomaly(open.getFirst().id(), "seen"))).isPresent();
+        assertThat(grown.await(old.cases(true, null, 10)).data()).isEqualTo(open);
+        assertThat(grown.await(old.closeCase(open.getFirst().id(), "seen"))).isPresent();
 
         grown.setReachable(1, false);
         List<Integer> missing = new ArrayList<>();
-        grown.await(old.reachableAnomalies(false, null, 10, missing::add));
+        grown.await(old.reachableCases(false, null, 10, missing::add));
         assertThat(missing).containsExactly(1);
     }
 
@@ -123,25 +127,25 @@ final class MovedNoticesTest extends LedgerScript {
             world.await(gateway.notifyByKey(key, REFUND));
             world.await(gateway.notifyByKey(refused, REFUND));
             world.await(informed.notifyUnknown(on(1, "pay_"), Notice.of(REFUND)));
-            world.await(informed.flag(Anomaly.Kind.UNFOLLOWED, on(1, "evt_"), "unreadable"));
+            world.await(informed.flag(Case.Kind.UNFOLLOWED, on(1, "evt_"), "unreadable"));
             sweepAfter(2 * DAY);
         };
         mistakes.run();
-        List<Anomaly.Listed> open = all(cursor -> gateway.anomalies(true, cursor, 10));
+        List<Case.Listed> open = all(cursor -> gateway.cases(true, cursor, 10));
         assertThat(open).hasSize(4);
-        open.forEach(listed -> world.await(gateway.closeAnomaly(listed.id(), "seen")));
+        open.forEach(listed -> world.await(gateway.closeCase(listed.id(), "seen")));
         moveShardOne();
         submit(refused, payment(ann, shop, 1_000_000, 0));
         mistakes.run();
-        assertThat(openAnomalies()).isEmpty();
+        assertThat(openCases()).isEmpty();
     }
 
     @Test
     void aFlagCanBeWithdrawnAfterAMove() {
-        world.await(informed.flag(Anomaly.Kind.UNFOLLOWED, on(1, "evt_"), "unreadable"));
+        world.await(informed.flag(Case.Kind.UNFOLLOWED, on(1, "evt_"), "unreadable"));
         moveShardOne();
-        world.await(informed.withdraw(Anomaly.Kind.UNFOLLOWED, on(1, "evt_"), "unreadable"));
-        assertThat(openAnomalies()).isEmpty();
+        world.await(informed.withdraw(Case.Kind.UNFOLLOWED, on(1, "evt_"), "unreadable"));
+        assertThat(openCases()).isEmpty();
     }
 
     @ParameterizedTest
@@ -151,7 +155,7 @@ final class MovedNoticesTest extends LedgerScript {
         sweepAfter(DAY / 2);
         moveShardOne();
         sweepAfter(2 * DAY);
-        assertThat(openAnomalies()).containsExactly(Anomaly.Kind.UNMATCHED);
+        assertThat(openCases()).containsExactly(Case.Kind.UNMATCHED);
         assertNothingIsParked();
     }
 
@@ -162,7 +166,7 @@ final class MovedNoticesTest extends LedgerScript {
         world.pass(DAY * 9 / 10);
         dieBefore(lost);
         sweepAfter(DAY / 2);
-        assertThat(openAnomalies()).isEmpty();
+        assertThat(openCases()).isEmpty();
         submit(key, payment(ann, shop, 100, 0));
         assertThat(balance(shop)).isEqualTo(60);
     }

@@ -21,7 +21,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Deductions;
@@ -33,7 +34,7 @@ import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.testkit.KnownIssue;
 
 /** A payment's money and exceptions depend on its notices and refunds, and not on their order or repetition. */
@@ -124,7 +125,7 @@ final class NoticeOrderTest {
                     OneShard ledger = after(RuleVersion.LATEST,
                             askedFirst ? requests + ";" + notices : notices + ";" + requests);
                     assertThat(ledger.balance("shop")).as(notices).isEqualTo(200);
-                    assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.CONTRADICTION);
+                    assertThat(ledger.openKinds()).containsExactly(Case.Kind.CONTRADICTION);
                 });
     }
 
@@ -181,7 +182,7 @@ final class NoticeOrderTest {
     @Test
     void norAnEqualOneOfAnotherRefund() {
         assertThat(afterClosing("refund amount=1001", "unrefund amount=1001; refund id=y amount=1001").openKinds())
-                .containsExactly(Anomaly.Kind.EXCESS);
+                .containsExactly(Case.Kind.EXCESS);
     }
 
     /** A ledger whose operator has closed every exception between two stories of one payment. */
@@ -207,7 +208,7 @@ final class NoticeOrderTest {
         for (String step : Story.steps(story)) {
             ledger.closeAll();
             Story.play(ledger, payment, step);
-            assertThat(ledger.openKinds()).as(step).containsExactly(Anomaly.Kind.SECOND_CHARGE);
+            assertThat(ledger.openKinds()).as(step).containsExactly(Case.Kind.SECOND_CHARGE);
         }
         ledger.closeAll();
         Story.playAll(ledger, payment, TWO_CHARGES + ";" + story);
@@ -224,13 +225,13 @@ final class NoticeOrderTest {
         Story.playAll(ledger, payment, TWO_CHARGES + "; refund charge=d amount=300");
         ledger.version = RuleVersion.LATEST;
         Story.play(ledger, payment, step);
-        assertThat(ledger.openKinds()).hasSize(open).allMatch(Anomaly.Kind.SECOND_CHARGE::equals);
+        assertThat(ledger.openKinds()).hasSize(open).allMatch(Case.Kind.SECOND_CHARGE::equals);
     }
 
     @Test
     void aClosedContradictionDoesNotHideALargerAmount() {
         assertThat(afterClosing("refund amount=10; refund amount=11", "refund amount=900").openKinds())
-                .containsExactly(Anomaly.Kind.CONTRADICTION);
+                .containsExactly(Case.Kind.CONTRADICTION);
     }
 
     @ParameterizedTest
@@ -243,7 +244,7 @@ final class NoticeOrderTest {
         ledger.sweepAfter(20 * LedgerScript.DAY);
         assertThat(ledger.open()).isEmpty();
         ledger.sweepAfter(2 * LedgerScript.DAY);
-        assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.PENDING_TOO_LONG);
+        assertThat(ledger.openKinds()).containsExactly(Case.Kind.PENDING_TOO_LONG);
         Story.play(ledger, payment, "succeed charge=c captured=1000");
         assertThat(ledger.open()).isEmpty();
     }
@@ -283,7 +284,7 @@ final class NoticeOrderTest {
             assertThat(ledger.open()).isEmpty();
         }
         ledger.sweepAfter(2 * LedgerScript.DAY);
-        assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.PENDING_TOO_LONG);
+        assertThat(ledger.openKinds()).containsExactly(Case.Kind.PENDING_TOO_LONG);
         Story.play(ledger, payment, "succeed charge=c captured=1000");
         assertThat(ledger.open()).isEmpty();
     }
@@ -307,7 +308,7 @@ final class NoticeOrderTest {
     void aDebitThatIsDatedYearsAheadIsListedAllTheSame() {
         OneShard ledger = after(RuleVersion.LATEST, "process charge=c created=" + Long.MAX_VALUE);
         ledger.sweepAfter(22 * LedgerScript.DAY);
-        assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.PENDING_TOO_LONG);
+        assertThat(ledger.openKinds()).containsExactly(Case.Kind.PENDING_TOO_LONG);
     }
 
     @Test
@@ -319,7 +320,7 @@ final class NoticeOrderTest {
         ledger.version = RuleVersion.LATEST;
         Story.play(ledger, payment, "process charge=c");
         ledger.sweepAfter(22 * LedgerScript.DAY);
-        assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.PENDING_TOO_LONG);
+        assertThat(ledger.openKinds()).containsExactly(Case.Kind.PENDING_TOO_LONG);
     }
 
     @Test
@@ -327,7 +328,7 @@ final class NoticeOrderTest {
         OneShard ledger = after(RuleVersion.V0_4, "process charge=b; fail charge=b; process charge=c");
         ledger.version = RuleVersion.LATEST;
         ledger.sweepAfter(22 * LedgerScript.DAY);
-        assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.PENDING_TOO_LONG);
+        assertThat(ledger.openKinds()).containsExactly(Case.Kind.PENDING_TOO_LONG);
     }
 
     private static OneShard after(RuleVersion version, String story) {
@@ -382,7 +383,8 @@ final class NoticeOrderTest {
     private static @Nullable End play(List<String> steps, int mostEarly) {
         OneShard ledger = new OneShard();
         List<String> early = steps.stream().takeWhile(step -> !step.startsWith("ask")).limit(mostEarly).toList();
-        early.forEach(step -> ledger.await(ledger.gateway.notifyByKey("order", Story.notice(step), Errands.ALWAYS)));
+        early.forEach(step -> ledger
+                .await(ledger.gateway.notifyByKey("order", Story.notice(step), PrerequisiteFetcher.ALWAYS)));
         Recorded payment = ledger.pay("order", Story.AMOUNT);
         for (String step : steps.subList(early.size(), steps.size())) {
             long before = ledger.balance("ann");
@@ -392,7 +394,7 @@ final class NoticeOrderTest {
         PaymentView view = ledger.view(payment);
         PaymentTerms.Shares shares = PaymentTerms.of(payment).shares(view.totals());
         End end = new End(view, ledger.balance("shop"), ledger.balance("disputes:USD"),
-                ledger.open().stream().map(listed -> listed.anomaly().detail()).sorted().toList());
+                ledger.open().stream().map(listed -> listed.raised().detail()).sorted().toList());
         assertThat(List.of(end.merchant, end.disputes)).containsExactly(shares.merchant(), shares.disputes());
         assertThat(view.totals().deductions()).as("the sums of what %s lists", steps).isEqualTo(Deductions.of(
                 sum(view, Fact.Type.REFUND_SUCCEEDED),

@@ -7,11 +7,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
+import org.payledger.ledger.gateway.calls.Page;
+import org.payledger.ledger.gateway.notices.Delivery;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Tracked;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** A fact's work does not grow with the facts before it, also where release 0.3.0 stored those. */
 final class NoticeWorkTest {
@@ -60,7 +63,7 @@ final class NoticeWorkTest {
         assertThat(ledger.notify(payment, refund(20_001))).isEqualTo(Delivery.CONTRADICTED);
         Story.play(ledger, payment, "unrefund id=r0 amount=1");
         assertThat(ledger.balance("shop")).isEqualTo(10_001);
-        assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.UNMATCHED, Anomaly.Kind.UNFOLLOWED);
+        assertThat(ledger.openKinds()).containsExactly(Case.Kind.UNMATCHED, Case.Kind.UNFOLLOWED);
     }
 
     @Test
@@ -85,7 +88,7 @@ final class NoticeWorkTest {
         park(2);
         assertThat(ledger.open()).isEmpty();
         ledger.sweepAfter(LedgerScript.DAY * 3 / 4);
-        assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.UNMATCHED, Anomaly.Kind.UNMATCHED);
+        assertThat(ledger.openKinds()).containsExactly(Case.Kind.UNMATCHED, Case.Kind.UNMATCHED);
         ledger.pay("order", 100);
         assertThat(ledger.balance("shop")).isEqualTo(99);
     }
@@ -93,13 +96,13 @@ final class NoticeWorkTest {
     @Test
     void aPageOfLongExceptionsEndsEarlyAndLosesNone() {
         IntStream.range(0, 1000).forEach(
-                i -> ledger.await(ledger.gateway.flag(Anomaly.Kind.UNFOLLOWED, "evt_" + i, "€".repeat(10_000))));
-        Page<Anomaly.Listed> page = ledger.await(ledger.gateway.anomalies(true, null, 1000));
-        assertThat(page.data().stream().mapToInt(listed -> listed.anomaly().detail().length()).sum())
+                i -> ledger.await(ledger.gateway.flag(Case.Kind.UNFOLLOWED, "evt_" + i, "€".repeat(10_000))));
+        Page<Case.Listed> page = ledger.await(ledger.gateway.cases(true, null, 1000));
+        assertThat(page.data().stream().mapToInt(listed -> listed.raised().detail().length()).sum())
                 .isLessThan(1 << 20);
         int listed = page.data().size();
         while (page.nextCursor() != null) {
-            page = ledger.await(ledger.gateway.anomalies(true, page.nextCursor(), 1000));
+            page = ledger.await(ledger.gateway.cases(true, page.nextCursor(), 1000));
             listed += page.data().size();
         }
         assertThat(listed).isEqualTo(1000);
@@ -126,7 +129,7 @@ final class NoticeWorkTest {
     }
 
     private Delivery park(int number) {
-        return ledger.await(ledger.gateway.notifyByKey("order", refund(number), Errands.ALWAYS));
+        return ledger.await(ledger.gateway.notifyByKey("order", refund(number), PrerequisiteFetcher.ALWAYS));
     }
 
     private static Notice refund(int number) {

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Refusal;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** A hold from before version 5 is past its expiry time, since the ledger was stopped for the upgrade. */
 final class OldHoldsInDoubtTest extends LedgerScript {

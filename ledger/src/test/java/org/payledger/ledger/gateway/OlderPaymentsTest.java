@@ -9,12 +9,13 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** What happens when a new fact meets a payment that release 0.3.0 wrote. */
 final class OlderPaymentsTest {
@@ -75,13 +76,13 @@ final class OlderPaymentsTest {
     void itsParkedFactsAreAppliedOrListedOnce() {
         OneShard ledger = older();
         for (String key : List.of("paid", "never")) {
-            ledger.await(ledger.gateway.notifyByKey(key, Story.notice("open amount=300"), Errands.ALWAYS));
+            ledger.await(ledger.gateway.notifyByKey(key, Story.notice("open amount=300"), PrerequisiteFetcher.ALWAYS));
         }
         ledger.version = RuleVersion.LATEST;
         ledger.pay("paid", Story.AMOUNT);
         assertThat(ledger.balance("disputes:USD")).isEqualTo(300);
         ledger.sweepAfter(2 * LedgerScript.DAY);
-        assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.UNMATCHED);
+        assertThat(ledger.openKinds()).containsExactly(Case.Kind.UNMATCHED);
         assertThat(ledger.await(ledger.gateway.status(0)).parkedKeys()).isZero();
     }
 
@@ -93,7 +94,7 @@ final class OlderPaymentsTest {
         ledger.version = RuleVersion.LATEST;
         Recorded payment = ledger.pay("order", Story.AMOUNT);
         assertThat(ledger.view(payment).facts().parts()).extracting(Fact::id).containsExactly("b");
-        assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.CONTRADICTION);
+        assertThat(ledger.openKinds()).containsExactly(Case.Kind.CONTRADICTION);
     }
 
     private static List<Object> rest(OneShard ledger, Recorded payment) {

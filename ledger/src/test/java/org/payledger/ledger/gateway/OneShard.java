@@ -3,10 +3,13 @@ package org.payledger.ledger.gateway;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Encoder;
+import org.payledger.codec.Encoder;
+import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
+import org.payledger.ledger.gateway.janitor.Janitor;
+import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
@@ -17,9 +20,9 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
-import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
-import org.payledger.ledger.shard.Stopwatch;
+import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.ledger.shard.state.Stopwatch;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
@@ -62,7 +65,7 @@ final class OneShard extends LonePort {
     }
 
     Delivery notify(Recorded payment, Notice notice) {
-        return await(gateway.notify(payment.id(), notice, Errands.ALWAYS));
+        return await(gateway.notify(payment.id(), notice, PrerequisiteFetcher.ALWAYS));
     }
 
     PaymentView view(Recorded payment) {
@@ -73,16 +76,16 @@ final class OneShard extends LonePort {
         return await(gateway.account(account)).map(view -> view.balance().longValueExact()).orElse(0L);
     }
 
-    List<Anomaly.Listed> open() {
-        return await(gateway.anomalies(true, null, 1000)).data();
+    List<Case.Listed> open() {
+        return await(gateway.cases(true, null, 1000)).data();
     }
 
-    List<Anomaly.Kind> openKinds() {
-        return open().stream().map(listed -> listed.anomaly().kind()).toList();
+    List<Case.Kind> openKinds() {
+        return open().stream().map(listed -> listed.raised().kind()).toList();
     }
 
     void closeAll() {
-        open().forEach(listed -> await(gateway.closeAnomaly(listed.id(), "seen")));
+        open().forEach(listed -> await(gateway.closeCase(listed.id(), "seen")));
     }
 
     /** Lets time pass, then runs the janitor often enough to go round. */

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.payledger.ledger.gateway.accounts.AccountView;
+import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
@@ -17,8 +19,8 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Query;
 
 /** Interleavings that give a wrong answer without one particular rule, and that random schedules rarely reach. */
@@ -75,7 +77,7 @@ final class RacesTest extends LedgerScript {
     @Test
     void aLateOpeningDoesNotPostToAFrozenPart() {
         CompletableFuture<Runnable> opening = port.hold(2,
-                message -> message instanceof Command.Execute execute && !execute.aids().isEmpty());
+                message -> message instanceof Command.Execute execute && !execute.evidence().isEmpty());
         CompletableFuture<Outcome<Recorded>> late = slow.submit("late", payment(two, shop, 100, 0));
         Runnable release = world.await(opening);
         applied(payment(two, shop, 10, 0));
@@ -93,7 +95,7 @@ final class RacesTest extends LedgerScript {
         int target = fundingHome == 2 ? 3 : 2;
         assertThat(fundingHome).isNotEqualTo(1);
         CompletableFuture<Runnable> opening = port.hold(1,
-                message -> message instanceof Command.Create create && !create.aids().isEmpty());
+                message -> message instanceof Command.Create create && !create.evidence().isEmpty());
         var created = slow.createAccount(new AccountDefinition(fresh, AccountKind.CUSTOMER, "EUR", 70, 0));
         Runnable release = world.await(opening);
         world.await(gateway.moveSlots(slot, slot + 1, target));
@@ -106,7 +108,7 @@ final class RacesTest extends LedgerScript {
     void countersFromBeforeAPartWasTheHomeMakeNoRights() {
         applied(payment(two, shop, 100, 0));
         CompletableFuture<Runnable> yielded = port.hold(0, message -> message instanceof Command.Execute execute
-                && execute.aids().stream().anyMatch(Aid.Yield.class::isInstance));
+                && execute.evidence().stream().anyMatch(Evidence.Yield.class::isInstance));
         CompletableFuture<Outcome<Recorded>> late = slow.submit("late", transfer(shop, "funding:USD", 100));
         Runnable release = world.await(yielded);
 
@@ -159,7 +161,7 @@ final class RacesTest extends LedgerScript {
         applied(transfer(shop, "funding:USD", 100));
         applied(payment(three, shop, 100, 0));
         CompletableFuture<Runnable> grant = port.hold(2,
-                message -> message instanceof Command.Execute execute && !execute.aids().isEmpty());
+                message -> message instanceof Command.Execute execute && !execute.evidence().isEmpty());
         slow.submit("lost", new Order.Refund(first.id(), "", 100, Metadata.NONE));
         world.await(grant);
 

@@ -8,7 +8,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Facts;
@@ -16,7 +16,7 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** The merchant starts refunds without the processor's id. */
 final class RefundNoticesTest extends LedgerScript {
@@ -63,7 +63,7 @@ final class RefundNoticesTest extends LedgerScript {
     void aFullRefundsNoticeIsNoExcessAndTakesItsPlace() {
         refund(100);
         notify(paid, REFUND_SUCCEEDED, "theirs", 100);
-        assertThat(openAnomalies()).isEmpty();
+        assertThat(openCases()).isEmpty();
         assertThat(world.await(gateway.find(paid.id())).orElseThrow().facts().parts())
                 .containsExactly(new Fact(REFUND_SUCCEEDED, "theirs", 100));
         assertThat(world.await(WholeTimeline.of(gateway, paid.id()))).hasSize(3);
@@ -107,11 +107,11 @@ final class RefundNoticesTest extends LedgerScript {
     void aCallersRefundIsNoEvidenceThatThePaymentSucceeded() {
         refund(1);
         sweepAfter(DAY);
-        assertThat(openAnomalies()).containsExactly(Anomaly.Kind.PENDING_TOO_LONG);
+        assertThat(openCases()).containsExactly(Case.Kind.PENDING_TOO_LONG);
         world.await(gateway.notify(paid.id(), Fact.FAILED));
         assertThat(world.await(gateway.find(paid.id())).orElseThrow().facts().status()).isEqualTo(Facts.Status.FAILED);
         assertThat(balance(ann)).isEqualTo(100);
-        assertThat(openAnomalies()).isEmpty();
+        assertThat(openCases()).isEmpty();
     }
 
     private String refund(long amount) {

@@ -10,7 +10,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
+import org.payledger.ledger.gateway.notices.Delivery;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
@@ -42,7 +44,7 @@ final class ReusedKeysTest extends LedgerScript {
         sweepAfter(0);
 
         assertThat(balance(shop)).isEqualTo(100);
-        assertThat(openAnomalies()).containsOnlyOnce(Anomaly.Kind.UNMATCHED);
+        assertThat(openCases()).containsOnlyOnce(Case.Kind.UNMATCHED);
     }
 
     @ParameterizedTest
@@ -53,7 +55,8 @@ final class ReusedKeysTest extends LedgerScript {
         sweepAfter(days * DAY);
         Recorded second = pay();
         assertIsOnlyListed(notice);
-        assertThat(world.await(gateway.notify(second.id(), notice, Errands.ALWAYS))).isEqualTo(Delivery.APPLIED);
+        assertThat(world.await(gateway.notify(second.id(), notice, PrerequisiteFetcher.ALWAYS)))
+                .isEqualTo(Delivery.APPLIED);
         assertThat(balance(shop)).isLessThan(200);
     }
 
@@ -75,7 +78,8 @@ final class ReusedKeysTest extends LedgerScript {
         assertIsOnlyListed(notice);
         assertThat(world.await(gateway.find(second.id())).orElseThrow().view()).isEqualTo(PaymentView.NONE);
         assertThat(world.await(gateway.hasEndedUse(key))).isTrue();
-        assertThat(world.await(gateway.notify(second.id(), notice, Errands.ALWAYS))).isEqualTo(Delivery.APPLIED);
+        assertThat(world.await(gateway.notify(second.id(), notice, PrerequisiteFetcher.ALWAYS)))
+                .isEqualTo(Delivery.APPLIED);
     }
 
     /** The key's shard has forgotten it, as it would before version 6, though the payment's has not run for so long. */
@@ -112,7 +116,7 @@ final class ReusedKeysTest extends LedgerScript {
         }
         pay();
         assertThat(send(Notice.of(new Fact(Fact.Type.DISPUTE_OPENED, "d", 101)))).isEqualTo(Delivery.APPLIED);
-        assertThat(openAnomalies()).doesNotContain(Anomaly.Kind.UNMATCHED);
+        assertThat(openCases()).doesNotContain(Case.Kind.UNMATCHED);
     }
 
     @Test
@@ -228,7 +232,7 @@ final class ReusedKeysTest extends LedgerScript {
     private void assertIsOnlyListed(Notice notice) {
         assertThat(send(notice)).isEqualTo(Delivery.UNKNOWN_PAYMENT);
         assertThat(balance(shop)).isEqualTo(200);
-        assertThat(openAnomalies()).containsOnlyOnce(Anomaly.Kind.UNMATCHED);
+        assertThat(openCases()).containsOnlyOnce(Case.Kind.UNMATCHED);
     }
 
     private void moveTheKeysSlot() {
@@ -240,7 +244,7 @@ final class ReusedKeysTest extends LedgerScript {
     }
 
     private Delivery send(Notice notice) {
-        return world.await(gateway.notifyByKey(key, notice, Errands.ALWAYS));
+        return world.await(gateway.notifyByKey(key, notice, PrerequisiteFetcher.ALWAYS));
     }
 
     private static Notice captured(long amount, long created) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.calls.Page;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.TransactionId;
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.payledger.ledger.codec.Encoder;
+import org.payledger.codec.Encoder;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
@@ -30,9 +30,9 @@ final class FlatMessagesTest {
         assertWrote(new Command.ClaimKey(KEY, new Digest(3, -4), 70, PAYMENT));
         CommandWriter.claim(out, 9000, -1, 2, 3, -4, 70, order, 0, 0);
         assertWrote(new Command.ClaimKey(KEY, new Digest(3, -4), 70, null));
-        List<Aid> aids = List.of(new Aid.Unknown("ann"));
-        CommandWriter.execute(out, 9000, -1, 2, 1L << 50, order, 0, order.length, aids);
-        assertWrote(new Command.Execute(KEY, 1L << 50, PAYMENT, List.of(), aids));
+        List<Evidence> evidence = List.of(new Evidence.Unknown("ann"));
+        CommandWriter.execute(out, 9000, -1, 2, 1L << 50, order, 0, order.length, evidence);
+        assertWrote(new Command.Execute(KEY, 1L << 50, PAYMENT, List.of(), evidence));
     }
 
     @Test

@@ -7,9 +7,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.payledger.ledger.codec.Encoder;
-import org.payledger.ledger.codec.Exact;
-import org.payledger.ledger.codec.MalformedException;
+import org.payledger.codec.Encoder;
+import org.payledger.codec.Exact;
+import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Digest;
@@ -27,7 +27,7 @@ final class FrameCheckTest {
                 new Command.BeginMove(-1, 5, 1), new Command.BeginMove(5, 5, 1), new Command.BeginMove(0, 5, -1),
                 new Command.Pack(new Move(0, 5, 0, 1, 1), new byte[1]), new Command.FlagOverdue(List.of(9L), 0),
                 new Command.Gather("ann", huge, Exact.ZERO, null),
-                new Command.Repay("ann", List.of(new Aid.Yield("ann", 1, huge))),
+                new Command.Repay("ann", List.of(new Evidence.Yield("ann", 1, huge))),
                 new Command.Create(new AccountDefinition("funding:USD", AccountKind.CUSTOMER, "USD", 5, 0), List.of()),
                 new Command.Own(new Move(0, 5, 0, 1, 1)));
     }

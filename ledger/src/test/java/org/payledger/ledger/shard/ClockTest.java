@@ -4,11 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.payledger.ledger.codec.Decoder;
-import org.payledger.ledger.codec.Encoder;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.Encoder;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.shard.state.Stopwatch;
 import org.payledger.ledger.store.MemoryStore;
 
 final class ClockTest {

@@ -7,6 +7,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.shard.state.Ageing;
+import org.payledger.ledger.shard.state.GuardedStore;
+import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.Stopwatch;
 import org.payledger.ledger.store.MemoryStore;
 
 /** A backup has no rows of a shard that had yet to get its slots. After the restore, keys move to it. */

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.payledger.ledger.codec.Decoder;
-import org.payledger.ledger.codec.Encoder;
-import org.payledger.ledger.codec.Exact;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.Encoder;
+import org.payledger.codec.Exact;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
@@ -17,6 +17,7 @@ import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Need;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Sums;
+import org.payledger.ledger.shard.state.Stopwatch;
 import org.payledger.ledger.store.MemoryStore;
 
 /**
@@ -28,7 +29,7 @@ final class LostWritesTest {
         return Stream.of(
                 new Command.Ask(1, new Need("lost", 5, Exact.valueOf(1), true, Counters.ZERO, null, null), List.of()),
                 new Command.Repay("lost", List.of()),
-                new Command.Freeze("lost", new Reply.Part(1, Sums.ZERO, Counters.ZERO, 1, 1)),
+                new Command.SettleSubAccount("lost", new Reply.Part(1, Sums.ZERO, Counters.ZERO, 1, 1)),
                 new Command.Rest("lost", 1), new Command.FlagOverdue(List.of(7L), 9));
     }
 

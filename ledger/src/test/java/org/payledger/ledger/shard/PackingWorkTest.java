@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.payledger.ledger.codec.Decoder;
-import org.payledger.ledger.codec.Encoder;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.Encoder;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Notice;
@@ -16,6 +16,7 @@ import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.ParkedPage;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.state.Stopwatch;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.ledger.store.Store;
 

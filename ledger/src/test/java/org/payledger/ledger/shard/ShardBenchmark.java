@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.payledger.ledger.codec.Decoder;
-import org.payledger.ledger.codec.Encoder;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.Encoder;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Checks;
@@ -26,6 +26,7 @@ import org.payledger.ledger.protocol.FrameCheck;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.state.Stopwatch;
 import org.payledger.ledger.store.Store;
 
 /**
@@ -33,17 +34,17 @@ import org.payledger.ledger.store.Store;
  * arguments are the number of customers, and the frames of each kind in each of five rounds.
  */
 public final class ShardBenchmark {
-    static final int CALLS = 1000;
+    public static final int CALLS = 1000;
     private static final int MERCHANTS = 40_000;
     /** The one slot of another shard, whose keys come here for their second step. */
     private static final int FOREIGN = SlotMap.SLOTS - 1;
     private static final ThreadMXBean THREAD = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-    enum Kind {
+    public enum Kind {
         CREATE, ONE_STEP, CLAIM, EXECUTE, NOTICE, BALANCE
     }
 
-    final long[] allocated = new long[Kind.values().length];
+    public final long[] allocated = new long[Kind.values().length];
     private final long[] nanos = new long[Kind.values().length];
     private final SplittableRandom random = new SplittableRandom(1);
     private final Encoder out = new Encoder(1 << 16);
@@ -51,7 +52,7 @@ public final class ShardBenchmark {
     private final int customers;
     private long nowMicros = 1_800_000_000_000_000L;
 
-    ShardBenchmark(Store store, int customers) {
+    public ShardBenchmark(Store store, int customers) {
         this.customers = customers;
         shard = new Shard(0, LedgerRules.defaults(1), SlotMap.even(1).assign(FOREIGN, SlotMap.SLOTS, 1), store);
         for (int first = -MERCHANTS; first < customers; first += CALLS) {
@@ -79,7 +80,7 @@ public final class ShardBenchmark {
     }
 
     /** Sends this many frames of each kind. */
-    void run(int frames) {
+    public void run(int frames) {
         Arrays.fill(nanos, 0);
         Arrays.fill(allocated, 0);
         for (int frame = 0; frame < frames; frame++) {

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Decoder;
-import org.payledger.ledger.codec.Encoder;
-import org.payledger.ledger.codec.Exact;
-import org.payledger.ledger.codec.MalformedException;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.Encoder;
+import org.payledger.codec.Exact;
+import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Cause;
@@ -32,6 +32,7 @@ import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Outline;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.state.Stopwatch;
 import org.payledger.ledger.store.MemoryStore;
 
 /** What a shard reads and writes in place must be what the records say, whatever it remembers. */

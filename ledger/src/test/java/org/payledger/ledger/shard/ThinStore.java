@@ -9,7 +9,7 @@ import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
 /** Next to no store, for measuring a shard alone. It keeps accounts and the latest records, and allocates nothing. */
-final class ThinStore implements Store {
+public final class ThinStore implements Store {
     /** A cell holds a key's length, a value's length, and then both. */
     private static final int CELL_BYTES = 128;
     private static final int RECORDS = 1 << 12;
@@ -19,7 +19,7 @@ final class ThinStore implements Store {
     private long lastPosition;
     long touched;
 
-    ThinStore(int mostAccounts) {
+    public ThinStore(int mostAccounts) {
         accounts = new byte[Integer.highestOneBit(3 * mostAccounts) * CELL_BYTES];
     }
 

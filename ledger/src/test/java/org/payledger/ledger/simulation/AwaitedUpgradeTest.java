@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Register;
@@ -17,7 +17,7 @@ import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Mended;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** Release 0.5.0 listed a mending that could not end at cluster version 4. */
 final class AwaitedUpgradeTest extends ForcedLedger {
@@ -39,7 +39,7 @@ final class AwaitedUpgradeTest extends ForcedLedger {
         } else {
             loser.deposeAfter(surviving, SECOND, _ -> true);
         }
-        world.await(gateway.flag(Anomaly.Kind.STRANDED_SLOTS, "the keys of shard 0",
+        world.await(gateway.flag(Case.Kind.STRANDED_SLOTS, "the keys of shard 0",
                 "after a forced quorum, cluster version 4 cannot tie a key to its payment again;"
                         + " replace the lost nodes and run `payledger cluster finalize`"));
         assertThat(listed()).contains("STRANDED_SLOTS");
@@ -53,6 +53,6 @@ final class AwaitedUpgradeTest extends ForcedLedger {
     }
 
     private String listed() {
-        return world.await(gateway.anomalies(true, null, 10)).toString();
+        return world.await(gateway.cases(true, null, 10)).toString();
     }
 }

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.gateway.calls.Unavailable;
 
 /** Callers that resend a request, through any node, until it has an answer. */
 final class Clients {

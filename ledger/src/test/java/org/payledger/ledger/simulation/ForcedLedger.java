@@ -9,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.Janitor;
-import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Hashes;
@@ -27,7 +27,7 @@ import org.payledger.ledger.protocol.Consignment;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** A ledger of three shards, one of which is forced. Ann's home survives, and the shop's is forced. */
 abstract class ForcedLedger {

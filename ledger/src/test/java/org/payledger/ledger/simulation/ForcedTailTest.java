@@ -10,8 +10,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.ledger.gateway.Inquest;
-import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.gateway.recovery.Inquest;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
@@ -19,7 +19,7 @@ import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** A copy's log ends with entries that it does not know to be committed, and it is ordered to force the quorum. */
 final class ForcedTailTest extends ForcedLedger {

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.payledger.ledger.gateway.Janitor;
+import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
@@ -19,7 +19,7 @@ import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** Refunds, voids, reversals and all transactions from before 0.4.0 do not tell their key's tag, and a mending must not guess it. */
 final class GuessedTagTest extends ForcedLedger {
@@ -55,7 +55,7 @@ final class GuessedTagTest extends ForcedLedger {
         TransactionId made = inTwoSteps(order);
         world.follow(RuleVersion.V0_4);
         forceAllLater();
-        assertThat(world.await(gateway.anomalies(true, null, 10)).toString()).doesNotContain("STRANDED_SLOTS");
+        assertThat(world.await(gateway.cases(true, null, 10)).toString()).doesNotContain("STRANDED_SLOTS");
         assertThat(world.await(Janitor.hasMended(gateway, LOSER))).isTrue();
         assertThat(applied(tagged, order)).isEqualTo(made);
     }
@@ -111,7 +111,7 @@ final class GuessedTagTest extends ForcedLedger {
         assertThat(next).isNotEqualTo(made);
         forceAllLater();
         assertThat(applied(taggedWith(cy), ofCy)).isEqualTo(next);
-        assertThat(world.await(gateway.anomalies(true, null, 10)).toString()).doesNotContain("CONTRADICTION");
+        assertThat(world.await(gateway.cases(true, null, 10)).toString()).doesNotContain("CONTRADICTION");
     }
 
     /** No move brought the first, and no search guesses for the second. */

@@ -10,7 +10,7 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Refusal;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** The runbook's step for a request that a forced quorum lost, and that is sent again after its key's day. */
 final class LateResendTest extends ForcedLedger {

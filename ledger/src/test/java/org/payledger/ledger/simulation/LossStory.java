@@ -13,12 +13,12 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.payledger.ledger.gateway.AccountView;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.Janitor;
+import org.payledger.ledger.gateway.accounts.AccountView;
+import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
@@ -30,7 +30,7 @@ import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** One seed's ledger, whose shards lose the ends of their logs, and the checks of what the mendings leave. */
 abstract class LossStory {
@@ -158,7 +158,7 @@ abstract class LossStory {
 
     boolean isListed(String text) {
         return IntStream.range(0, shards).anyMatch(shard -> world
-                .ask(shard, new Query.Anomalies(true, Anomaly.Rank.BEFORE_ALL, 1000)).toString().contains(text));
+                .ask(shard, new Query.Cases(true, Case.Rank.BEFORE_ALL, 1000)).toString().contains(text));
     }
 
     long ownersOf(int slot) {

@@ -13,12 +13,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Encoder;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Encoder;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.Invalid;
-import org.payledger.ledger.gateway.Janitor;
-import org.payledger.ledger.gateway.Page;
+import org.payledger.ledger.gateway.calls.Invalid;
+import org.payledger.ledger.gateway.calls.Page;
+import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.LedgerRules;
@@ -26,7 +26,7 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.shard.LostClaims;
+import org.payledger.ledger.shard.recovery.LostClaims;
 
 /** A reader has the first page of a listing when the ledger loses its latest transactions. */
 final class LostCursorsTest {

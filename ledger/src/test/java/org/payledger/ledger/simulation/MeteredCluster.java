@@ -9,14 +9,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.payledger.ledger.codec.Decoder;
+import org.payledger.codec.Decoder;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.ShardPort;
+import org.payledger.ledger.gateway.calls.ShardPort;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.shard.Shard;
-import org.payledger.ledger.shard.Stopwatch;
+import org.payledger.ledger.shard.state.Stopwatch;
 import org.payledger.ledger.store.MemoryStore;
 
 /**

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.Janitor;
+import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fingerprints;
@@ -25,11 +25,11 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
-import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Consignment;
 import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Forcing;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Mended;
@@ -37,7 +37,7 @@ import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** Rare orders of events around a judged order, which the random stories need many seeds for, or are too small for. */
 final class MilestonesTest extends ForcedLedger {
@@ -198,7 +198,7 @@ final class MilestonesTest extends ForcedLedger {
         loser.goBackTo(surviving);
         world.send(LOSER, new Command.Execute(KeyHash.of(Hashes.sha256(), key), loser.date(),
                 new Order.Transfer(bob.id(), shop, 1, USD, Metadata.NONE), List.of(),
-                List.of(new Aid.Opening(bob.id(), LOSER, bob.kind(), USD, 1, 1))));
+                List.of(new Evidence.Opening(bob.id(), LOSER, bob.kind(), USD, 1, 1))));
         assertThat(world.send(LOSER, ask)).isEqualTo(Reply.LATER);
         assertThat(world.send(LOSER, new Command.Join(bob.id(), THIRD))).isEqualTo(Reply.LATER);
         assertThat(world.send(LOSER, new Command.Invite(bob.id(), THIRD))).isEqualTo(Reply.ABSENT);
@@ -348,7 +348,7 @@ final class MilestonesTest extends ForcedLedger {
         third.returnUnforced(returning);
         mend();
         assertUnavailable(gateway.submit(key, deposit));
-        assertThat(world.await(gateway.anomalies(true, null, 10)).toString()).contains("lost the handover");
+        assertThat(world.await(gateway.cases(true, null, 10)).toString()).contains("lost the handover");
     }
 
     /** The first survivor puts up no fence, but the key's shard searches it and finds nothing. */

@@ -1,8 +1,8 @@
 package org.payledger.ledger.simulation;
 
 import java.util.concurrent.CompletableFuture;
-import org.payledger.ledger.codec.Decoder;
-import org.payledger.ledger.codec.Encoder;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.Encoder;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Move;

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.ledger.gateway.Janitor;
+import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Hashes;
@@ -19,7 +19,7 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /**
  * An older release forces a survivor that lacks a deposit, and the deposit is sent again. Then that one is lost too, and it forces
@@ -163,7 +163,7 @@ final class OldRivalSurvivorTest extends ForcedLedger {
     @Test
     void whatWasMadeAgainOnAnotherShardIsListed() {
         payAgainOnAnotherShard();
-        assertThat(world.await(gateway.anomalies(true, null, 10)).toString())
+        assertThat(world.await(gateway.cases(true, null, 10)).toString())
                 .containsOnlyOnce("its key had paid again");
     }
 
@@ -180,7 +180,7 @@ final class OldRivalSurvivorTest extends ForcedLedger {
         forceTheRival.run();
         upgrade();
         mend();
-        assertThat(world.await(gateway.anomalies(true, null, 10)).toString())
+        assertThat(world.await(gateway.cases(true, null, 10)).toString())
                 .containsOnlyOnce("its key had been refused");
     }
 
@@ -245,6 +245,6 @@ final class OldRivalSurvivorTest extends ForcedLedger {
     private void assertPaidOnce(TransactionId paid) {
         assertThat(applied(foreignKey, deposit)).isEqualTo(paid);
         assertThat(balance(shop)).isEqualTo(5);
-        assertThat(world.await(gateway.anomalies(true, null, 10)).toString()).doesNotContain("paid again");
+        assertThat(world.await(gateway.cases(true, null, 10)).toString()).doesNotContain("paid again");
     }
 }

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.TransactionId;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /**
  * A deposed leader claims a key and pays a deposit in one entry. The others never hear of that, and bind the key to a payment,

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.Inquest;
+import org.payledger.ledger.gateway.recovery.Inquest;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.testkit.KnownIssue;
 
 /**
@@ -89,13 +89,13 @@ final class PartedOrdersTest extends ForcedLedger {
         loser.goBackTo(surviving);
 
         forceOnlyTheFirst(told);
-        assertThat(world.await(gateway.anomalies(true, null, 10)).data()).as("the exceptions").isEmpty();
+        assertThat(world.await(gateway.cases(true, null, 10)).data()).as("the exceptions").isEmpty();
         applied(key, deposit);
     }
 
     private void assertStranded() {
         assertUnavailable(gateway.account(shop));
-        assertThat(world.await(gateway.anomalies(true, null, 10)).toString()).contains("STRANDED_SLOTS",
+        assertThat(world.await(gateway.cases(true, null, 10)).toString()).contains("STRANDED_SLOTS",
                 "said to be gone; restore a backup");
     }
 

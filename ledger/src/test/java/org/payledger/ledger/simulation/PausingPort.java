@@ -3,7 +3,7 @@ package org.payledger.ledger.simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.payledger.ledger.gateway.ShardPort;
+import org.payledger.ledger.gateway.calls.ShardPort;
 
 /** The port of a node that may stand still for any time, and then goes on with whatever it had in hand. */
 final class PausingPort implements ShardPort {

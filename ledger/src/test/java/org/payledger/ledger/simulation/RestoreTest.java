@@ -12,10 +12,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.ledger.gateway.Delivery;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.gateway.WholeTimeline;
+import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
@@ -30,7 +30,7 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** Every shard goes back to a backup, and callers send again what they had sent since, with the ids they were given. */
 final class RestoreTest {
@@ -241,7 +241,7 @@ final class RestoreTest {
     }
 
     private void assertListed(List<TransactionId> payments) {
-        assertThat(world.await(gateway.anomalies(true, null, 100)).data()).map(listed -> listed.anomaly().subject())
+        assertThat(world.await(gateway.cases(true, null, 100)).data()).map(listed -> listed.raised().subject())
                 .containsExactlyInAnyOrderElementsOf(
                         payments.stream().map(id -> new Ids(world.rules).format(Ids.PAYMENT, id)).toList());
     }

@@ -7,7 +7,7 @@ import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** An account leaves its first shard and returns to it, all in the time that a forced quorum loses. */
 final class ReturningHomeTest extends ForcedLedger {

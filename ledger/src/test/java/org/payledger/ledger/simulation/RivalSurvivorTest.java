@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** A survivor is forced and serves. Then it is lost too, and a copy turns up that has what it lacked. */
 final class RivalSurvivorTest extends ForcedLedger {
@@ -37,7 +37,7 @@ final class RivalSurvivorTest extends ForcedLedger {
         assertDeclined(rival, REASON);
         keys.forEach(each -> applied(each, deposit));
         assertThat(balance(shop)).isEqualTo(40);
-        assertThat(world.await(gateway.anomalies(true, null, 100)).data()).isEmpty();
+        assertThat(world.await(gateway.cases(true, null, 100)).data()).isEmpty();
     }
 
     @Test

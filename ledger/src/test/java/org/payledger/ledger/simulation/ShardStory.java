@@ -5,15 +5,15 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Decoder;
+import org.payledger.codec.Decoder;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
-import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
-import org.payledger.ledger.shard.Stopwatch;
+import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.ledger.shard.state.Stopwatch;
 import org.payledger.ledger.store.MemoryStore;
 
 /**

@@ -8,8 +8,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.ledger.gateway.Delivery;
-import org.payledger.ledger.gateway.Janitor;
+import org.payledger.ledger.gateway.janitor.Janitor;
+import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
@@ -24,8 +24,8 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.shard.Header;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.Table;
 
 /** A key lasts until every shard has run for 32 days since. Its claim is on shard 0, and its result on shard 1. */

@@ -12,8 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.Inquest;
-import org.payledger.ledger.gateway.ShardPort;
+import org.payledger.ledger.gateway.calls.ShardPort;
+import org.payledger.ledger.gateway.recovery.Inquest;
 import org.payledger.ledger.protocol.Candidacy;
 import org.payledger.ledger.shard.Shard;
 /** Does what the copies of some shards do with orders to force their quorums together. */

@@ -8,10 +8,10 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.payledger.ledger.codec.Decoder;
+import org.payledger.codec.Decoder;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.Janitor;
-import org.payledger.ledger.gateway.ShardPort;
+import org.payledger.ledger.gateway.calls.ShardPort;
+import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.LedgerRules;
@@ -21,7 +21,7 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.shard.Shard;
-import org.payledger.ledger.shard.Stopwatch;
+import org.payledger.ledger.shard.state.Stopwatch;
 import org.payledger.ledger.store.MemoryStore;
 
 /**

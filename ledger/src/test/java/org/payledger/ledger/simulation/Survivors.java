@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.simulation.SimulatedShard.Copy;
 
 /** The copies that may outlive their shards, and an operator who tries a later one whenever an order is declined. */

@@ -1,8 +1,8 @@
 package org.payledger.server.api;
 
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.gateway.Receipt;
-import org.payledger.ledger.gateway.Submitter;
+import org.payledger.ledger.gateway.orders.Receipt;
+import org.payledger.ledger.gateway.orders.Submitter;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;

@@ -4,7 +4,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Case;
 import org.payledger.server.http.JsonWriter;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
@@ -13,7 +13,7 @@ import org.payledger.server.http.Request;
 import org.payledger.server.http.Response;
 import org.payledger.server.http.Routes;
 
-/** The matters that need an operator. The ledger's code calls them anomalies, as Java has taken the other word. */
+/** The matters that need an operator. The ledger's code calls them cases, as Java has taken the other word. */
 final class ExceptionRoutes {
     private static final int NOTE_CHARACTERS = 1000;
 
@@ -33,7 +33,7 @@ final class ExceptionRoutes {
         };
         Paging paging = Paging.of(query);
         return switch (Objects.requireNonNullElse(query.get("partial"), "false")) {
-            case "false" -> request.gateway().anomalies(open, paging.cursor(), paging.limit())
+            case "false" -> request.gateway().cases(open, paging.cursor(), paging.limit())
                     .thenApply(page -> Paging.response(page, ExceptionRoutes::row));
             case "true" -> listReachable(request, open, paging);
             default -> throw Problem.invalid("'partial' must be true or false");
@@ -42,7 +42,7 @@ final class ExceptionRoutes {
 
     private static CompletableFuture<Response> listReachable(Request request, boolean open, Paging paging) {
         Set<Integer> missing = new TreeSet<>();
-        return request.gateway().reachableAnomalies(open, paging.cursor(), paging.limit(), missing::add)
+        return request.gateway().reachableCases(open, paging.cursor(), paging.limit(), missing::add)
                 .thenApply(page -> Response.json(200, json -> {
                     Paging.write(json.startObject(), page, ExceptionRoutes::row)
                             .name("missing_shards").startArray();
@@ -51,33 +51,33 @@ final class ExceptionRoutes {
                 }));
     }
 
-    private static void row(JsonWriter json, Anomaly.Listed listed) {
+    private static void row(JsonWriter json, Case.Listed listed) {
         fields(json, listed).endObject();
     }
 
     private static CompletableFuture<Response> close(Request request) {
         String note = Syntax.text(request.fields("note"), "note", 1, NOTE_CHARACTERS);
-        return request.gateway().closeAnomaly(request.parameter(), note)
+        return request.gateway().closeCase(request.parameter(), note)
                 .thenApply(found -> found
                         .orElseThrow(() -> new Problem(404, "exception_not_found", "there is no such exception")))
                 .thenApply(closed -> Response.json(200, json -> {
                     // The same note again is a retry, and loses nothing.
-                    fields(json, closed).field("already_closed", !note.equals(closed.anomaly().note()));
+                    fields(json, closed).field("already_closed", !note.equals(closed.raised().note()));
                     json.endObject();
                 }));
     }
 
     /** Leaves the object open. */
-    private static JsonWriter fields(JsonWriter json, Anomaly.Listed listed) {
-        Anomaly anomaly = listed.anomaly();
+    private static JsonWriter fields(JsonWriter json, Case.Listed listed) {
+        Case raised = listed.raised();
         json.startObject();
         json.field("id", listed.id());
-        json.field("kind", Documents.word(anomaly.kind()));
-        json.field("subject", anomaly.subject());
-        json.field("detail", anomaly.detail());
-        json.field("created", Times.format(anomaly.created()));
-        json.field("status", anomaly.note() == null ? "open" : "closed");
-        if (anomaly.note() != null) json.field("note", anomaly.note());
+        json.field("kind", Documents.word(raised.kind()));
+        json.field("subject", raised.subject());
+        json.field("detail", raised.detail());
+        json.field("created", Times.format(raised.created()));
+        json.field("status", raised.note() == null ? "open" : "closed");
+        if (raised.note() != null) json.field("note", raised.note());
         return json;
     }
 }

@@ -1,8 +1,8 @@
 package org.payledger.server.api;
 
 import java.util.concurrent.CompletableFuture;
-import org.payledger.ledger.gateway.Delivery;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.server.auth.WebhookVerifier;
 import org.payledger.server.http.Fields;

@@ -2,7 +2,7 @@ package org.payledger.server.api;
 
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.gateway.Page;
+import org.payledger.ledger.gateway.calls.Page;
 import org.payledger.server.http.JsonWriter;
 import org.payledger.server.http.Query;
 import org.payledger.server.http.Response;

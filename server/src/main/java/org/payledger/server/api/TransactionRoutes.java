@@ -8,7 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.Page;
+import org.payledger.ledger.gateway.calls.Page;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Outcome;

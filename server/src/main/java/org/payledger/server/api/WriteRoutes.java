@@ -2,8 +2,8 @@ package org.payledger.server.api;
 
 import java.util.List;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.Receipt;
-import org.payledger.ledger.gateway.Submitter;
+import org.payledger.ledger.gateway.orders.Receipt;
+import org.payledger.ledger.gateway.orders.Submitter;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;

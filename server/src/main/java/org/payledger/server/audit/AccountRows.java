@@ -1,9 +1,9 @@
 package org.payledger.server.audit;
 
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.MalformedException;
-import org.payledger.ledger.shard.AccountRow;
+import org.payledger.codec.Codec;
+import org.payledger.codec.MalformedException;
+import org.payledger.ledger.shard.accounts.AccountRow;
 
 /** Decodes the rows of accounts, where one that makes no sense is a finding and not a failure. */
 final class AccountRows {

@@ -7,7 +7,7 @@ import java.util.List;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.shard.Header;
+import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.store.StoreReader;
 
 /**

@@ -1,8 +1,8 @@
 package org.payledger.server.audit;
 
 import java.util.List;
-import org.payledger.ledger.codec.Exact;
-import org.payledger.ledger.shard.AccountRow;
+import org.payledger.codec.Exact;
+import org.payledger.ledger.shard.accounts.AccountRow;
 import org.payledger.ledger.store.Slice;
 
 /** A number in an account's row that is a plain sum over the journal. */

@@ -4,11 +4,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Encoder;
-import org.payledger.ledger.codec.Exact;
-import org.payledger.ledger.shard.AccountRow;
-import org.payledger.ledger.shard.ReplacedRows;
-import org.payledger.ledger.shard.RowKeys;
+import org.payledger.codec.Encoder;
+import org.payledger.codec.Exact;
+import org.payledger.ledger.shard.accounts.AccountRow;
+import org.payledger.ledger.shard.accounts.ReplacedRows;
+import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 

@@ -9,14 +9,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Encoder;
-import org.payledger.ledger.codec.MalformedException;
+import org.payledger.codec.Encoder;
+import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.model.Total;
-import org.payledger.ledger.shard.Header;
+import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
 

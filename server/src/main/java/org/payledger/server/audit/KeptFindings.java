@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import org.payledger.ledger.codec.Codec;
+import org.payledger.codec.Codec;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.UnknownFormat;
 import org.payledger.storage.files.SealedFile;

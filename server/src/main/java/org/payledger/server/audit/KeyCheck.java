@@ -6,14 +6,14 @@ import java.util.BitSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.payledger.ledger.codec.Codec;
+import org.payledger.codec.Codec;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
-import org.payledger.ledger.shard.ClaimRow;
-import org.payledger.ledger.shard.KeyResult;
-import org.payledger.ledger.shard.RowKeys;
+import org.payledger.ledger.shard.keys.ClaimRow;
+import org.payledger.ledger.shard.keys.KeyResult;
+import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 

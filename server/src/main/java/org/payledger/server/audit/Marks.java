@@ -2,11 +2,11 @@ package org.payledger.server.audit;
 
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Exact;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Exact;
 import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.shard.RowKeys;
+import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 
 /**

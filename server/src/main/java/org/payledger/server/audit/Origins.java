@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Origin;
-import org.payledger.server.host.Majority;
+import org.payledger.server.host.verification.Majority;
 
 /** The origins of the replicas in one {@link RowComparison}. A copy that agrees with its source shows nothing by that. */
 final class Origins {

@@ -1,7 +1,7 @@
 package org.payledger.server.audit;
 
 import java.util.concurrent.CompletableFuture;
-import org.payledger.ledger.codec.Codec;
+import org.payledger.codec.Codec;
 import org.payledger.net.Lane;
 import org.payledger.net.Network;
 import org.payledger.net.Service;

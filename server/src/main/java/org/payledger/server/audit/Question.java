@@ -2,9 +2,9 @@ package org.payledger.server.audit;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Since;
+import org.payledger.codec.Tag;
 import org.payledger.consensus.Origin;
-import org.payledger.ledger.codec.Since;
-import org.payledger.ledger.codec.Tag;
 import org.payledger.ledger.model.SlotMap;
 
 /** What one node's audit asks of another's. Each says which record answers it. */

@@ -16,11 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Codec;
+import org.payledger.codec.Codec;
 import org.payledger.ledger.model.Digest;
-import org.payledger.ledger.shard.ClaimRow;
-import org.payledger.ledger.shard.KeyResult;
-import org.payledger.ledger.shard.RowKeys;
+import org.payledger.ledger.shard.keys.ClaimRow;
+import org.payledger.ledger.shard.keys.KeyResult;
+import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Table;
 
 /**

@@ -22,8 +22,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.shard.RowKeys;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.StoreView;
 

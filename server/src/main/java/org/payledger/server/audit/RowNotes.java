@@ -1,9 +1,9 @@
 package org.payledger.server.audit;
 
 import java.util.Arrays;
-import org.payledger.ledger.codec.Decoder;
-import org.payledger.ledger.codec.Encoder;
-import org.payledger.ledger.shard.ReplacedRows;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.Encoder;
+import org.payledger.ledger.shard.accounts.ReplacedRows;
 
 /** A cursor over the notes of {@link ReplacedRows}. Its fields say where the parts of the present note lie. */
 final class RowNotes {

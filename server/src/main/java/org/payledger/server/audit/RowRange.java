@@ -6,12 +6,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.MalformedException;
+import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.LedgerRules;
-import org.payledger.ledger.shard.ClaimRow;
-import org.payledger.ledger.shard.EarlierUses;
-import org.payledger.ledger.shard.Header;
+import org.payledger.ledger.shard.keys.ClaimRow;
+import org.payledger.ledger.shard.keys.EarlierUses;
+import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 

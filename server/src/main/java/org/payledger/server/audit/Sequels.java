@@ -2,14 +2,14 @@ package org.payledger.server.audit;
 
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.MalformedException;
+import org.payledger.codec.Codec;
+import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Sequel;
-import org.payledger.ledger.shard.AccountRow;
-import org.payledger.ledger.shard.RowKeys;
+import org.payledger.ledger.shard.accounts.AccountRow;
+import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 

@@ -7,12 +7,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Encoder;
 import org.payledger.consensus.Origin;
-import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.shard.ReplacedRows;
+import org.payledger.ledger.shard.accounts.ReplacedRows;
 import org.payledger.storage.FileCheck;
 import org.payledger.storage.StoreView;
 

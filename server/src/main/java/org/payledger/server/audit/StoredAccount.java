@@ -2,15 +2,15 @@ package org.payledger.server.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Decoder;
-import org.payledger.ledger.codec.Exact;
-import org.payledger.ledger.codec.Exacts;
-import org.payledger.ledger.codec.MalformedException;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.Exact;
+import org.payledger.codec.Exacts;
+import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.protocol.Counters;
-import org.payledger.ledger.shard.AccountRow;
-import org.payledger.ledger.shard.ShortAccountRow;
+import org.payledger.ledger.shard.accounts.AccountRow;
+import org.payledger.ledger.shard.accounts.ShortAccountRow;
 import org.payledger.ledger.store.Slice;
 
 /** Reads what the audit needs from the bytes of one {@link AccountRow} after another, and allocates nothing. */

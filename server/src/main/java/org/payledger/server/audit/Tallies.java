@@ -7,9 +7,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Exact;
+import org.payledger.codec.Exact;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.shard.AccountRow;
+import org.payledger.ledger.shard.accounts.AccountRow;
 import org.payledger.ledger.store.Slice;
 
 /** The exact sums that a stretch of the journal adds to each account that it touches. */

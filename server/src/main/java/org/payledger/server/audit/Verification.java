@@ -16,8 +16,8 @@ import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.payledger.ledger.gateway.Janitor;
-import org.payledger.ledger.gateway.SlotOwners;
+import org.payledger.ledger.gateway.janitor.Janitor;
+import org.payledger.ledger.gateway.recovery.SlotOwners;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.audit.Inspection.Progress;
 

@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Encoder;
-import org.payledger.ledger.shard.ReplacedRows;
+import org.payledger.codec.Encoder;
+import org.payledger.ledger.shard.accounts.ReplacedRows;
 import org.payledger.storage.StoreView;
 
 /**

@@ -1,6 +1,6 @@
 package org.payledger.server.audit;
 
-import org.payledger.ledger.codec.Exact;
+import org.payledger.codec.Exact;
 
 /** An array of 128-bit sums, which cost no allocation to add to. */
 final class WideSums {

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Decoder;
-import org.payledger.ledger.codec.Encoder;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.Encoder;
 import org.payledger.ledger.model.Register;
 import org.payledger.server.http.Problem;
 

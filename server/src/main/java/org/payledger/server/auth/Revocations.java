@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.payledger.ledger.codec.Codec;
+import org.payledger.codec.Codec;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Register;
 import org.payledger.runtime.Loop;

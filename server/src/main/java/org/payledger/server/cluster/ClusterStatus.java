@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.server.audit.Finding;
-import org.payledger.server.host.ClusterVersions;
+import org.payledger.server.host.log.ClusterVersions;
 
 /**
  * The body of {@code GET /v1/status}: the map, joined with what the nodes report.
@@ -65,7 +65,7 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
         if (!audit.findings().isEmpty()) problems.add("The audit has findings.");
         Long openExceptions = statuses == null
                 ? null
-                : statuses.stream().flatMap(shard -> shard.openAnomalies().stream()).reduce(0L, Long::sum);
+                : statuses.stream().flatMap(shard -> shard.openCases().stream()).reduce(0L, Long::sum);
         return new ClusterStatus(own.version(), map.clusterVersion(), own.node(), map.version(), map.isSettled(), nodes,
                 shards,
                 openExceptions, traffic, audit, problems,

@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.ShardStatus;
-import org.payledger.server.host.ClusterVersions;
+import org.payledger.server.host.log.ClusterVersions;
 
 /** The last step of an upgrade, which raises the cluster's version once every node can serve it. */
 public final class Finalization {

@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 import org.payledger.net.Network;
 import org.payledger.net.OutdatedPeer;
 import org.payledger.net.Sockets;
-import org.payledger.server.host.ClusterVersions;
+import org.payledger.server.host.log.ClusterVersions;
 
 /**
  * The upgrade of a node whose map is from before the oldest version that this release serves. Such a map proves nothing, since

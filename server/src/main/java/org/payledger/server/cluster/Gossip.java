@@ -15,13 +15,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.payledger.ledger.codec.Codec;
+import org.payledger.codec.Codec;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
 import org.payledger.runtime.Loop;
 import org.payledger.server.cluster.Question.Pong;
 import org.payledger.server.cluster.Question.Reports;
-import org.payledger.server.host.Sightings;
+import org.payledger.server.host.time.Sightings;
 
 /**
  * Keeps in touch with a few nodes, however large the cluster is. Neighbours are pinged twice a second, for their

@@ -7,20 +7,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Tag;
 import org.payledger.consensus.Examination;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Tag;
-import org.payledger.ledger.gateway.ShardPort.Access;
-import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.gateway.calls.ShardPort.Access;
+import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.protocol.Candidacy;
 import org.payledger.net.Lane;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
-import org.payledger.server.host.Caller;
-import org.payledger.server.host.Frame;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
-import org.payledger.server.host.Survivor;
+import org.payledger.server.host.log.Caller;
+import org.payledger.server.host.log.Frame;
+import org.payledger.server.host.log.Survivor;
 
 /**
  * Both ends of the questions that a copy puts to the other shards before it is forced. They go straight to the node that speaks

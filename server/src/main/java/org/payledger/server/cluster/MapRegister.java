@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.Register;
 import org.payledger.runtime.Loop;
 import org.payledger.runtime.Loop.Workers;

@@ -1,6 +1,6 @@
 package org.payledger.server.cluster;
 
-import org.payledger.ledger.gateway.Pause;
+import org.payledger.ledger.gateway.moves.Pause;
 
 /**
  * How many slots to move at once. Requests for them wait while their accounts pass over, a page at a time, so a slow

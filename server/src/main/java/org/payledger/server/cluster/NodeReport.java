@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Since;
 import org.payledger.consensus.ReplicaStatus.Phase;
-import org.payledger.ledger.codec.Since;
 import org.payledger.server.audit.AuditStatus;
-import org.payledger.server.host.ClusterVersions;
+import org.payledger.server.host.log.ClusterVersions;
 
 /**
  * What a node says of itself. The traffic is what it took from clients in the last few seconds.

@@ -9,12 +9,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.payledger.consensus.Examination;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.Inquest;
-import org.payledger.ledger.gateway.ShardPort;
-import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.gateway.calls.ShardPort;
+import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.gateway.recovery.Inquest;
 import org.payledger.ledger.protocol.Candidacy;
 import org.payledger.server.cluster.Inquests.Stance;
-import org.payledger.server.host.Survivor;
+import org.payledger.server.host.log.Survivor;
 
 /** Takes the {@link Inquest} of one order to whoever speaks for each shard. Its work is done on the cluster's loop. */
 final class OrderHearing implements Examination {

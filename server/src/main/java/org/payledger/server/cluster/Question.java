@@ -3,13 +3,13 @@ package org.payledger.server.cluster;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Since;
-import org.payledger.ledger.codec.Tag;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Since;
+import org.payledger.codec.Tag;
 import org.payledger.net.Lane;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
-import org.payledger.server.host.Sighting;
+import org.payledger.server.host.time.Sighting;
 
 /** What nodes ask each other about the cluster. */
 sealed interface Question {

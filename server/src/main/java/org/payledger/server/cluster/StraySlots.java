@@ -5,7 +5,7 @@ import static org.payledger.server.cluster.Chore.DONE;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.payledger.ledger.gateway.SlotOwners;
+import org.payledger.ledger.gateway.recovery.SlotOwners;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;

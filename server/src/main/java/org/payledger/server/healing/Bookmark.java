@@ -2,8 +2,8 @@ package org.payledger.server.healing;
 
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Decoder;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Decoder;
 import org.payledger.ledger.model.Register;
 import org.payledger.server.routing.BackgroundGateway;
 

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Case;
 import org.payledger.server.http.Problem;
 
 /** A processor's list of events. Any thread may use it. */
@@ -55,7 +55,7 @@ public interface EventList {
 
     /** Lists an event as an exception, in the same words whether it was pushed or listed. */
     static CompletableFuture<Void> giveUp(Gateway gateway, String name, Problem problem) {
-        return gateway.flag(Anomaly.Kind.UNFOLLOWED, "event " + name,
+        return gateway.flag(Case.Kind.UNFOLLOWED, "event " + name,
                 "it cannot be " + (problem.retryable() ? "applied" : "read") + ": " + problem.getMessage());
     }
 

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.Janitor;
+import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.protocol.Mended;
 
 /** Watches every shard for a forced quorum, which may have lost events that were durable. Any thread may ask it. */

@@ -17,8 +17,8 @@ import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.codec.Codec;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Register;
 import org.payledger.server.backup.RestoredShard;
 import org.payledger.server.healing.Bookmark.Position;
@@ -417,6 +417,6 @@ final class Pass implements Runnable {
     }
 
     private void flagGap(String detail) throws InterruptedException, ExecutionException {
-        host.ledger().call(gateway -> gateway.flag(Anomaly.Kind.HEALING_GAP, "list " + list.name(), detail)).get();
+        host.ledger().call(gateway -> gateway.flag(Case.Kind.HEALING_GAP, "list " + list.name(), detail)).get();
     }
 }

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiFunction;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.server.healing.EventList.Listed;
 import org.payledger.server.http.Problem;
 

@@ -11,7 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Codec;
+import org.payledger.codec.Codec;
 import org.payledger.ledger.model.Register;
 import org.payledger.server.healing.Losses.Loss;
 

@@ -23,6 +23,13 @@ import org.payledger.ledger.shard.Shard;
 import org.payledger.runtime.Loop;
 import org.payledger.runtime.Loops;
 import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.host.log.ShardState;
+import org.payledger.server.host.log.Survivor;
+import org.payledger.server.host.time.EntryClock;
+import org.payledger.server.host.time.Sighting;
+import org.payledger.server.host.time.Sightings;
+import org.payledger.server.host.verification.CrossCheck;
+import org.payledger.server.host.verification.DigestPeers;
 import org.payledger.storage.Storage;
 import org.payledger.storage.files.Disk;
 

@@ -2,8 +2,8 @@ package org.payledger.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.concurrent.CompletionException;
-import org.payledger.ledger.gateway.Invalid;
-import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.gateway.calls.Invalid;
+import org.payledger.ledger.gateway.calls.Unavailable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -4,8 +4,8 @@ import java.util.concurrent.CompletableFuture;
 import org.payledger.net.Lane;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
-import org.payledger.server.host.DigestPeers;
 import org.payledger.server.host.Hosts;
+import org.payledger.server.host.verification.DigestPeers;
 
 /** Carries replicas' reports of their digests between nodes. */
 record DigestExchange(Network network) implements DigestPeers {

@@ -12,7 +12,7 @@ import org.payledger.server.cluster.ClusterContext;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.config.NodeDirectory;
-import org.payledger.server.host.ClusterVersions;
+import org.payledger.server.host.log.ClusterVersions;
 
 /** Tells the replicas what the cluster's map says of its nodes. */
 record MapRoster(Maps maps, NodeDirectory directory, Supplier<ClusterContext> cluster,

@@ -8,7 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Case;
 import org.payledger.runtime.Loop;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.host.Hosts;
@@ -22,7 +22,7 @@ final class ExceptionCounts implements AutoCloseable {
     private final Chore counting;
 
     ExceptionCounts(Loop loop, Hosts hosts, Gateway gateway, MeterRegistry registry) {
-        for (Anomaly.Kind kind : Anomaly.Kind.values()) {
+        for (Case.Kind kind : Case.Kind.values()) {
             Gauge.builder("payledger.exceptions.open",
                     () -> byShard.values().stream().mapToLong(counts -> counts.get(kind.ordinal())).sum())
                     .description("Open exceptions on the shards that this node leads")
@@ -32,7 +32,7 @@ final class ExceptionCounts implements AutoCloseable {
             List<Integer> led = hosts.all().stream().filter(ShardHost::leads).map(ShardHost::number).toList();
             byShard.keySet().retainAll(led);
             led.forEach(shard -> gateway.status(shard)
-                    .thenAccept(status -> byShard.put(shard, status.openAnomalies())));
+                    .thenAccept(status -> byShard.put(shard, status.openCases())));
         });
     }
 

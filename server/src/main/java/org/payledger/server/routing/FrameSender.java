@@ -8,13 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
-import org.payledger.ledger.gateway.ShardPort;
-import org.payledger.ledger.gateway.ShardPort.Access;
-import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.gateway.calls.ShardPort;
+import org.payledger.ledger.gateway.calls.ShardPort.Access;
+import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.runtime.Loop;
-import org.payledger.server.host.Caller;
-import org.payledger.server.host.Frame;
 import org.payledger.server.host.ShardHost;
+import org.payledger.server.host.log.Caller;
+import org.payledger.server.host.log.Frame;
 import org.payledger.server.routing.ShardRequest.Submit;
 
 /**

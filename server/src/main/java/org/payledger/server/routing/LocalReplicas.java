@@ -4,9 +4,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.payledger.runtime.Loops;
-import org.payledger.server.host.Caller;
-import org.payledger.server.host.Caller.Refusal;
 import org.payledger.server.host.ShardHost;
+import org.payledger.server.host.log.Caller;
+import org.payledger.server.host.log.Caller.Refusal;
 
 /** This node's own replicas, each of which is entered on its loop. */
 final class LocalReplicas implements Replicas {

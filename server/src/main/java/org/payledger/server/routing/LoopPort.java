@@ -4,10 +4,10 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.payledger.ledger.gateway.ShardPort;
+import org.payledger.ledger.gateway.calls.ShardPort;
 import org.payledger.net.Network;
 import org.payledger.runtime.Loop;
-import org.payledger.server.host.Frame;
+import org.payledger.server.host.log.Frame;
 
 /** The way to the shards for the gateway of one loop. */
 final class LoopPort implements ShardPort {

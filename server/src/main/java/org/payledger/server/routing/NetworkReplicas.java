@@ -7,8 +7,8 @@ import org.payledger.net.CallFailed;
 import org.payledger.net.Lane;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
-import org.payledger.server.host.Caller;
-import org.payledger.server.host.Caller.Refusal;
+import org.payledger.server.host.log.Caller;
+import org.payledger.server.host.log.Caller.Refusal;
 import org.payledger.server.routing.ShardRequest.Submit;
 import org.payledger.server.routing.ShardRequest.WhenLeading;
 

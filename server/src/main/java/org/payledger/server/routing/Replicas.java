@@ -1,7 +1,7 @@
 package org.payledger.server.routing;
 
 import java.util.concurrent.CompletableFuture;
-import org.payledger.server.host.Caller;
+import org.payledger.server.host.log.Caller;
 
 /** Reaches any node's replica of a shard. Any loop may call it, and outcomes arrive on any loop. */
 interface Replicas {

@@ -5,7 +5,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.gateway.ShardPort;
+import org.payledger.ledger.gateway.calls.ShardPort;
 import org.payledger.net.Network;
 import org.payledger.runtime.Loop;
 import org.payledger.runtime.Loops;

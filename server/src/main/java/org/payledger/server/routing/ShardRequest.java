@@ -1,9 +1,9 @@
 package org.payledger.server.routing;
 
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Tag;
-import org.payledger.ledger.gateway.ShardPort.Access;
-import org.payledger.server.host.Frame;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Tag;
+import org.payledger.ledger.gateway.calls.ShardPort.Access;
+import org.payledger.server.host.log.Frame;
 
 /** What one node asks of another's replica of a shard. */
 sealed interface ShardRequest {

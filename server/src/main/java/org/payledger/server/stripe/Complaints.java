@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Fact;
 import org.payledger.server.stripe.Adjustments.Payout;
 import org.payledger.server.stripe.RefundNotes.Turn;
@@ -33,13 +33,13 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
     private static final String RETURNED = "the refund ";
     private static final String LABEL = "the label of ";
 
-    static Anomaly.Kind kindOf(String complaint) {
-        if (isPaidOut(complaint)) return Anomaly.Kind.EXCESS;
-        if (complaint.startsWith(RETURNED)) return Anomaly.Kind.UNFOLLOWED;
+    static Case.Kind kindOf(String complaint) {
+        if (isPaidOut(complaint)) return Case.Kind.EXCESS;
+        if (complaint.startsWith(RETURNED)) return Case.Kind.UNFOLLOWED;
         return DisputeReports.isContradiction(complaint) || complaint.startsWith(TAKEN_BACK)
                 || complaint.startsWith(RECORDED) || complaint.startsWith(LABEL)
-                        ? Anomaly.Kind.CONTRADICTION
-                        : Anomaly.Kind.UNMATCHED;
+                        ? Case.Kind.CONTRADICTION
+                        : Case.Kind.UNMATCHED;
     }
 
     static boolean isPaidOut(String complaint) {

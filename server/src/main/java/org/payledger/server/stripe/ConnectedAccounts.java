@@ -12,8 +12,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.codec.Codec;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Register;
 import org.payledger.server.healing.EventList.Window;
 import org.payledger.server.registers.SharedEdits;
@@ -112,7 +112,7 @@ final class ConnectedAccounts {
     }
 
     static void listGap(BackgroundGateway ledger, String account, String detail) {
-        ledger.call(gateway -> gateway.flag(Anomaly.Kind.HEALING_GAP, "account " + account, detail)).join();
+        ledger.call(gateway -> gateway.flag(Case.Kind.HEALING_GAP, "account " + account, detail)).join();
     }
 
     /** Call it before a window is read. One that has every event takes in the accounts that are new. */

@@ -5,8 +5,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.gateway.Delivery;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.gateway.notices.Delivery;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Hashes;
@@ -119,7 +119,7 @@ final class Naming {
                 .flatMap(name -> Stream.concat(file.described().stream(), file.moves.refused().stream()).distinct()
                         .map(notice -> ledger.call(gateway -> name.byKey()
                                 ? gateway.withdrawUnmatched(name.text(), notice)
-                                : gateway.withdraw(Anomaly.Kind.UNKNOWN_PAYMENT, name.text(), notice))))
+                                : gateway.withdraw(Case.Kind.UNKNOWN_PAYMENT, name.text(), notice))))
                 .toList().forEach(CompletableFuture::join);
     }
 
@@ -210,7 +210,7 @@ final class Naming {
     private boolean contradict(PaymentName first, PaymentName name, String outcome) {
         String detail = "the charge belongs to " + first.text() + ", and is now said to belong to " + name.text()
                 + outcome;
-        ledger.call(gateway -> gateway.flag(Anomaly.Kind.CONTRADICTION, file.id, detail)).join();
+        ledger.call(gateway -> gateway.flag(Case.Kind.CONTRADICTION, file.id, detail)).join();
         return false;
     }
 

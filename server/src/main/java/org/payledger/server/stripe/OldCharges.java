@@ -2,8 +2,8 @@ package org.payledger.server.stripe;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.payledger.ledger.gateway.FailedCharges;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.janitor.FailedCharges;
 import org.payledger.ledger.model.Charge;
 import org.payledger.server.routing.BackgroundGateway;
 

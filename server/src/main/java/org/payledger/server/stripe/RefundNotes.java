@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Since;
+import org.payledger.codec.Since;
 import org.payledger.ledger.model.Fact;
 import tools.jackson.databind.JsonNode;
 

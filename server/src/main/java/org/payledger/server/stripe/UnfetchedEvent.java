@@ -5,7 +5,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Case;
 import org.payledger.server.http.Problem;
 
 /**
@@ -22,12 +22,12 @@ record UnfetchedEvent(String subject, String detail) {
     }
 
     CompletableFuture<Void> flag(Gateway gateway) {
-        return gateway.flag(Anomaly.Kind.UNFOLLOWED, subject, detail);
+        return gateway.flag(Case.Kind.UNFOLLOWED, subject, detail);
     }
 
     /** It may be listed on any shard, and its event must not need that one. So it stays if that shard is down. */
     CompletableFuture<Void> withdraw(Gateway gateway) {
-        return gateway.withdraw(Anomaly.Kind.UNFOLLOWED, subject, detail).exceptionally(_ -> null)
+        return gateway.withdraw(Case.Kind.UNFOLLOWED, subject, detail).exceptionally(_ -> null)
                 .completeOnTimeout(null, LONGEST_WAIT_SECONDS, TimeUnit.SECONDS);
     }
 }

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.payledger.ledger.shard.RowKeys;
+import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.ledger.store.Table;
 import org.payledger.server.auth.ApiKeys;

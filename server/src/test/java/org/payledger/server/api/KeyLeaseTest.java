@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.ShardPort.Access;
+import org.payledger.ledger.gateway.calls.ShardPort.Access;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.server.auth.KeyTable;
 

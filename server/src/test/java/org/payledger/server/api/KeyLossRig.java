@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
-import org.payledger.ledger.shard.RowKeys;
+import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.ledger.store.Table;
 import org.payledger.server.auth.ApiKey;

@@ -8,7 +8,7 @@ import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.server.api.Contract;
 import org.payledger.server.config.ConfigFiles;
-import org.payledger.server.host.ClusterVersions;
+import org.payledger.server.host.log.ClusterVersions;
 import org.payledger.server.http.Response;
 
 class ClusterStatusTest {

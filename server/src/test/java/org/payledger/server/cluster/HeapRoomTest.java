@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.payledger.server.audit.AuditStatus;
-import org.payledger.server.host.ClusterVersions;
+import org.payledger.server.host.log.ClusterVersions;
 
 final class HeapRoomTest {
     /** Each node has 30 replicas. */

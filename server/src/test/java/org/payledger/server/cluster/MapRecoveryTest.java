@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.ShardPort;
+import org.payledger.ledger.gateway.calls.ShardPort;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.runtime.Loop;

@@ -3,7 +3,7 @@ package org.payledger.server.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.payledger.ledger.gateway.Pause;
+import org.payledger.ledger.gateway.moves.Pause;
 
 class MoveSizeTest {
     private final MoveSize size = new MoveSize();

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.ledger.gateway.Janitor;
+import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.api.MemoryLedger;
 import org.payledger.server.api.TestNode;

@@ -16,12 +16,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.ledger.gateway.ShardPort;
-import org.payledger.ledger.gateway.ShardPort.Access;
-import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.gateway.calls.ShardPort;
+import org.payledger.ledger.gateway.calls.ShardPort.Access;
+import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.runtime.Loop;
-import org.payledger.server.host.Caller;
-import org.payledger.server.host.Caller.Refusal;
+import org.payledger.server.host.log.Caller;
+import org.payledger.server.host.log.Caller.Refusal;
 import org.payledger.simulator.SimulatedProcess;
 import org.payledger.simulator.Simulation;
 

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Case;
 
 /** A charge's file, its payment and its exceptions may be on three shards, and a forced quorum takes only one back. */
 class StripeLossesTest extends StripeScript {
@@ -68,7 +68,7 @@ class StripeLossesTest extends StripeScript {
         rig.send(last);
         expect("failed 0");
 
-        rig.background.call(gateway -> gateway.flag(Anomaly.Kind.EXCESS, sale.charge.getId(), detail)).join();
+        rig.background.call(gateway -> gateway.flag(Case.Kind.EXCESS, sale.charge.getId(), detail)).join();
         rig.send(last);
         expect("failed 0");
     }

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** A test of one payment, which has the key {@code k} and is for 100.00 USD. */
 @Timeout(60)
@@ -49,7 +49,7 @@ abstract class StripeScript {
 
     void closeFirstException() {
         String listed = rig.exceptions().getFirst().required("id").asString();
-        rig.background.call(gateway -> gateway.closeAnomaly(listed, "seen")).join();
+        rig.background.call(gateway -> gateway.closeCase(listed, "seen")).join();
     }
 
     void expect(String state, String... exceptions) {

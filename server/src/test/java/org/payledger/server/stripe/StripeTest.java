@@ -28,7 +28,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Tracked;
-import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.server.api.Notification;
 import org.payledger.server.api.TestNode;
 import org.payledger.server.http.Json;

@@ -7,7 +7,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerException;
-import org.payledger.ledger.codec.LaterFormat;
+import org.payledger.codec.LaterFormat;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.UnknownFormat;
 import org.payledger.storage.files.FileFailures;

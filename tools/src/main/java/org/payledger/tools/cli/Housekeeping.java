@@ -3,7 +3,7 @@ package org.payledger.tools.cli;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
-import org.payledger.ledger.codec.LaterFormat;
+import org.payledger.codec.LaterFormat;
 import org.payledger.storage.UnknownFormat;
 import org.payledger.storage.files.FileFailures;
 

@@ -24,7 +24,7 @@ import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.cluster.RollCall;
 import org.payledger.server.config.NodeDirectory;
-import org.payledger.server.host.ClusterVersions;
+import org.payledger.server.host.log.ClusterVersions;
 import org.payledger.server.process.PidFile;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cli.CommandFailure;

@@ -16,7 +16,7 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
-import org.payledger.ledger.codec.Codec;
+import org.payledger.codec.Codec;
 import org.payledger.tools.processor.model.Charge;
 import org.payledger.tools.processor.model.Event;
 import org.payledger.tools.processor.model.Fact;

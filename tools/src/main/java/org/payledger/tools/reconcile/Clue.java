@@ -10,7 +10,7 @@ import java.util.Optional;
 import org.payledger.client.model.Entry;
 import org.payledger.client.model.Net;
 import org.payledger.client.model.Transaction;
-import org.payledger.ledger.codec.Tag;
+import org.payledger.codec.Tag;
 import org.payledger.ledger.model.Ids;
 
 /** Something that the report or the ledger says about a payment. Times are in microseconds. */

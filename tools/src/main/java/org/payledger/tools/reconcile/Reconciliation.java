@@ -25,7 +25,7 @@ import org.payledger.client.model.Page;
 import org.payledger.client.model.Payment;
 import org.payledger.client.model.Snapshot;
 import org.payledger.client.model.Transaction;
-import org.payledger.ledger.codec.Codec;
+import org.payledger.codec.Codec;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.KeyHash;

@@ -21,7 +21,7 @@ import javax.tools.ToolProvider;
 final class NextRelease {
     static final long UNLUCKY = 13;
 
-    private static final String SINCE = "@org.payledger.ledger.codec.Since";
+    private static final String SINCE = "@org.payledger.codec.Since";
     private static final String TEXT = " @org.jspecify.annotations.Nullable String ";
 
     private final Path directory;
@@ -35,12 +35,13 @@ final class NextRelease {
     static String build(Path directory, int version) throws IOException {
         var release = new NextRelease(Files.createDirectories(directory));
         String reference = ", " + SINCE + "(" + version + ")" + TEXT + "reference)";
-        release.edit("ledger", "shard/RuleVersion", "(V0_2, [^;]*);", "$1, NEXT;");
+        release.edit("ledger", "shard/state/RuleVersion", "(V0_2, [^;]*);", "$1, NEXT;");
         release.edit("ledger", "model/Order", "(record Transfer\\([^)]*)\\)([^{]*\\{)", "$1" + reference + "$2"
                 + "public Transfer(String f, String t, long a, String c, Metadata m) { this(f, t, a, c, m, null); }");
         release.edit("ledger", "model/Cause", "(record Transfer\\([^)]*)\\)([^{]*\\{)",
                 "$1" + reference + "$2 public Transfer(Metadata m) { this(m, null); }");
-        release.edit("ledger", "shard/Orders", "case Order.Transfer order ->(.*?Cause.Transfer\\(order.metadata\\(\\))",
+        release.edit("ledger", "shard/orders/Orders",
+                "case Order.Transfer order ->(.*?Cause.Transfer\\(order.metadata\\(\\))",
                 "case Order.Transfer order -> header.follows(RuleVersion.NEXT) && order.amount() == " + UNLUCKY
                         + " ? Reply.Refused.of(Refusal.Reason.NOT_REVERSIBLE) : $1, order.reference()");
         release.edit("server", "api/Orders", "(only\\(\"from\", \"to\")(.*?new Order.Transfer\\(.*?)\\);",

@@ -31,9 +31,9 @@ import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.NewTransfer;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
-import org.payledger.ledger.shard.Stopwatch;
+import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.ledger.shard.state.Stopwatch;
 import org.payledger.ledger.store.MemoryStore;
 import tools.jackson.databind.JsonNode;
 

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Test;
-import org.payledger.ledger.codec.Codec;
+import org.payledger.codec.Codec;
 
 class SpillTest {
     @Test

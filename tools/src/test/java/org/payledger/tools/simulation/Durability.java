@@ -14,8 +14,8 @@ import org.payledger.consensus.core.Entry;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Membership;
 import org.payledger.consensus.core.Position;
+import org.payledger.consensus.log.DiskFreshnessMarker;
 import org.payledger.consensus.log.Log;
-import org.payledger.consensus.log.Witness;
 import org.payledger.simulator.Machine;
 import org.payledger.storage.lsm.CheckpointFiles;
 
@@ -80,9 +80,9 @@ final class Durability {
             if (log.firstIndex() > checkpoint.index() + 1) throw new IOException("no checkpoint reaches the log");
             if (serves && log.node() != machine.number()) throw new IOException("it is the log of node " + log.node());
             if (serves && log.state().damaged()) throw new IOException("the log is marked as damaged");
-            var witness = new Witness(NodeProcess.witnessesOn(machine).resolve("group-" + shard),
+            var witness = new DiskFreshnessMarker(NodeProcess.witnessesOn(machine).resolve("group-" + shard),
                     Long.toString(machine.bootId()));
-            if (serves && witness.judge(log, 0) == Witness.Finding.OLD)
+            if (serves && witness.judge(log, 0) == DiskFreshnessMarker.Finding.OLD)
                 throw new IOException("the log has lost a write");
             Position last = log.last();
             return Math.max(checkpoint.index(), last == null ? 0 : last.index());

@@ -18,12 +18,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import org.payledger.ledger.gateway.Delivery;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.Invalid;
-import org.payledger.ledger.gateway.Receipt;
-import org.payledger.ledger.gateway.Submitter;
-import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.gateway.calls.Invalid;
+import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.gateway.notices.Delivery;
+import org.payledger.ledger.gateway.orders.Receipt;
+import org.payledger.ledger.gateway.orders.Submitter;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Charge;
@@ -94,7 +94,7 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
                     case Outcome.Refused<Tracked> refused -> refusal(refused.refusal(), false);
                     case null -> refusal(Refusal.of(Reason.PAYMENT_NOT_FOUND), false);
                 });
-            case Operation.CloseException close -> gateway.closeAnomaly(close.id(), close.note())
+            case Operation.CloseException close -> gateway.closeCase(close.id(), close.note())
                     .thenApply(found -> found.map(row -> reply(200, false, GatewayViews.exception(row, close.note())))
                             .orElseGet(() -> reply(404, false, new Views.Problem("exception_not_found", false))));
             case Operation.TakeSnapshot _ ->
@@ -206,9 +206,9 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
                     .payments(requireNonNull(query.getOrDefault("merchant", query.get("customer"))), time, to, cursor,
                             limit)
                     .thenApply(found -> GatewayViews.page(found.orElseThrow(NoAccount::new).page(), views::payment));
-            case "exceptions" -> gateway.anomalies(!query.containsKey("status"), cursor, limit)
+            case "exceptions" -> gateway.cases(!query.containsKey("status"), cursor, limit)
                     .thenApply(
-                            page -> GatewayViews.page(page, row -> GatewayViews.exception(row, row.anomaly().note())));
+                            page -> GatewayViews.page(page, row -> GatewayViews.exception(row, row.raised().note())));
             default -> throw new IllegalArgumentException("there is no list at " + target);
         };
     }

@@ -9,10 +9,10 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.gateway.Page;
-import org.payledger.ledger.gateway.Snapshot;
-import org.payledger.ledger.gateway.Statement;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.gateway.calls.Page;
+import org.payledger.ledger.gateway.history.Snapshot;
+import org.payledger.ledger.gateway.history.Statement;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Ids;
@@ -45,11 +45,11 @@ record GatewayViews(Ids ids) {
         return body;
     }
 
-    static Views.ListedException exception(Anomaly.Listed listed, @Nullable String note) {
-        Anomaly anomaly = listed.anomaly();
-        return new Views.ListedException(listed.id(), word(anomaly.kind()), anomaly.subject(), anomaly.detail(),
-                instant(anomaly.created()),
-                anomaly.note(), !Objects.equals(note, anomaly.note()));
+    static Views.ListedException exception(Case.Listed listed, @Nullable String note) {
+        Case raised = listed.raised();
+        return new Views.ListedException(listed.id(), word(raised.kind()), raised.subject(), raised.detail(),
+                instant(raised.created()),
+                raised.note(), !Objects.equals(note, raised.note()));
     }
 
     Created created(Recorded made) {

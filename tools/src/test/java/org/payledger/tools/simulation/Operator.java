@@ -12,7 +12,7 @@ import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Member;
-import org.payledger.server.host.ClusterVersions;
+import org.payledger.server.host.log.ClusterVersions;
 import org.payledger.simulator.Scheduler;
 
 /** Changes the cluster as an operator would: through any node, again if no answer comes, and at times twice, late or cut off. */

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.payledger.ledger.gateway.SlotOwners;
+import org.payledger.ledger.gateway.recovery.SlotOwners;
 import org.payledger.ledger.model.SlotMap;
 
 /** The check of the keys takes each slot's owner from the map, so the shards must come to agree with it. */

@@ -1,8 +1,0 @@
-package org.payledger.ledger.codec;
-
-/** The bytes are not an encoding of the expected type. */
-public sealed class MalformedException extends RuntimeException permits LaterFormat {
-    public MalformedException(String message) {
-        super(message);
-    }
-}

@@ -1,7 +1,0 @@
-package org.payledger.ledger.gateway;
-
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-
-/** @param nextCursor null on the last page */
-public record Page<T>(List<T> data, @Nullable String nextCursor) {}

@@ -1,4 +1,0 @@
-package org.payledger.ledger.gateway;
-
-/** The time in which moving slots were not served, by the shards' clocks, and how many rows passed over in it. */
-public record Pause(int rows, long micros) {}

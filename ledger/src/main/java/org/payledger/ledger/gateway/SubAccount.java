@@ -1,6 +1,0 @@
-package org.payledger.ledger.gateway;
-
-import java.math.BigInteger;
-
-/** One shard's part of an account. */
-public record SubAccount(int shard, BigInteger balance, BigInteger rights) {}

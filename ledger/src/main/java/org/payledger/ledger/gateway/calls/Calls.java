@@ -1,0 +1,363 @@
+package org.payledger.ledger.gateway.calls;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Encoder;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Milestones;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.ReplyReader;
+
+/** Sends commands and queries, those of one loop turn in one frame per shard, and carries the clock between shards. */
+public final class Calls {
+    public static final int VERSION_6 = 6;
+
+    private static final int MAX_FRAME_BYTES = 128 * 1024;
+    private static final int MAX_FRAME_CALLS = 1024;
+    /** With the pauses of {@link #pause}, a slot may be between shards for about two seconds. */
+    private static final int MAX_HOPS = 45;
+    private static final int MAX_PAUSE_MILLIS = 50;
+    private static final int MAX_SWEEPS = 100;
+
+    private static final int ACCESSES = ShardPort.Access.values().length;
+
+    /** What waits for one call's reply. Exactly one of these is called, unless {@link #receive} throws. */
+    public interface Receiver {
+        /** @param reply positioned at this call's reply, and good only until this returns */
+        void receive(ReplyReader.Kind kind, ReplyReader reply);
+
+        void fail(Throwable failure);
+    }
+
+    private static final class FutureReply extends CompletableFuture<Reply> implements Receiver {
+        @Override
+        public void receive(ReplyReader.Kind kind, ReplyReader reply) {
+            complete(reply.reply());
+        }
+
+        @Override
+        public void fail(Throwable failure) {
+            completeExceptionally(failure);
+        }
+    }
+
+    /**
+     * What a call comes to. Its usual reply decides that at once, so that nothing else is in flight meanwhile. Any other
+     * reply goes on with futures.
+     */
+    public abstract static class Result<T> extends CompletableFuture<T> implements Receiver {
+        public abstract boolean isUsual(Reply reply);
+
+        public abstract T of(Reply usual);
+
+        /** @param first is complete already, and makes a failure of whatever its dependents throw */
+        public abstract CompletableFuture<T> goOn(CompletableFuture<Reply> first);
+
+        @Override
+        public final void receive(ReplyReader.Kind kind, ReplyReader replies) {
+            Reply reply = replies.reply();
+            if (isUsual(reply)) {
+                complete(of(reply));
+                return;
+            }
+            goOn(completedFuture(reply)).whenComplete((later, failure) -> {
+                if (failure == null) {
+                    complete(later);
+                } else {
+                    fail(failure);
+                }
+            });
+        }
+
+        @Override
+        public final void fail(Throwable failure) {
+            completeExceptionally(failure);
+        }
+    }
+
+    /** The frame that is being filled for one shard. To add a call, write it to {@link #frame} and then {@link #await}. */
+    public final class Outbox {
+        private final int shard;
+        private final ShardPort.Access access;
+        private final Encoder frame = new Encoder(256);
+        private final List<Receiver> waiting = new ArrayList<>();
+
+        private Outbox(int shard, ShardPort.Access access) {
+            this.shard = shard;
+            this.access = access;
+        }
+
+        public Encoder frame() {
+            if (waiting.isEmpty()) {
+                if (filled.isEmpty()) port.soon(flush);
+                filled.add(this);
+                Frames.start(frame);
+                Command.Pass pass = passes.isEmpty() || access == ShardPort.Access.READ ? null : passes.get(shard);
+                if (pass != null) {
+                    Frames.COMMANDS.write(frame, pass);
+                    waiting.add(new FutureReply());
+                }
+            }
+            return frame;
+        }
+
+        public void await(Receiver receiver) {
+            waiting.add(receiver);
+            if (waiting.size() == MAX_FRAME_CALLS || frame.size() >= MAX_FRAME_BYTES) send();
+        }
+
+        private <C, R extends Receiver> R add(Codec<C> codec, C call, R receiver) {
+            codec.write(frame(), call);
+            await(receiver);
+            return receiver;
+        }
+
+        private void send() {
+            if (waiting.isEmpty()) return;
+            Receiver[] sent = waiting.toArray(new Receiver[0]);
+            waiting.clear();
+            send(Frames.finish(frame, clock), sent);
+        }
+
+        private void send(byte[] calls, Receiver[] sent) {
+            port.send(shard, access, calls).whenComplete((replies, failure) -> {
+                if (failure != null) {
+                    fail(sent, 0, failure);
+                    return;
+                }
+                int settled = deliver(shard, replies, sent);
+                if (settled == sent.length) return;
+                if (access == ShardPort.Access.READ && settled > 0) {
+                    send(Frames.withoutQueries(calls, settled), Arrays.copyOfRange(sent, settled, sent.length));
+                } else {
+                    fail(sent, settled, new Unavailable("the answers were too large to be sent together", true));
+                }
+            });
+        }
+    }
+
+    private final ShardPort port;
+    private final Supplier<SlotMap> map;
+    private final Runnable flush = this::flush;
+    private final List<Outbox> filled = new ArrayList<>();
+    /** For the shards that a forced quorum has touched. */
+    private final Map<Integer, Command.Pass> passes = new HashMap<>();
+    private @Nullable Outbox[] outboxes = {};
+    private long clock;
+
+    public Calls(ShardPort port, Supplier<SlotMap> map) {
+        this.port = port;
+        this.map = map;
+    }
+
+    /** The latest time of any shard that has replied. */
+    public long clock() {
+        return clock;
+    }
+
+    public void saw(long time) {
+        clock = Math.max(clock, time);
+    }
+
+    public int shards() {
+        return map.get().shards();
+    }
+
+    public int shardOf(int slot) {
+        return map.get().shardOf(slot);
+    }
+
+    /** Sends a command that begins a request. */
+    public CompletableFuture<Reply> start(int shard, Command command) {
+        return outbox(shard, ShardPort.Access.START).add(Frames.COMMANDS, command, new FutureReply());
+    }
+
+    public <T> CompletableFuture<T> start(int shard, Command command, Result<T> result) {
+        return outbox(shard, ShardPort.Access.START).add(Frames.COMMANDS, command, result);
+    }
+
+    /** Sends a small query about the present. */
+    <T> CompletableFuture<T> read(int shard, Query query, Result<T> result) {
+        return outbox(shard, ShardPort.Access.READ).add(Frames.QUERIES, query, result);
+    }
+
+    public CompletableFuture<Reply> write(int shard, Command command) {
+        return outbox(shard, ShardPort.Access.FINISH).add(Frames.COMMANDS, command, new FutureReply());
+    }
+
+    /** Asks how far a shard has recovered from forced quorums, and learns its password. */
+    public CompletableFuture<Reply.Doubting> doubts(int shard) {
+        return read(shard, new Query.Doubts()).thenApply(reply -> {
+            Reply.Doubting state = (Reply.Doubting) reply;
+            Long password = state.password();
+            if (password != null) learn(shard, password);
+            return state;
+        });
+    }
+
+    /** A leader of release 0.5.0 cannot answer this. */
+    public CompletableFuture<Milestones> milestones(int shard) {
+        return read(shard, new Query.MilestonesOf()).thenApply(reply -> ((Reply.Testimony) reply).milestones());
+    }
+
+    /** Whether a shard has reached cluster version 6, which it may do before or after the gateway hears of that. */
+    public CompletableFuture<Boolean> hasVersion6(int shard) {
+        return read(shard, new Query.Status()).thenApply(reply -> {
+            Integer version = ((Reply.Status) reply).status().version();
+            return version != null && version >= VERSION_6;
+        });
+    }
+
+    /** Whether the gateway learned a shard's password after this reading of its {@link #clock}. */
+    public boolean isOutdated(int shard, long since) {
+        Command.Pass pass = passes.isEmpty() ? null : passes.get(shard);
+        return pass != null && since < pass.since();
+    }
+
+    /**
+     * Sends a command that has no date of its own, and rests on what was learned since a reading of the {@link #clock}. It
+     * fails as {@linkplain Unavailable#isOutdated outdated} if a forced quorum may have undone that.
+     */
+    public CompletableFuture<Reply> relay(int shard, long since, Command command) {
+        return (isOutdated(shard, since) ? completedFuture(Reply.OUTDATED) : write(shard, command))
+                .thenApply(Unavailable::unlessOutdated);
+    }
+
+    /** A query's time must not be beyond {@link #clock}, since a shard that is behind it is moved up to that. */
+    public CompletableFuture<Reply> read(int shard, Query query) {
+        Outbox outbox = outbox(shard, ShardPort.Access.READ);
+        CompletableFuture<Reply> reply = outbox.add(Frames.QUERIES, query, new FutureReply());
+        if (query.bulky()) outbox.send();
+        return query.asOf() == 0
+                ? reply
+                : reply.thenCompose(first -> first instanceof Reply.Behind
+                        ? write(shard, new Command.Tick()).thenCompose(_ -> read(shard, query))
+                        : completedFuture(first));
+    }
+
+    /** Reads what accounts hold. If one has too many expired holds for a read to leave out, it has them released. */
+    public CompletableFuture<Reply> readHeld(int shard, Query query) {
+        return read(shard, query).thenCompose(reply -> reply instanceof Reply.Unswept(String account)
+                ? writeUntilDone(shard, new Command.Expire(account)).thenCompose(_ -> readHeld(shard, query))
+                : completedFuture(reply));
+    }
+
+    /** Repeats a command that may need several log entries to release an account's expired holds. */
+    public CompletableFuture<Reply> writeUntilDone(int shard, Command command) {
+        return writeUntilDone(shard, command, MAX_SWEEPS);
+    }
+
+    private CompletableFuture<Reply> writeUntilDone(int shard, Command command, int left) {
+        return write(shard, command).thenCompose(reply -> {
+            if (!(reply instanceof Reply.Later)) return completedFuture(reply);
+            if (left == 1) throw new Unavailable("the account's expired holds are being released", false);
+            return writeUntilDone(shard, command, left - 1);
+        });
+    }
+
+    /** Calls the owner of a slot, following it if it has moved. */
+    public CompletableFuture<Reply> atOwner(int slot, IntFunction<CompletableFuture<Reply>> call) {
+        return follow(shardOf(slot), call, 0);
+    }
+
+    public CompletableFuture<Reply> writeHome(String account, Command command) {
+        return atOwner(SlotMap.slotOf(account), shard -> write(shard, command));
+    }
+
+    /** Runs a task after the work that is ready now. */
+    public void soon(Runnable task) {
+        port.soon(task);
+    }
+
+    /** Runs a task after a delay. */
+    public void after(long millis, Runnable task) {
+        port.after(millis, task);
+    }
+
+    /** Waits before a further try: not at all for the first two, and then longer each time. */
+    public CompletableFuture<Boolean> pause(int tries) {
+        if (tries < 2) return completedFuture(true);
+        CompletableFuture<Boolean> waited = new CompletableFuture<>();
+        port.after(Math.min(MAX_PAUSE_MILLIS, 1L << Math.min(tries - 2, 6)), () -> waited.complete(true));
+        return waited;
+    }
+
+    private CompletableFuture<Reply> follow(int shard, IntFunction<CompletableFuture<Reply>> call, int hops) {
+        return call.apply(shard).thenCompose(reply -> follow(shard, reply, call, hops));
+    }
+
+    /** Goes on from the reply of a shard that was taken for a slot's owner, after so many hops. */
+    public CompletableFuture<Reply> follow(int shard, Reply reply, IntFunction<CompletableFuture<Reply>> call,
+            int hops) {
+        if (reply instanceof Reply.Doubting) {
+            throw Unavailable.whileMending(shard);
+        }
+        if (reply instanceof Reply.Backfilling) throw Unavailable.whileBackfilling();
+        if (!(reply instanceof Reply.Moved moved)) return completedFuture(reply);
+        if (hops == MAX_HOPS) throw new Unavailable("the slot is moving between shards", false);
+        return pause(hops).thenCompose(_ -> follow(moved.shard(), call, hops + 1));
+    }
+
+    public Outbox outbox(int shard, ShardPort.Access access) {
+        int index = shard * ACCESSES + access.ordinal();
+        if (index >= outboxes.length) outboxes = Arrays.copyOf(outboxes, index + 1);
+        Outbox outbox = outboxes[index];
+        if (outbox == null) {
+            outbox = new Outbox(shard, access);
+            outboxes[index] = outbox;
+        }
+        return outbox;
+    }
+
+    private void flush() {
+        filled.forEach(Outbox::send);
+        filled.clear();
+    }
+
+    /** Returns how many calls have been answered or have failed. The shard has left out the rest. */
+    private int deliver(int shard, byte[] frame, Receiver[] waiting) {
+        ReplyReader replies = new ReplyReader();
+        int next = 0;
+        try {
+            saw(replies.open(frame));
+            for (; next < waiting.length; next++) {
+                if (!replies.hasMore()) return next;
+                ReplyReader.Kind kind = replies.next();
+                Long password = replies.takePassword();
+                if (password != null) learn(shard, password);
+                RuntimeException failure = replies.failure();
+                if (failure == null) waiting[next].receive(kind, replies);
+                else
+                    waiting[next].fail(failure);
+            }
+        } catch (RuntimeException failure) {
+            fail(waiting, next, failure);
+        }
+        return waiting.length;
+    }
+
+    /** The clock moves on, so that every earlier reading of it is less than every later one. */
+    private void learn(int shard, long password) {
+        Command.Pass known = passes.get(shard);
+        if (known == null || known.password() != password) passes.put(shard, new Command.Pass(password, ++clock));
+    }
+
+    private static void fail(Receiver[] waiting, int first, Throwable failure) {
+        for (int i = first; i < waiting.length; i++) {
+            waiting[i].fail(failure);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package org.payledger.ledger.gateway.calls;
+
+import java.util.concurrent.CompletableFuture;
+import org.payledger.codec.Encoder;
+import org.payledger.ledger.protocol.Frames;
+
+/** How a gateway reaches shards and timers. Every future is completed on the gateway's thread, never inline. */
+public interface ShardPort {
+    /** How a shard must handle a frame. */
+    enum Access {
+        /** Through the log. Starts new work, so it is the first to be refused under overload. */
+        START,
+        /** Through the log. Finishes work that has been paid for. */
+        FINISH,
+        /** By the leader, after a quorum round that began after the frame arrived. */
+        READ
+    }
+
+    /**
+     * Delivers a frame of calls to the shard's leader and returns the frame of replies. Frames are idempotent, so the
+     * port may resend them. It fails with {@link Unavailable} when it gives up, which leaves the outcome unknown.
+     */
+    CompletableFuture<byte[]> send(int shard, Access access, byte[] frame);
+
+    /** A frame of no calls, whose reply only shows that its shard answers. */
+    static byte[] emptyFrame() {
+        Encoder out = new Encoder(16);
+        Frames.start(out);
+        return out.take();
+    }
+
+    /** From how many active parts a read is {@linkplain #delegate delegated}. */
+    default int sharedFromParts() {
+        return Integer.MAX_VALUE;
+    }
+
+    /**
+     * Has the node whose turn it is to sweep for a slot answer a request through {@code Gateway.sweep}. It fails with
+     * {@link Unavailable} when it gives up.
+     */
+    CompletableFuture<byte[]> delegate(int slot, byte[] request);
+
+    /** Runs a task on the gateway's thread, after the work that is ready now. This is what batches calls. */
+    void soon(Runnable task);
+
+    /** Runs a task on the gateway's thread after a delay. */
+    void after(long delayMillis, Runnable task);
+}

@@ -1,0 +1,79 @@
+package org.payledger.ledger.gateway.calls;
+
+import java.util.concurrent.CompletionException;
+import org.payledger.ledger.protocol.Reply;
+
+/**
+ * The outcome is unknown, and the same request may be sent again. It is a {@link CompletionException} without a stack
+ * trace, so that futures pass it on as it is and refusing stays cheap.
+ */
+public final class Unavailable extends CompletionException {
+    private static final String LOST_ID = "the id names a transaction that was lost in a restore or a forced quorum;"
+            + " first send again the request that made it";
+
+    private static final String OUTDATED = "a forced quorum or a move of slots has overtaken the request";
+
+    private static final String OUTDATED_CLAIM = "a forced quorum has overtaken the request's claim";
+
+    private final boolean overloaded;
+
+    public Unavailable(String message, boolean overloaded) {
+        super(message);
+        this.overloaded = overloaded;
+    }
+
+    public static Unavailable ofLostId() {
+        return new Unavailable(LOST_ID, false);
+    }
+
+    public static Unavailable whileMending(int shard) {
+        return new Unavailable("shard " + shard + " is recovering its keys and accounts after a forced quorum", false);
+    }
+
+    public static Unavailable whileBackfilling() {
+        return new Unavailable("the shards are going through their keys from before the upgrade;"
+                + " until then no slots move, and no notification is matched to a payment by its key", false);
+    }
+
+    public static Unavailable outdated() {
+        return new Unavailable(OUTDATED, false);
+    }
+
+    /** Passes on any reply but {@link Reply.Outdated}. */
+    public static Reply unlessOutdated(Reply reply) {
+        if (reply instanceof Reply.Outdated) throw outdated();
+        return reply;
+    }
+
+    public static boolean isOutdated(Throwable failure) {
+        return failure instanceof Unavailable && OUTDATED.equals(failure.getMessage());
+    }
+
+    /** Unlike outdated aids, this cannot be cured by fetching them again. */
+    public static Unavailable ofOutdatedClaim() {
+        return new Unavailable(OUTDATED_CLAIM, false);
+    }
+
+    public static boolean isOutdatedClaim(Throwable failure) {
+        return failure instanceof Unavailable && OUTDATED_CLAIM.equals(failure.getMessage());
+    }
+
+    /** Whether the request waits for a caller to send a lost request again, which may never happen. */
+    public boolean namesLostId() {
+        return LOST_ID.equals(getMessage());
+    }
+
+    /** Whether a full queue caused this, rather than a fault. */
+    public boolean overloaded() {
+        return overloaded;
+    }
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+        return this;
+    }
+
+    public static Unavailable expiring() {
+        return new Unavailable("the key is at the end of its retention", false);
+    }
+}

@@ -1,0 +1,15 @@
+package org.payledger.ledger.gateway.janitor;
+
+import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.Charge;
+
+/** Whoever may know more than the ledger of the charges that failed before cluster version 5. */
+@FunctionalInterface
+public interface FailedCharges {
+    /** For a ledger that has no processor's adapter before it. */
+    FailedCharges UNKNOWN = (_, _) -> CompletableFuture.allOf();
+
+    /** Lists what the ledger lacks of a charge. It is called, and completes, on the gateway's thread, and may be repeated. */
+    CompletableFuture<Void> review(Gateway gateway, Charge charge);
+}

@@ -1,0 +1,215 @@
+package org.payledger.ledger.gateway.moves;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.calls.Calls;
+import org.payledger.ledger.gateway.calls.Futures;
+import org.payledger.ledger.gateway.calls.Soundness;
+import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Consignment;
+import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.Move;
+import org.payledger.ledger.protocol.Parcel;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+
+/** Drives a move of slots. Every step may be repeated, so anyone may take over a move from its start, at any time. */
+public final class SlotMover {
+    private static final byte[] START = new byte[0];
+
+    private final Calls calls;
+    /** When the present attempt began. */
+    private long since;
+    /** The place of its next command to the target, or null if that is at cluster version 5, or has the slots already. */
+    private @Nullable Consignment next;
+    private int pausedRows;
+    private long pausedMicros;
+
+    public SlotMover(Calls calls) {
+        this.calls = calls;
+    }
+
+    /** A mending waits for a moment with no move, so none begins meanwhile. It waits for a shard that is down anyway. */
+    public CompletableFuture<Pause> move(int from, int to, int target) {
+        return Soundness.unmended(calls, calls.shards(), true).thenCompose(due -> {
+            if (!due.isEmpty()) throw Unavailable.whileMending(due.getFirst());
+            return moveEach(from, to, target);
+        });
+    }
+
+    private CompletableFuture<Pause> moveEach(int from, int to, int target) {
+        return Futures.loop(from,
+                slot -> calls.atOwner(slot, shard -> calls.write(shard, new Command.BeginMove(slot, to, target)))
+                        .thenCompose(reply -> switch (reply) {
+                            case Reply.Moving(Move move) ->
+                                clearWayFor(move).thenCompose(_ -> finish(move)).thenApply(_ -> Optional.of(slot));
+                            default -> {
+                                int ownedUpTo = ByteBuffer.wrap(((Reply.More) reply).cursor()).getChar();
+                                yield completedFuture(ownedUpTo < to ? Optional.of(ownedUpTo) : Optional.empty());
+                            }
+                        }))
+                .thenApply(_ -> new Pause(pausedRows, pausedMicros));
+    }
+
+    /**
+     * Stops as soon as the source says that the move is not under way. Either another driver has finished it, or a forced
+     * quorum has lost its beginning, and then the target must not be told that it has everything.
+     */
+    public CompletableFuture<Boolean> finish(Move move) {
+        return attempt(move, accept -> then(copy(move, cursor -> new Query.Claims(move, cursor)),
+                () -> then(handOver(move, accept),
+                        () -> pages(_ -> calls.relay(move.source(), since, new Command.EndMove(move))))));
+    }
+
+    /** Gives the target what it has lost of a move that has ended. The source only answers queries. */
+    public CompletableFuture<Boolean> sendAgain(Move move) {
+        return attempt(move, accept -> then(copy(move, cursor -> new Query.Claims(move, cursor)),
+                () -> then(copy(move, cursor -> new Query.FormerHomes(move, cursor)),
+                        () -> conclude(accept, List.of()).thenApply(_ -> true))));
+    }
+
+    /** Starts again if either side puts up a fence meanwhile. */
+    private CompletableFuture<Boolean> attempt(Move move, Function<Command.Accept, CompletableFuture<Boolean>> steps) {
+        since = calls.clock();
+        return calls.doubts(move.target()).thenCompose(target -> calls.doubts(move.source())
+                .thenCompose(source -> acceptance(move, target, source)))
+                .thenCompose(accept -> announce(move).thenCompose(_ -> steps.apply(accept)))
+                .exceptionallyCompose(
+                        failure -> Unavailable.isOutdated(failure) ? attempt(move, steps) : failedFuture(failure));
+    }
+
+    private CompletableFuture<Boolean> announce(Move move) {
+        next = null;
+        return calls.hasVersion6(move.target()).thenCompose(counts -> counts
+                ? pages(_ -> calls.read(move.target(), new Query.NextToDiscard(move))
+                        .thenCompose(page -> deliver(move, new Command.Expect(move, ((Reply.More) page).cursor())))
+                        .thenApply(reply -> {
+                            if (reply instanceof Reply.Expected(long attempt)) next = new Consignment(attempt, 0, null);
+                            return reply;
+                        }))
+                : completedFuture(true));
+    }
+
+    private CompletableFuture<Command.Accept> acceptance(Move move, Reply.Doubting target, Reply.Doubting source) {
+        Command.Accept accept = new Command.Accept(move, target.forcedQuorums(), source, null);
+        // A target that has the slots already accepts even a count that it does not have.
+        Command.Accept onlyIfDone = new Command.Accept(move, -1, source, null);
+        // Rather now than after every claim has been copied.
+        if (calls.isOutdated(move.source(), since)) throw Unavailable.outdated();
+        return Soundness.hasMended(calls, move.source()).thenCompose(isMended -> isMended && source.doubt() == null
+                ? completedFuture(accept)
+                : calls.relay(move.target(), since, onlyIfDone).thenCompose(reply -> reply instanceof Reply.Ok
+                        ? completedFuture(onlyIfDone)
+                        : handOnMending(accept, target)));
+    }
+
+    /**
+     * The homes of a source that has yet to be mended may lack parts, so the target must mend them. One in doubt has too few
+     * claims as well. A target that has been forced takes that doubt over, and any other must wait for its end.
+     */
+    private CompletableFuture<Command.Accept> handOnMending(Command.Accept accept, Reply.Doubting target) {
+        Move move = accept.move();
+        Reply.Doubting source = accept.source();
+        Doubt doubt = source.doubt();
+        if (doubt != null && target.forcedQuorums() == 0 && target.doubt() == null) {
+            throw Unavailable.whileMending(move.source());
+        }
+        return Soundness.makeDue(calls, move.target()).thenCompose(_ -> doubt == null
+                ? completedFuture(accept)
+                : new LostTime(calls, move.source()).widen(doubt).thenApply(wide -> new Command.Accept(move,
+                        accept.forcedQuorums(), new Reply.Doubting(source.forcedQuorums(), wide, source.password()),
+                        null)));
+    }
+
+    /** A source that was forced after the move's first page may have sent too few claims, and have yet to say so. */
+    private CompletableFuture<Reply> conclude(Command.Accept accept, List<CompletableFuture<Reply>> deliveries) {
+        return Futures.all(deliveries, delivery -> delivery)
+                .thenCombine(calls.doubts(accept.move().source()), (_, now) -> now)
+                .thenCompose(now -> now.forcedQuorums() == accept.source().forcedQuorums()
+                        ? deliver(accept.move(),
+                                new Command.Accept(accept.move(), accept.forcedQuorums(), accept.source(), next))
+                        : failedFuture(Unavailable.whileMending(accept.move().source())));
+    }
+
+    /** Slots cannot come back to a shard until the move that took them away has ended, and its driver may be gone. */
+    private CompletableFuture<Boolean> clearWayFor(Move move) {
+        return calls.read(move.target(), new Query.Leaving()).thenCompose(
+                reply -> reply instanceof Reply.Moving(Move earlier) && earlier.overlaps(move)
+                        ? finish(earlier)
+                        : completedFuture(true));
+    }
+
+    private CompletableFuture<Boolean> handOver(Move move, Command.Accept accept) {
+        long start = calls.clock();
+        List<CompletableFuture<Reply>> deliveries = new ArrayList<>();
+        // The slots are paused from here on, so no page waits for the one before it to arrive.
+        Function<Reply, Reply> forward = reply -> {
+            if (!(reply instanceof Reply.Parcels(List<Parcel> parcels, byte[] cursor, Long handover))) return reply;
+            if (next != null && handover != null) next = new Consignment(next.attempt(), next.number(), handover);
+            pausedRows += parcels.size();
+            if (!parcels.isEmpty()) deliveries.add(send(move, parcels));
+            return progress(cursor);
+        };
+        return then(
+                pages(cursor -> calls.relay(move.source(), since, new Command.Pack(move, cursor)).thenApply(forward)),
+                () -> then(
+                        pages(cursor -> calls.read(move.source(), new Query.Packed(move, cursor)).thenApply(forward)),
+                        () -> conclude(accept, deliveries)
+                                .thenApply(_ -> {
+                                    pausedMicros += calls.clock() - start;
+                                    return true;
+                                })));
+    }
+
+    /** Each step gives whether the move was still under way at its end. */
+    private static CompletableFuture<Boolean> then(CompletableFuture<Boolean> step,
+            Supplier<CompletableFuture<Boolean>> next) {
+        return step.thenCompose(underWay -> underWay ? next.get() : completedFuture(false));
+    }
+
+    private CompletableFuture<Boolean> copy(Move move, Function<byte[], Query> query) {
+        return pages(cursor -> calls.read(move.source(), query.apply(cursor)).thenCompose(
+                reply -> reply instanceof Reply.Parcels page
+                        ? send(move, page.parcels()).thenApply(_ -> progress(page.cursor()))
+                        : completedFuture(reply)));
+    }
+
+    private CompletableFuture<Reply> send(Move move, List<Parcel> parcels) {
+        Consignment page = next;
+        if (page != null) next = new Consignment(page.attempt(), page.number() + 1, page.handover());
+        return deliver(move, new Command.Unpack(move, parcels, page));
+    }
+
+    private static Reply progress(byte[] next) {
+        return next.length == 0 ? Reply.OK : new Reply.More(next);
+    }
+
+    private CompletableFuture<Reply> deliver(Move move, Command command) {
+        return calls.relay(move.target(), since, command).thenApply(SlotMover::unlessLater);
+    }
+
+    private static Reply unlessLater(Reply reply) {
+        if (reply instanceof Reply.Later) {
+            throw new Unavailable("the move waits for an earlier one, or for the mending of a forced quorum", false);
+        }
+        return reply;
+    }
+
+    private static CompletableFuture<Boolean> pages(Function<byte[], CompletableFuture<Reply>> page) {
+        boolean[] underWay = {true};
+        return Futures.loop(START, cursor -> page.apply(cursor).thenApply(SlotMover::unlessLater).thenApply(reply -> {
+            underWay[0] = !(reply instanceof Reply.Absent);
+            return reply instanceof Reply.More(byte[] next) ? Optional.of(next) : Optional.empty();
+        })).thenApply(_ -> underWay[0]);
+    }
+}

@@ -1,0 +1,403 @@
+package org.payledger.ledger.gateway.orders;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Encoder;
+import org.payledger.ledger.gateway.accounts.Invitations;
+import org.payledger.ledger.gateway.accounts.Invitations.Invitation;
+import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
+import org.payledger.ledger.gateway.calls.Calls;
+import org.payledger.ledger.gateway.calls.LostIds;
+import org.payledger.ledger.gateway.calls.ShardPort;
+import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.gateway.notices.Notices;
+import org.payledger.ledger.model.Accounts;
+import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.Fingerprints;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Leg;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.CommandWriter;
+import org.payledger.ledger.protocol.Evidence;
+import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.ReplyReader;
+
+/**
+ * Whatever goes by idempotency key: first to the key's shard, then to the shard that its claim names. A
+ * {@link Submission} takes those two steps with no futures, and hands any other reply to the methods that have them.
+ *
+ * <p>If both are one shard, it takes both steps in one log entry. A leader that is cut off may log that entry alone, and a forced
+ * quorum apply it much later. That is safe only if every other attempt at the key named the same shard. So while the
+ * cluster grows, no order goes with its claim, and a shard that could take both steps afterwards is named already.
+ */
+public final class KeyedRequests {
+    private static final int PLACES = 1 << 16;
+
+    private final Calls calls;
+    private final PrerequisiteFetcher fetcher;
+    private final Invitations invitations;
+    private final LostIds lostIds;
+    private final Notices notices;
+    private final MessageDigest sha256 = Hashes.sha256();
+    private final Encoder scratch = new Encoder(256);
+    /** Where a retry finds its first attempt, by key. If another has taken its place, they meet on the key's shard. */
+    private @Nullable Submission[] underWay = {};
+
+    public KeyedRequests(Calls calls, PrerequisiteFetcher fetcher, Invitations invitations, LostIds lostIds,
+            Notices notices) {
+        this.lostIds = lostIds;
+        this.calls = calls;
+        this.fetcher = fetcher;
+        this.invitations = invitations;
+        this.notices = notices;
+    }
+
+    /** @param joins whether to share the fate of the same request, if that is under way here */
+    public void submit(String text, Order order, Submitter submitter, boolean joins) {
+        KeyHash key = KeyHash.of(sha256, text);
+        Frames.ORDERS.write(scratch, order);
+        Submission submission = new Submission(key, scratch.take(), submitter);
+        if (joins) {
+            if (underWay.length == 0) underWay = new Submission[PLACES];
+            Submission first = underWay[submission.place()];
+            if (first != null && first.repeatedBy(submission)) {
+                submission.retries = first.retries;
+                first.retries = submission;
+                return;
+            }
+            underWay[submission.place()] = submission;
+        }
+        submission.claim(order);
+    }
+
+    /** One order on its way. The young collector copies all that is in flight, so it is only this and its bytes. */
+    private final class Submission implements Calls.Receiver, Receipt {
+        private final int slot;
+        private final long keyHigh;
+        private final long keyLow;
+        private final byte[] encoded;
+        private final Submitter submitter;
+        /** A chain of the retries that have joined it, the latest first. */
+        private @Nullable Submission retries;
+        private @Nullable Invitation invitation;
+        private int executor;
+        /** The shard whose reply is awaited. */
+        private int shard;
+        private boolean claimed;
+        /** The gateway's clock when it asked for the claim. */
+        private long since;
+        /** That of the claim, and then that of the payment. */
+        private long time;
+        private long position;
+
+        Submission(KeyHash key, byte[] encoded, Submitter submitter) {
+            slot = key.slot();
+            keyHigh = key.digest().high();
+            keyLow = key.digest().low();
+            this.encoded = encoded;
+            this.submitter = submitter;
+        }
+
+        int place() {
+            return (int) keyHigh & (PLACES - 1);
+        }
+
+        boolean repeatedBy(Submission other) {
+            return keyHigh == other.keyHigh && keyLow == other.keyLow && Arrays.equals(encoded, other.encoded);
+        }
+
+        void claim(Order order) {
+            Digest fingerprint = Fingerprints.of(sha256, encoded);
+            claimed = false;
+            since = calls.clock();
+            shard = calls.shardOf(slot);
+            boolean withOrder = aimAt(shard, order);
+            Calls.Outbox outbox = calls.outbox(shard, ShardPort.Access.START);
+            CommandWriter.claim(outbox.frame(), slot, keyHigh, keyLow, fingerprint.high(), fingerprint.low(), executor,
+                    encoded, 0, withOrder ? encoded.length : 0);
+            outbox.await(this);
+            invitation = invitations.consider(order, executor);
+        }
+
+        /** Chooses the executor for a claim that goes to this shard, and says whether the order may go with it. */
+        private boolean aimAt(int owner, Order order) {
+            executor = executor(order, owner);
+            return executor == owner;
+        }
+
+        @Override
+        public void receive(ReplyReader.Kind kind, ReplyReader reply) {
+            if (kind == ReplyReader.Kind.PAID) {
+                position = reply.position();
+                time = reply.time();
+                close();
+                submitter.paid(this);
+                if (retries != null) replay(new Outcome.Applied<>(recorded(), true));
+            } else if (kind == ReplyReader.Kind.CLAIMED && !claimed && invitation == null
+                    && !calls.isOutdated(reply.shard(), since)) {
+                claimed = true;
+                time = reply.time();
+                shard = reply.shard();
+                Calls.Outbox outbox = calls.outbox(shard, ShardPort.Access.FINISH);
+                CommandWriter.execute(outbox.frame(), slot, keyHigh, keyLow, time, encoded, 0, encoded.length,
+                        List.of());
+                outbox.await(this);
+            } else {
+                completedFuture(reply.reply()).thenCompose(claimed ? this::afterExecute : this::afterClaim)
+                        .thenApply(KeyedRequests::outcome).thenCompose(this::unlessAmended).whenComplete(this::end);
+            }
+        }
+
+        @Override
+        public void fail(Throwable failure) {
+            close();
+            for (Submission each = this; each != null; each = each.retries) {
+                each.submitter.failed(failure);
+            }
+        }
+
+        @Override
+        public TransactionId id() {
+            return TransactionId.of(shard, position, time, KeyHash.prefix(slot, keyHigh));
+        }
+
+        @Override
+        public long time() {
+            return time;
+        }
+
+        @Override
+        public Order.Payment payment() {
+            return (Order.Payment) order();
+        }
+
+        private void end(Outcome<Recorded> outcome, @Nullable Throwable failure) {
+            if (failure != null) {
+                if (Unavailable.isOutdated(failure) || Unavailable.isOutdatedClaim(failure)) claimAgain();
+                else
+                    fail(failure);
+                return;
+            }
+            close();
+            submitter.decided(outcome);
+            replay(switch (outcome) {
+                case Outcome.Applied<Recorded> applied -> new Outcome.Applied<>(applied.value(), true);
+                case Outcome.Refused<Recorded> refused -> new Outcome.Refused<>(refused.refusal(),
+                        refused.replayed() || refused.refusal().reason() != Refusal.Reason.IDEMPOTENCY_KEY_REUSED);
+            });
+        }
+
+        /** A forced quorum may have lost the claim that this attempt was given. */
+        private void claimAgain() {
+            if (invitation != null) invitation.close();
+            claim(order());
+        }
+
+        /**
+         * A claim that was rebuilt from a result of cluster version 4 is bound to the order as it was executed, which names the
+         * replacement of a lost id.
+         */
+        private CompletableFuture<Outcome<Recorded>> unlessAmended(Outcome<Recorded> outcome) {
+            boolean isReused = outcome instanceof Outcome.Refused<Recorded> refused
+                    && refused.refusal().reason() == Refusal.Reason.IDEMPOTENCY_KEY_REUSED;
+            TransactionId subject = isReused ? order().subject() : null;
+            // An id that the ledger never issued is never lost, and has a digest in place of its key's prefix.
+            if (subject == null || subject.keyPrefix() == KeyHash.NO_PREFIX
+                    || subject.position() == TransactionId.UNREACHED_POSITION) {
+                return completedFuture(outcome);
+            }
+            return lostIds.replacement(subject).exceptionallyCompose(
+                    failure -> failure instanceof Unavailable unavailable && unavailable.namesLostId()
+                            ? completedFuture(subject)
+                            : failedFuture(failure))
+                    .thenCompose(replacement -> {
+                        if (replacement.equals(subject)) return completedFuture(outcome);
+                        Order amended = order().about(replacement);
+                        FutureOutcome again = new FutureOutcome(this::isWanted);
+                        new Submission(key(), Frames.ORDERS.encode(amended), again).claim(amended);
+                        return again;
+                    });
+        }
+
+        private void replay(Outcome<Recorded> replayed) {
+            for (Submission retry = retries; retry != null; retry = retry.retries) {
+                retry.submitter.decided(replayed);
+            }
+        }
+
+        private void close() {
+            if (underWay.length > 0 && equals(underWay[place()])) underWay[place()] = null;
+            if (invitation != null) invitation.close();
+        }
+
+        private boolean isWanted() {
+            return (retries == null ? this : retries).submitter.isWaiting();
+        }
+
+        private Order order() {
+            return Frames.ORDERS.decode(encoded);
+        }
+
+        private CompletableFuture<Reply> afterClaim(Reply first) {
+            return calls.follow(shard, first, this::claimAgainAt, 0)
+                    .thenCompose(reply -> reply instanceof Reply.Claimed claim
+                            ? execute(claim, order(), invitation)
+                                    .thenCompose(executed -> renewIfNeeded(claim, executed))
+                            : completedFuture(reply));
+        }
+
+        private CompletableFuture<Reply> claimAgainAt(int owner) {
+            boolean withOrder = aimAt(owner, order());
+            return calls.start(owner, claimAt(executor, withOrder))
+                    .thenApply(reply -> inFull(reply, owner, key(), order()));
+        }
+
+        private CompletableFuture<Reply> afterExecute(Reply first) {
+            if (first instanceof Reply.Doubting) throw Unavailable.whileMending(shard);
+            Reply.Claimed claim = new Reply.Claimed(shard, time, false);
+            return fetcher.finish(since, completedFuture(first), sender(claim, order()), this::isWanted)
+                    .thenCompose(executed -> renewIfNeeded(claim, executed));
+        }
+
+        private CompletableFuture<Reply> renewIfNeeded(Reply.Claimed claim, Reply executed) {
+            if (executed instanceof Reply.Lost) return executeOnReplacement(claim);
+            if (!(executed instanceof Reply.Lapsed)) return completedFuture(executed);
+            Command renew = new Command.Renew(claimAt(claim.shard(), false), claim.time());
+            return calls.atOwner(key().slot(), owner -> calls.relay(owner, since, renew)).thenCompose(
+                    next -> next instanceof Reply.Claimed renewed
+                            ? execute(renewed, order(), null).thenCompose(again -> again instanceof Reply.Lost
+                                    ? executeOnReplacement(renewed)
+                                    : completedFuture(again))
+                            : completedFuture(next));
+        }
+
+        /** The key stays bound to the order as it was sent, so that every retry of it is a replay. */
+        private CompletableFuture<Reply> executeOnReplacement(Reply.Claimed claim) {
+            return lostIds.replacement(Objects.requireNonNull(order().subject())).thenCompose(subject -> {
+                Order amended = order().about(subject);
+                if (subject.shard() == claim.shard() || subject.position() == TransactionId.UNREACHED_POSITION) {
+                    return execute(claim, amended, null);
+                }
+                Command redirect = new Command.Redirect(claimAt(subject.shard(), false), claim.time());
+                return calls.atOwner(key().slot(), owner -> calls.relay(owner, since, redirect))
+                        .thenCompose(next -> next instanceof Reply.Claimed redirected
+                                ? notices.handOver(claim.shard(), key(), redirected)
+                                        .thenCompose(_ -> execute(redirected, amended, null))
+                                : completedFuture(next));
+            });
+        }
+
+        private CompletableFuture<Reply> execute(Reply.Claimed claim, Order what, @Nullable Invitation invited) {
+            if (claim.parked()) {
+                Reply.Claimed handedOver = new Reply.Claimed(claim.shard(), claim.time(), false);
+                return notices.handOver(key(), claim).thenCompose(_ -> execute(handedOver, what, invited));
+            }
+            Function<List<Evidence>, CompletableFuture<Reply>> send = sender(claim, what);
+            return fetcher.finish(since,
+                    invited == null ? send.apply(List.of()) : invited.accompany(claim.shard(), send),
+                    send,
+                    this::isWanted);
+        }
+
+        private Function<List<Evidence>, CompletableFuture<Reply>> sender(Reply.Claimed claim, Order what) {
+            return evidence -> calls.isOutdated(claim.shard(), since)
+                    ? failedFuture(Unavailable.ofOutdatedClaim())
+                    : calls.write(claim.shard(),
+                            new Command.Execute(key(), claim.time(), what, List.of(), withAmendment(what, evidence)))
+                            .thenApply(reply -> {
+                                if (reply instanceof Reply.Doubting) throw Unavailable.whileMending(claim.shard());
+                                return inFull(reply, claim.shard(), key(), what);
+                            });
+        }
+
+        private List<Evidence> withAmendment(Order what, List<Evidence> evidence) {
+            if (what.subject() == null || what.equals(order())) return evidence;
+            return Stream.concat(evidence.stream(), Stream.of(new Evidence.Amended(Fingerprints.of(sha256, encoded))))
+                    .toList();
+        }
+
+        private KeyHash key() {
+            return new KeyHash(slot, new Digest(keyHigh, keyLow));
+        }
+
+        private Command.ClaimKey claimAt(int named, boolean withOrder) {
+            return new Command.ClaimKey(key(), Fingerprints.of(sha256, encoded), named, withOrder ? order() : null);
+        }
+    }
+
+    public CompletableFuture<Optional<Outcome<Tracked>>> find(String text) {
+        KeyHash key = KeyHash.of(sha256, text);
+        return calls.atOwner(key.slot(), shard -> calls.read(shard, new Query.FindKey(key, 0)))
+                .thenCompose(reply -> switch (reply) {
+                    case Reply.Claimed claim -> calls.read(claim.shard(), new Query.FindKey(key, claim.time()));
+                    case Reply.Forgotten _ -> throw Unavailable.expiring();
+                    default -> completedFuture(reply);
+                })
+                .thenApply(reply -> switch (reply) {
+                    case Reply.Found(Tracked tracked) -> Optional.of(new Outcome.Applied<>(tracked, true));
+                    case Reply.Refused refused -> Optional.of(new Outcome.Refused<>(refused.refusal(), true));
+                    default -> Optional.empty();
+                });
+    }
+
+    private static Outcome<Recorded> outcome(Reply reply) {
+        return switch (reply) {
+            case Reply.Posted(Recorded recorded, boolean replayed) -> new Outcome.Applied<>(recorded, replayed);
+            case Reply.Refused(Refusal refusal, boolean replayed) -> new Outcome.Refused<>(refusal, replayed);
+            case Reply.Lost _ -> throw Unavailable.ofLostId();
+            case Reply.Lapsed _ -> throw new Unavailable("the ledger's clock is jumping", false);
+            case Reply.Leapt _ -> throw new Unavailable(
+                    "the hold's expiry time may have passed during a stop or a jump of the clocks; the hold can still be voided",
+                    false);
+            default -> throw Unavailable.expiring();
+        };
+    }
+
+    private static Reply inFull(Reply reply, int shard, KeyHash key, Order order) {
+        return reply instanceof Reply.Paid paid
+                ? new Reply.Posted(paid.recorded(shard, key.prefix(), (Order.Payment) order), false)
+                : reply;
+    }
+
+    /** Any shard could execute an order that has a payer. The payer's home is the one that needs no other's help. */
+    private int executor(Order order, int keysShard) {
+        String payer = payerOf(order);
+        if (payer == null) {
+            TransactionId subject = Objects.requireNonNull(order.subject());
+            return lostIds.isReachable(subject) ? subject.shard() : keysShard;
+        }
+        return calls.shardOf(SlotMap.slotOf(payer));
+    }
+
+    static @Nullable String payerOf(Order order) {
+        return switch (order) {
+            case Order.Payment payment -> payment.customer();
+            case Order.Transfer transfer -> Accounts.isFunding(transfer.from()) ? transfer.to() : transfer.from();
+            case Order.Legs(List<Leg> legs, _) -> legs.stream().filter(leg -> !Accounts.isFunding(leg.account()))
+                    .min(Comparator.comparingLong(Leg::amount)).orElse(legs.getFirst()).account();
+            case Order.Hold hold -> hold.customer();
+            case Order.Capture _,Order.Release _,Order.Refund _,Order.Reversal _ -> null;
+        };
+    }
+}

@@ -1,0 +1,18 @@
+package org.payledger.ledger.gateway.orders;
+
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
+
+/** Whoever waits for an order. It hears one of three ends, on the gateway's thread, and must not throw. */
+public interface Submitter {
+    /** Whether the caller still waits. If not, an order that meets contention is left undecided. */
+    boolean isWaiting();
+
+    /** The usual end of a payment. */
+    void paid(Receipt receipt);
+
+    void decided(Outcome<Recorded> outcome);
+
+    /** The outcome is unknown. */
+    void failed(Throwable failure);
+}

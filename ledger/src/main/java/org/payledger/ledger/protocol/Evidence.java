@@ -1,0 +1,63 @@
+package org.payledger.ledger.protocol;
+
+import org.payledger.codec.Exact;
+import org.payledger.codec.Since;
+import org.payledger.codec.Tag;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Digest;
+
+/** Something that a gateway learned from one shard and brings to another, along with a command. */
+public sealed interface Evidence {
+    String account();
+
+    /** The home allows one shard to post to the account. A command that follows a moved slot may bring it to another. */
+    @Tag(1)
+    record Opening(String account, int shard, AccountKind kind, String currency, int era,
+            long epoch) implements Evidence {}
+
+    /** The home says that there is no such account. */
+    @Tag(2)
+    record Unknown(String account) implements Evidence {}
+
+    /** A part's counters, for its home. */
+    @Tag(3)
+    record Yield(String account, int shard, Counters counters) implements Evidence {}
+
+    /** The home's counters, for a part. */
+    @Tag(4)
+    record Grant(String account, Counters counters) implements Evidence {}
+
+    /**
+     * At some instant during this request the account had no debt, and the part had by then taken in or been given this
+     * much in all. The request may spend only what is left of that, since later rights may be a loan, or owed.
+     */
+    @Tag(7)
+    record Solvency(String account, int era, Exact inflow) implements Evidence {}
+
+    /** At some instant during this request, the whole account could spend no more than this. */
+    @Tag(5)
+    record Bound(String account, Exact atMost) implements Evidence {}
+
+    /** Two gathers have not funded this request. A forced debit may borrow what it lacks; it proves nothing for any other. */
+    @Tag(6)
+    record Exhausted(String account) implements Evidence {}
+
+    /** Comes first. All that the command brings from other shards was learned at this time or later. */
+    @Tag(8)
+    record Dated(long since) implements Evidence {
+        @Override
+        public String account() {
+            return "";
+        }
+    }
+
+    /** The order names the replacement of a lost id. Its key is bound to the order as it was sent, which has this fingerprint. */
+    @Tag(9)
+    @Since(5)
+    record Amended(Digest fingerprint) implements Evidence {
+        @Override
+        public String account() {
+            return "";
+        }
+    }
+}

@@ -1,0 +1,395 @@
+package org.payledger.ledger.shard.accounts;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.Encoder;
+import org.payledger.codec.Exact;
+import org.payledger.codec.Exacts;
+import org.payledger.codec.MalformedException;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.protocol.Counters;
+import org.payledger.ledger.protocol.Home;
+import org.payledger.ledger.protocol.Sums;
+import org.payledger.ledger.shard.state.CurrencyTotals;
+import org.payledger.ledger.shard.state.RowKeys;
+
+/**
+ * This shard's part of an account, while one log entry or read works on it. It holds an {@link AccountRow} as plain
+ * numbers and is used again for another account, so loading and storing it allocates nothing.
+ */
+public final class Account {
+    private static final int AT_HOME = Codec.tagOf(AccountRow.AtHome.class);
+    private static final int AWAY = Codec.tagOf(AccountRow.Away.class);
+    private static final AccountKind[] KINDS = AccountKind.values();
+    private static final AccountRow.Phase[] PHASES = AccountRow.Phase.values();
+
+    // The places of its sums, which are in the order of the row.
+    private static final int BORROWED = 0;
+    private static final int REPAID = 1;
+    private static final int CREDITS = 2;
+    private static final int DEBITS = 3;
+    private static final int RESERVED = 4;
+    private static final int RELEASED = 5;
+    private static final int GIVEN = 6;
+    private static final int RECEIVED = 7;
+    private static final int STORED_BALANCE = 8;
+    private static final int SCRATCH = 9;
+
+    /** The next account with the same hash, in {@link AccountBook}. */
+    @Nullable
+    Account sibling;
+    int chain;
+    public AccountKind kind = AccountKind.CUSTOMER;
+    public String currency = "";
+    long lastPosition;
+    public long lastTime;
+    int unmarked;
+    /** Whether anything was set since it was loaded or stored. */
+    boolean touched;
+    /** The row's key, and after it the row that the store holds, which is empty for a new part. */
+    byte[] bytes = new byte[96];
+    int keyLength;
+    int storedLength;
+
+    private final Exacts sums = new Exacts(SCRATCH + 1);
+    private int era;
+    private boolean atHome;
+    private long created;
+    private long openingBalance;
+    private long creditLimit;
+    private int links;
+    private int activeLinks;
+    private AccountRow.Phase phase = AccountRow.Phase.OPEN;
+    private long epoch;
+    private long since;
+
+    /** Makes this the account with an id, as yet without a row. */
+    void name(int slot, byte[] id, int from, int length) {
+        keyLength = RowKeys.SLOT_BYTES + length;
+        if (bytes.length < keyLength) bytes = new byte[2 * keyLength];
+        RowKeys.account(bytes, slot, id, from, length);
+        storedLength = 0;
+    }
+
+    boolean isNamed(byte[] id, int from, int length) {
+        return Arrays.equals(bytes, RowKeys.SLOT_BYTES, keyLength, id, from, from + length);
+    }
+
+    public String id() {
+        return new String(bytes, RowKeys.SLOT_BYTES, keyLength - RowKeys.SLOT_BYTES, StandardCharsets.UTF_8);
+    }
+
+    void writeId(Encoder out) {
+        out.writeBytes(bytes, RowKeys.SLOT_BYTES, keyLength - RowKeys.SLOT_BYTES);
+    }
+
+    byte[] key() {
+        return Arrays.copyOf(bytes, keyLength);
+    }
+
+    public int slot() {
+        return RowKeys.slotOf(bytes);
+    }
+
+    /** Starts a part that nothing has been posted to. */
+    void open(AccountKind newKind, String newCurrency, AccountRow.Role role) {
+        kind = newKind;
+        currency = newCurrency;
+        sums.clear();
+        era = 0;
+        lastPosition = 0;
+        lastTime = 0;
+        unmarked = 0;
+        setRole(role);
+    }
+
+    /** Takes a stored row of either form, which must fill the decoder. */
+    public void load(Decoder in) {
+        int from = in.position();
+        if (in.skipIf(ShortAccountRow.MARK)) loadShort(in);
+        else
+            loadFull(in);
+        in.requireEnd();
+        stored(in.array(), from, in.position() - from);
+    }
+
+    /** Reads what follows the mark of a {@link ShortAccountRow}. */
+    void loadShort(Decoder in) {
+        kind = in.readConstant(KINDS);
+        currency = in.readString();
+        created = since = in.readFixed();
+        openingBalance = epoch = in.readFixed();
+        sums.clear();
+        sums.set(CREDITS, in.readFixed());
+        sums.set(DEBITS, in.readFixed());
+        lastTime = in.readFixed();
+        long last = in.readFixed();
+        lastPosition = last >>> ShortAccountRow.POSITION_SHIFT;
+        unmarked = (int) (last >>> Byte.SIZE) & 0xFF;
+        int role = (int) last & 0xFF;
+        if (role > PHASES.length) throw new MalformedException("an account has an unknown role");
+        atHome = role == 0;
+        if (!atHome) phase = PHASES[role - 1];
+        creditLimit = era = links = activeLinks = 0;
+    }
+
+    private void loadFull(Decoder in) {
+        kind = in.readConstant(KINDS);
+        currency = in.readString();
+        atHome = in.skipIf(AT_HOME);
+        if (atHome) {
+            created = in.readLong();
+            openingBalance = in.readLong();
+            creditLimit = in.readLong();
+            sums.read(in, BORROWED, REPAID);
+            links = in.readInt();
+            activeLinks = in.readInt();
+        } else if (in.skipIf(AWAY)) {
+            setAway(in.readConstant(PHASES), in.readLong(), in.readLong());
+        } else {
+            throw new MalformedException("an account has an unknown role");
+        }
+        sums.read(in, CREDITS, RELEASED);
+        era = in.readInt();
+        sums.read(in, GIVEN, RECEIVED);
+        lastPosition = in.readLong();
+        lastTime = in.readLong();
+        unmarked = in.readInt();
+    }
+
+    /** Writes its row as a {@link ShortAccountRow} if that can hold it, and otherwise in full. */
+    void write(Encoder out) {
+        boolean fits = creditLimit == 0 && era == 0 && (!atHome || links == 0) && sums.areZero(BORROWED, REPAID)
+                && sums.areZero(RESERVED, RECEIVED) && sums.fitsLong(CREDITS) && sums.fitsLong(DEBITS);
+        if (!fits) {
+            writeFull(out);
+            return;
+        }
+        out.writeByte(ShortAccountRow.MARK);
+        out.writeByte(kind.ordinal());
+        out.writeString(currency);
+        out.writeFixed(atHome ? created : since);
+        out.writeFixed(atHome ? openingBalance : epoch);
+        out.writeFixed(sums.low(CREDITS));
+        out.writeFixed(sums.low(DEBITS));
+        out.writeFixed(lastTime);
+        out.writeFixed(lastPosition << ShortAccountRow.POSITION_SHIFT | (long) unmarked << Byte.SIZE
+                | (atHome ? 0 : phase.ordinal() + 1));
+    }
+
+    /** Writes the bytes of its {@link #row}. */
+    void writeFull(Encoder out) {
+        out.writeByte(kind.ordinal());
+        out.writeString(currency);
+        out.writeByte(atHome ? AT_HOME : AWAY);
+        if (atHome) {
+            writeHome(out);
+            out.writeInt(links);
+            out.writeInt(activeLinks);
+        } else {
+            out.writeByte(phase.ordinal());
+            out.writeLong(epoch);
+            out.writeLong(since);
+        }
+        sums.write(out, CREDITS, RELEASED);
+        out.writeInt(era);
+        sums.write(out, GIVEN, RECEIVED);
+        out.writeLong(lastPosition);
+        out.writeLong(lastTime);
+        out.writeInt(unmarked);
+    }
+
+    /** Writes the bytes of its {@link #home}. */
+    void writeHome(Encoder out) {
+        out.writeLong(created);
+        out.writeLong(openingBalance);
+        out.writeLong(creditLimit);
+        sums.write(out, BORROWED, REPAID);
+    }
+
+    /** Writes the bytes of its {@link #balance}. */
+    void writeBalance(Encoder out) {
+        sums.setDifference(SCRATCH, CREDITS, DEBITS);
+        sums.write(out, SCRATCH, SCRATCH);
+    }
+
+    boolean isStoredAs(byte[] row, int length) {
+        return Arrays.equals(bytes, keyLength, keyLength + storedLength, row, 0, length);
+    }
+
+    /** Notes that the store holds the account as it is now, in these bytes. */
+    void stored(byte[] row, int from, int length) {
+        if (bytes.length < keyLength + length) bytes = Arrays.copyOf(bytes, 2 * (keyLength + length));
+        System.arraycopy(row, from, bytes, keyLength, length);
+        storedLength = length;
+        sums.setDifference(STORED_BALANCE, CREDITS, DEBITS);
+        touched = false;
+    }
+
+    /** Adds by how much its balance differs from the stored one. */
+    void addChangeTo(CurrencyTotals totals) {
+        sums.setDifference(SCRATCH, CREDITS, DEBITS);
+        sums.setDifference(SCRATCH, SCRATCH, STORED_BALANCE);
+        totals.add(currency, sums.high(SCRATCH), sums.low(SCRATCH));
+    }
+
+    AccountRow row() {
+        return new AccountRow(kind, currency, role(), sums(), counters(), lastPosition, lastTime, unmarked);
+    }
+
+    AccountRow.Role role() {
+        return atHome ? new AccountRow.AtHome(home(), links, activeLinks) : new AccountRow.Away(phase, epoch, since);
+    }
+
+    public void setRole(AccountRow.Role role) {
+        touched = true;
+        atHome = role instanceof AccountRow.AtHome;
+        switch (role) {
+            case AccountRow.AtHome at -> {
+                setHome(at.home());
+                links = at.links();
+                activeLinks = at.activeLinks();
+            }
+            case AccountRow.Away away -> setAway(away.phase(), away.epoch(), away.since());
+        }
+    }
+
+    public boolean isHome() {
+        return atHome;
+    }
+
+    /** Whether it is the home, or a part that may be posted to. */
+    boolean isOpen() {
+        return atHome || phase == AccountRow.Phase.OPEN;
+    }
+
+    AccountRow.AtHome atHome() {
+        return (AccountRow.AtHome) role();
+    }
+
+    public Home home() {
+        if (!atHome) throw new IllegalStateException(id() + " is not at home");
+        return new Home(created, openingBalance, creditLimit, get(BORROWED), get(REPAID));
+    }
+
+    void setHome(Home home) {
+        created = home.created();
+        openingBalance = home.openingBalance();
+        creditLimit = home.creditLimit();
+        set(BORROWED, home.borrowed());
+        set(REPAID, home.repaid());
+    }
+
+    public Sums sums() {
+        return new Sums(get(CREDITS), get(DEBITS), get(RESERVED), get(RELEASED));
+    }
+
+    /** Credits a positive amount, or debits a negative one. */
+    void post(long amount) {
+        add(amount > 0 ? CREDITS : DEBITS, Math.abs(amount));
+    }
+
+    void reserve(long amount) {
+        add(RESERVED, amount);
+    }
+
+    void release(long amount) {
+        add(RELEASED, amount);
+    }
+
+    public Counters counters() {
+        return new Counters(era, get(GIVEN), get(RECEIVED));
+    }
+
+    public void setCounters(Counters counters) {
+        era = counters.era();
+        set(GIVEN, counters.given());
+        set(RECEIVED, counters.received());
+    }
+
+    /** On a part that is not the home: takes in the home's counters. */
+    void receive(Counters home) {
+        setCounters(counters().receive(counters().dueFrom(home)));
+    }
+
+    Exact balance() {
+        return get(CREDITS).subtract(get(DEBITS));
+    }
+
+    Exact debt() {
+        return get(BORROWED).subtract(get(REPAID));
+    }
+
+    public boolean owes() {
+        return sums.exceeds(BORROWED, REPAID);
+    }
+
+    /** Whether any of its holds is open. */
+    public boolean holds() {
+        return sums.exceeds(RESERVED, RELEASED);
+    }
+
+    /** Whether it is a home that has never had another part. */
+    boolean isWhole() {
+        return atHome && links == 0;
+    }
+
+    public Exact rights() {
+        return missing(0, false).negate();
+    }
+
+    /** A debit, and with {@code repays} the debt that must be repaid first, less the part's rights. */
+    Exact missing(long debit, boolean repays) {
+        workOutMissing(debit, repays);
+        return get(SCRATCH);
+    }
+
+    /** Whether anything is {@link #missing}. */
+    public boolean lacks(long debit, boolean repays) {
+        workOutMissing(debit, repays);
+        return sums.signum(SCRATCH) > 0;
+    }
+
+    private void workOutMissing(long debit, boolean repays) {
+        sums.setDifference(SCRATCH, DEBITS, CREDITS);
+        sums.add(SCRATCH, debit);
+        if (creditLimit != 0) sums.add(SCRATCH, -creditLimit);
+        if (!sums.areZero(RESERVED, RECEIVED)) {
+            sums.addDifference(SCRATCH, RESERVED, RELEASED);
+            sums.addDifference(SCRATCH, GIVEN, RECEIVED);
+        }
+        if (repays) sums.addDifference(SCRATCH, BORROWED, REPAID);
+    }
+
+    @Override
+    public String toString() {
+        return id();
+    }
+
+    /** A part that is not the home has neither debt nor a credit limit. */
+    private void setAway(AccountRow.Phase newPhase, long newEpoch, long newSince) {
+        phase = newPhase;
+        epoch = newEpoch;
+        since = newSince;
+        creditLimit = 0;
+        sums.set(BORROWED, 0);
+        sums.set(REPAID, 0);
+    }
+
+    private Exact get(int sum) {
+        return sums.get(sum);
+    }
+
+    private void set(int sum, Exact value) {
+        sums.set(sum, value);
+        touched = true;
+    }
+
+    private void add(int sum, long amount) {
+        sums.add(sum, amount);
+        touched = true;
+    }
+}

@@ -1,0 +1,132 @@
+package org.payledger.ledger.shard.accounts;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Encoder;
+import org.payledger.codec.Exact;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.journal.Journal;
+import org.payledger.ledger.shard.journal.TransactionPage;
+import org.payledger.ledger.shard.state.Effort;
+import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.shard.state.Rows;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/**
+ * A part's past. Each entry points back to the one before, and every 32nd leaves a <b>mark</b> with the balance after
+ * it. So any moment is one seek and a short walk away, and most entries cost no index row.
+ */
+public final class History {
+    private static final int ENTRIES_PER_MARK = 32;
+    private static final long LAST_POSITION = (1L << 48) - 1;
+
+    private record Mark(long position, Exact balance) {}
+
+    private final Rows<Exact> marks;
+    private final Journal journal;
+    private final Encoder key = new Encoder(64);
+
+    public History(Store store, Journal journal) {
+        marks = new Rows<>(store, Table.MARKS, Exact.class);
+        this.journal = journal;
+    }
+
+    /** Makes an entry the account's latest. Its amount is already in the account's sums. */
+    void extend(Account account, long position, long time) {
+        account.lastPosition = position;
+        account.lastTime = time;
+        account.touched = true;
+        if (++account.unmarked == ENTRIES_PER_MARK) {
+            account.unmarked = 0;
+            key.truncate(0);
+            RowKeys.mark(key, account.bytes, account.keyLength, time, position);
+            account.writeBalance(marks.encoder());
+            marks.putEncoded(key.array(), key.size());
+        }
+    }
+
+    Effort effort() {
+        return journal.effort();
+    }
+
+    Exact balanceAt(Account account, long time) {
+        if (account.lastTime <= time) return account.balance();
+        Mark mark = marksAfter(account, time, LAST_POSITION, 1).getFirst();
+        Exact balance = mark.balance;
+        for (Recorded later : walkBack(account.id(), mark.position, 0, recorded -> recorded.time() > time)) {
+            balance = balance.subtract(Exact.valueOf(later.transaction().entryOf(account.id()).amount()));
+        }
+        return balance;
+    }
+
+    /** See {@link Reply.Trace#hash}. */
+    long trace(@Nullable Account part, Query.BalanceAt.Tracing tracing, long asOf) {
+        long position = tracing.wholeShard() ? journal.lastUpTo(asOf) : part == null ? 0 : lastUpTo(part, asOf);
+        if (position == 0) return 0;
+        Recorded last = journal.read(position);
+        return last.time() <= tracing.after()
+                ? 0
+                : Hashes.mix(Hashes.mix(Hashes.mix(last.time()) + position) + last.shard());
+    }
+
+    /** The position of the account's last entry that is not later than a time, or 0. */
+    private long lastUpTo(Account account, long time) {
+        if (account.lastTime <= time) return account.lastPosition;
+        long mark = marksAfter(account, time, LAST_POSITION, 1).getFirst().position;
+        List<Recorded> later = walkBack(account.id(), mark, 0, recorded -> recorded.time() > time);
+        return later.isEmpty() ? mark : before(account.id(), later.getFirst());
+    }
+
+    Reply entries(Account account, Query.Entries query) {
+        long afterPosition = Math.min(query.afterPosition(), LAST_POSITION);
+        TransactionPage page = new TransactionPage(query.limit(), query.fullBytes(), effort());
+        long walked = 0;
+        for (Mark mark : marksAfter(account, query.afterTime(), afterPosition, query.limit() / ENTRIES_PER_MARK + 2)) {
+            for (Recorded next : walkBack(account.id(), mark.position, walked, recorded -> recorded.time() > query
+                    .afterTime() || (recorded.time() == query.afterTime() && recorded.position() > afterPosition))) {
+                if (next.time() > query.asOf()) return page.reply();
+                page.add(next);
+                if (page.full()) return page.reply();
+            }
+            walked = mark.position;
+        }
+        return page.reply();
+    }
+
+    /** Up to {@code count} marks from a moment on. The latest entry serves as the last mark. */
+    private List<Mark> marksAfter(Account account, long time, long position, int count) {
+        List<Mark> found = new ArrayList<>();
+        if (account.lastPosition > 0) {
+            byte[] prefix = RowKeys.marks(account.id());
+            found.addAll(
+                    marks.page(RowKeys.timed(prefix, time, position), key -> RowKeys.startsWith(key, prefix), count)
+                            .map(row -> new Mark(RowKeys.positionOf(row.key()), row.value())));
+        }
+        if (found.size() < count) found.add(new Mark(account.lastPosition, account.balance()));
+        return found;
+    }
+
+    /** The account's entries from a position back to just above another, or to the first unwanted; oldest first. */
+    private List<Recorded> walkBack(String account, long from, long above, Predicate<Recorded> wanted) {
+        List<Recorded> found = new ArrayList<>();
+        for (long position = from; position > above;) {
+            Recorded recorded = journal.read(position);
+            if (!wanted.test(recorded)) break;
+            found.add(recorded);
+            position = before(account, recorded);
+        }
+        return found.reversed();
+    }
+
+    /** The position of the account's entry before one, or 0. */
+    private static long before(String account, Recorded entry) {
+        long back = entry.transaction().entryOf(account).back();
+        return back == 0 ? 0 : entry.position() - back;
+    }
+}

@@ -1,0 +1,244 @@
+package org.payledger.ledger.shard.accounts;
+
+import java.nio.ByteBuffer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Exact;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.journal.Journal;
+import org.payledger.ledger.shard.state.Ageing;
+import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.shard.state.Rows;
+import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.ledger.shard.state.Stopwatch;
+import org.payledger.ledger.shard.time.ClockJumps;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/**
+ * Holds: rights set aside on one part of an account until exactly one of capture, release and expiry. While it
+ * is in doubt whether a hold has had its time, neither an expiry nor a capture could be undone, so both wait.
+ */
+public final class Holds {
+    private static final int EXPIRIES_PER_ENTRY = 5000;
+
+    private final Rows<Rows.Present> deadlines;
+    private final Header header;
+    private final AccountBook book;
+    private final Journal journal;
+    private final ClockJumps jumps;
+    private final OldAges oldAges;
+    private final TwoAges twoAges;
+    /** How many more holds this log entry may expire. */
+    private int allowance;
+    private long lapsedMicros;
+    /** False only if no hold is open. No entry's outcome depends on it. */
+    private boolean mayBeOpen = true;
+    private boolean placedSinceTick;
+
+    public Holds(Store store, Header header, AccountBook book, Journal journal, ClockJumps jumps) {
+        deadlines = new Rows<>(store, Table.DEADLINES, Rows.Present.class);
+        this.header = header;
+        this.book = book;
+        this.journal = journal;
+        this.jumps = jumps;
+        oldAges = new OldAges(store, header);
+        twoAges = new TwoAges(store, header, oldAges);
+    }
+
+    public void recall() {
+        mayBeOpen = !deadlines.page(RowKeys.FIRST, _ -> true, 0).isLast();
+    }
+
+    public boolean mayBeOpen() {
+        return mayBeOpen;
+    }
+
+    /** Whether a tick would expire or index nothing. */
+    public boolean isIdle() {
+        return ages().expiryWalk().isComplete() && !mayBeOpen;
+    }
+
+    /** Says how long the stop before the next log entry has lasted at least, if there was one. */
+    public void noteLapsed(long micros) {
+        lapsedMicros = micros;
+    }
+
+    /** Starts a log entry, which is about to take the shard's clock to a time. */
+    public void enter(@Nullable Stopwatch stopwatch, long time) {
+        allowance = EXPIRIES_PER_ENTRY;
+        if (twoAges.hasBegun()) {
+            twoAges.enter(stopwatch, lapsedMicros, jumps.dates());
+            return;
+        }
+        oldAges.jumps.enter(stopwatch, time, jumps.dates());
+        if (!header.follows(RuleVersion.V0_6)) return;
+        oldAges.jumps.endAt(time);
+        twoAges.begin(time, jumps.dates());
+        // With no open hold, this already ends the walk.
+        twoAges.expiryWalk().advance(deadlines, journal, 0);
+    }
+
+    /** Called before another shard's time carries the clock forward. */
+    public void follow(long time) {
+        if (!twoAges.hasBegun()) oldAges.jumps.follow(time);
+    }
+
+    public Reply witness(Command.ReportElapsedTime word) {
+        return twoAges.hasBegun() ? Reply.OK : oldAges.jumps.witness(word);
+    }
+
+    /** The caller has checked the accounts and the funds. */
+    public Recorded place(Order.Hold order) {
+        Account customer = book.get(order.customer());
+        customer.reserve(order.amount());
+        mayBeOpen = true;
+        placedSinceTick = true;
+        journal.append(new Cause.Hold(order.customer(), order.merchant(), order.amount(),
+                order.currency(), header.clock + order.expiresInSeconds() * 1_000_000, order.metadata()));
+        Recorded hold = journal.last();
+        deadlines.put(deadline(hold), new Rows.Present());
+        ages().placed(hold);
+        return hold;
+    }
+
+    public Reply whileOpen(TransactionId id, Function<Recorded, Reply> action) {
+        Recorded hold = journal.find(id);
+        if (hold == null || !(hold.cause() instanceof Cause.Hold)) {
+            return Reply.Refused.of(Refusal.Reason.HOLD_NOT_FOUND);
+        }
+        if (journal.track(hold).sequel() == null) {
+            if (!ages().hasExpired(hold)) return action.apply(hold);
+            release(hold, true);
+        }
+        return Reply.Refused.of(Refusal.Reason.HOLD_ENDED);
+    }
+
+    /** Whether an open hold may be past its time. */
+    public boolean isInDoubt(Recorded hold) {
+        return ages().isInDoubt(hold);
+    }
+
+    /** What such holds have set aside. Those funds may be free, so no debit that they would pay is refused for good. */
+    Exact doubted(Account account) {
+        return account.sums().held().signum() == 0 ? Exact.ZERO : ages().doubtedAmount(account);
+    }
+
+    public Recorded release(Recorded hold, boolean expired) {
+        end(hold, new Sequel.Released(expired));
+        journal.append(new Cause.HoldEnd(journal.earlier(hold), (Cause.Hold) hold.cause(), expired));
+        return journal.last();
+    }
+
+    public void end(Recorded hold, Sequel how) {
+        Cause.Hold terms = (Cause.Hold) hold.cause();
+        Account customer = book.get(terms.customer());
+        customer.release(terms.amount());
+        journal.setSequel(hold, how);
+        deadlines.delete(deadline(hold));
+        ages().ended(hold);
+    }
+
+    /** Releases an account's expired holds. Returns false if this log entry may not do all of that. */
+    boolean releaseExpired(Account account) {
+        if (account.sums().held().signum() == 0 || !header.follows(RuleVersion.V0_4)) return true;
+        if (!isIndexCurrent()) catchUpIndex();
+        boolean swept = !ages().needsSweep() || sweep();
+        HoldAges.Expired expired = ages().expired(account.id(), allowance);
+        allowance -= expired.positions().size();
+        expired.positions().forEach(position -> release(journal.read(position), true));
+        catchUpDoubted();
+        return swept && expired.all() && isIndexCurrent();
+    }
+
+    public Reply expire(String id) {
+        Account account = book.find(id);
+        if (account == null) return Reply.OK;
+        boolean done = releaseExpired(account);
+        // This is rehearsed in place of a debit that lacks funds, so it reads what that would.
+        doubted(account);
+        return done ? Reply.OK : Reply.LATER;
+    }
+
+    /** What an account's holds have set aside without those that have expired, or null if too many have to tell. */
+    @Nullable
+    Exact held(Account account) {
+        Exact held = account.sums().held();
+        if (held.signum() == 0) return held;
+        Exact expired = ages().expiredAmount(account.id());
+        return expired == null ? null : held.subtract(expired);
+    }
+
+    /** Shows a hold as expired even if nothing has released it yet. */
+    public Tracked asOfNow(Tracked tracked) {
+        Recorded recorded = tracked.recorded();
+        return recorded.cause() instanceof Cause.Hold && tracked.sequel() == null && ages().hasExpired(recorded)
+                ? new Tracked(recorded, new Sequel.Released(true))
+                : tracked;
+    }
+
+    public void expireDue() {
+        if (header.follows(RuleVersion.V0_4)) {
+            catchUpIndex();
+        } else {
+            // Earlier releases allowed this many for each tick.
+            allowance = EXPIRIES_PER_ENTRY;
+        }
+        if (sweep() && !twoAges.hasBegun()) oldAges.jumps.forgetSome();
+        catchUpDoubted();
+        if (mayBeOpen && !placedSinceTick) recall();
+        placedSinceTick = false;
+    }
+
+    /** Releases the holds that have reached their expiry and had their time. Returns false if this log entry may not do all of that. */
+    private boolean sweep() {
+        Rows.Page<Rows.Present> page = deadlines.page(RowKeys.FIRST,
+                key -> ByteBuffer.wrap(key).getLong() <= header.clock, allowance);
+        for (Rows.Row<Rows.Present> due : page.rows()) {
+            allowance--;
+            deadlines.delete(due.key());
+            Recorded hold = journal.read(RowKeys.positionOf(due.key()));
+            // A deadline that was put off outlives its hold.
+            if (journal.track(hold).sequel() != null) continue;
+            long left = ages().microsLeft(hold);
+            if (left > 0) {
+                long at = header.clock + (header.follows(RuleVersion.V0_5) ? Ageing.slowed(left) : left);
+                deadlines.put(RowKeys.timed(RowKeys.FIRST, at, hold.position()), new Rows.Present());
+                ages().putOff(hold);
+            } else {
+                release(hold, true);
+            }
+        }
+        return page.next().length == 0;
+    }
+
+    private void catchUpIndex() {
+        allowance -= ages().expiryWalk().advance(deadlines, journal, allowance);
+    }
+
+    private void catchUpDoubted() {
+        if (header.follows(RuleVersion.V0_5)) allowance -= ages().doubtWalk().advance(deadlines, journal, allowance);
+    }
+
+    /** Whether every hold that has expired is in the index. */
+    private boolean isIndexCurrent() {
+        return ages().expiryWalk().isPast(header.clock);
+    }
+
+    private HoldAges ages() {
+        return twoAges.hasBegun() ? twoAges : oldAges;
+    }
+
+    private static byte[] deadline(Recorded hold) {
+        return RowKeys.timed(RowKeys.FIRST, ((Cause.Hold) hold.cause()).expires(), hold.position());
+    }
+}

@@ -1,0 +1,354 @@
+package org.payledger.ledger.shard.journal;
+
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.Encoder;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Facts;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.RecordHead;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.ShortRecords;
+import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.Transaction;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.PaymentOrder;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.SuccessNotice;
+import org.payledger.ledger.shard.state.Effort;
+import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.shard.state.Rows;
+import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.ledger.store.Slice;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/** The shard's transactions, their hash chain, and what has happened to each since. */
+public final class Journal {
+    private static final long SEAL_INTERVAL_MICROS = 1_000_000;
+    /** Records are hashed this many bytes at a time, since each call to the digest has a cost of its own. */
+    private static final int HASHED_BYTES = 4096;
+    private static final int PAYMENT = Codec.tagOf(Cause.Payment.class);
+    private static final Codec<Cause> CAUSES = Codec.of(Cause.class);
+    private static final Codec<Cause.Earlier> EARLIER = Codec.of(Cause.Earlier.class);
+
+    /** The {@link Sequel} of a payment that has only succeeded, up to where it says how much later that was. */
+    private static final byte[] SUCCEEDED = succeeded();
+
+    private final RecentPaymentCache pending = new RecentPaymentCache();
+    private final int shard;
+    private final Store store;
+    private final Header header;
+    private final Rows<Sequel> sequels;
+    private final PaymentRows paymentRows;
+    /** The latest records, which the digest has not taken yet. */
+    private final Encoder unhashed = new Encoder(256);
+    private final RecordHead head = new RecordHead();
+    private final Slice found = new Slice();
+    private final Decoder in = new Decoder(new byte[0]);
+    private final byte[] positionKey = RowKeys.position(0);
+    private int recordStart;
+    private final MessageDigest run = Hashes.sha256();
+    private boolean runStarted;
+    private long keyPrefix = KeyHash.NO_PREFIX;
+
+    public Journal(int shard, Store store, Header header) {
+        this.shard = shard;
+        this.store = store;
+        this.header = header;
+        sequels = new Rows<>(store, Table.STATES, Sequel.class);
+        paymentRows = new PaymentRows(store);
+    }
+
+    public long lastPosition() {
+        return store.lastPosition();
+    }
+
+    /** Says which key's order is being executed from now on, or with {@link KeyHash#NO_PREFIX} that none is. */
+    public void executing(long prefix) {
+        keyPrefix = header.follows(RuleVersion.V0_4) ? prefix : KeyHash.NO_PREFIX;
+    }
+
+    /** Whether this ledger issued an id that is not here, which only a restore or a forced quorum explains. */
+    public boolean hasLost(TransactionId id) {
+        return header.follows(RuleVersion.V0_4) && id.position() != TransactionId.UNREACHED_POSITION
+                && !has(id);
+    }
+
+    /** Starts a {@link Transaction}. The caller writes its entries to the encoder, and then calls {@link #end}. */
+    public Encoder begin(Cause cause) {
+        // Only these can be the subject of a later request.
+        boolean nameable = cause instanceof Cause.Transfer || cause instanceof Cause.Legs
+                || cause instanceof Cause.Hold;
+        begin(nameable ? keyPrefix : KeyHash.NO_PREFIX);
+        CAUSES.write(unhashed, cause);
+        return unhashed;
+    }
+
+    /** Starts a transaction whose cause is a {@link Cause.Payment}, with an order's metadata. */
+    public Encoder begin(PaymentOrder order, @Nullable Recorded hold) {
+        begin(keyPrefix);
+        unhashed.writeByte(PAYMENT);
+        unhashed.writeRaw(order.bytes, order.metadataStart, order.end - order.metadataStart);
+        unhashed.writeBoolean(hold != null);
+        if (hold != null) EARLIER.write(unhashed, earlier(hold));
+        return unhashed;
+    }
+
+    /** Starts a payment in its {@linkplain ShortRecords short form}, to which the caller adds only its entries' links. */
+    public Encoder beginShort(PaymentOrder order) {
+        beginShort(ShortRecords.PAYMENT);
+        unhashed.writeRaw(order.bytes, order.currencyStart, order.end - order.currencyStart);
+        unhashed.writeRaw(order.bytes, order.start, order.currencyStart - order.start);
+        unhashed.writeFixed(keyPrefix);
+        return unhashed;
+    }
+
+    /** Notes that a payment, to which nothing had happened, has succeeded. */
+    public void confirm(long payment) {
+        beginShort(ShortRecords.SUCCESS);
+        long later = lastPosition() + 1 - payment;
+        unhashed.writeLong(later);
+        end();
+        pending.remove(payment);
+        sequels.encoder().writeRaw(SUCCEEDED, 0, SUCCEEDED.length);
+        sequels.encoder().writeLong(later);
+        sequels.putEncoded(RowKeys.position(positionKey, payment));
+    }
+
+    private static byte[] succeeded() {
+        byte[] whole = Codec.of(Sequel.class).encode(new Sequel.Known(Facts.SUCCEEDED, List.of(0L)));
+        return Arrays.copyOf(whole, whole.length - 1);
+    }
+
+    private void begin(long prefix) {
+        beginRecord();
+        unhashed.writeWithAdded(header.clock, prefix);
+    }
+
+    private void beginShort(int form) {
+        beginRecord();
+        unhashed.writeByte(form);
+        unhashed.writeFixed(header.clock);
+    }
+
+    private void beginRecord() {
+        if (unhashed.size() >= HASHED_BYTES) hash();
+        // The chain goes the same way as the records, so that a short run takes one call to the digest.
+        if (!runStarted) unhashed.writeRaw(header.chain, 0, header.chain.length);
+        runStarted = true;
+        recordStart = unhashed.size();
+    }
+
+    public long end() {
+        long position = store.append(unhashed.array(), recordStart, unhashed.size() - recordStart);
+        pending.advance(position);
+        if (unhashed.array()[recordStart] == ShortRecords.PAYMENT) {
+            pending.add(TransactionId.stampOf(header.clock, keyPrefix), keyPrefix);
+        }
+        return position;
+    }
+
+    /** The transaction that has just ended. */
+    public Recorded last() {
+        in.reset(unhashed.array(), recordStart, unhashed.size() - recordStart);
+        return new Recorded(shard, lastPosition(), Transaction.CODEC.decode(in));
+    }
+
+    /** Writes a transaction that has no entries, and returns its position. */
+    public long append(Cause cause) {
+        begin(cause).writeInt(0);
+        return end();
+    }
+
+    /** Folds the records of the present time into the chain. Called before the clock moves. */
+    public void endRun() {
+        if (!runStarted) return;
+        hash();
+        header.chain = run.digest();
+        runStarted = false;
+    }
+
+    private void hash() {
+        run.update(unhashed.array(), 0, unhashed.size());
+        unhashed.truncate(0);
+    }
+
+    /** Called first at a new time. */
+    public void sealIfDue() {
+        if (lastPosition() > header.sealPosition && header.clock - header.sealTime >= SEAL_INTERVAL_MICROS) {
+            header.sealPosition = append(new Cause.Seal(header.chain, header.totals.list()));
+            header.sealTime = header.clock;
+        }
+    }
+
+    public Recorded read(long position) {
+        return new Recorded(shard, position, ShortRecords.read(store::read, position));
+    }
+
+    /** It is good until the next is read. */
+    public RecordHead head(long position) {
+        store.read(position, found);
+        return head.read(in.reset(found.bytes, found.offset, found.length));
+    }
+
+    /** Writes a {@link Recorded} that was made by an order. */
+    public void copy(long position, Encoder out) {
+        store.read(position, found);
+        out.writeInt(shard);
+        out.writeLong(position);
+        out.writeRaw(found.bytes, found.offset, found.length);
+    }
+
+    /**
+     * Writes the {@link Tracked} of a payment that has at most succeeded. For any other transaction it returns false, and
+     * what it wrote is to be dropped.
+     */
+    public boolean copyPlainPayment(long position, Encoder out) {
+        copy(position, out);
+        if (found.bytes[found.offset] != ShortRecords.PAYMENT) return false;
+        boolean hasSequel = findSequel(position);
+        out.writeBoolean(hasSequel);
+        if (hasSequel) out.writeRaw(found.bytes, found.offset, found.length);
+        return !hasSequel || found.bytes[found.offset] == SUCCEEDED[0];
+    }
+
+    public boolean has(TransactionId id) {
+        return id.shard() == shard && id.position() <= lastPosition() && head(id.position()).isNamedBy(id);
+    }
+
+    public @Nullable Recorded find(TransactionId id) {
+        return has(id) ? read(id.position()) : null;
+    }
+
+    public @Nullable Tracked findPayment(TransactionId id) {
+        Recorded recorded = find(id);
+        return recorded != null && recorded.cause() instanceof Cause.Payment ? track(recorded) : null;
+    }
+
+    /** Whether an id is that of a payment to which nothing has happened. */
+    public boolean isUntouchedPayment(TransactionId id) {
+        return has(id) && head.isPayment && !findSequel(id.position());
+    }
+
+    /** Whether a notice's payment is known to be untouched without reading the store. */
+    public boolean isPending(SuccessNotice notice) {
+        return notice.shard == shard && pending.has(notice.position, notice.stamp, notice.keyPrefix);
+    }
+
+    /** See {@link RecentPaymentCache#limit}. */
+    public void limitCache(long bytes) {
+        pending.limit(bytes);
+    }
+
+    /** See {@link RecentPaymentCache#expectNotice}. */
+    public boolean expectNotice(long position) {
+        return pending.expectNotice(position);
+    }
+
+    private boolean findSequel(long position) {
+        return store.find(Table.STATES, RowKeys.position(positionKey, position), positionKey.length, found);
+    }
+
+    /** How the next transaction names an earlier one. */
+    public Cause.Earlier earlier(Recorded recorded) {
+        return new Cause.Earlier(lastPosition() + 1 - recorded.position(), header.clock - recorded.time(),
+                recorded.transaction().keyPrefix());
+    }
+
+    public Tracked track(Recorded recorded) {
+        return new Tracked(recorded, sequel(recorded.position()));
+    }
+
+    public void setSequel(Recorded recorded, Sequel sequel) {
+        pending.remove(recorded.position());
+        sequels.put(RowKeys.position(recorded.position()), sequel);
+    }
+
+    public @Nullable Sequel sequel(long position) {
+        return sequels.get(RowKeys.position(positionKey, position));
+    }
+
+    /** A transaction, and those that its sequel names. The caller must know that they are few enough. */
+    public List<Recorded> timeline(Recorded first) {
+        return positionsAbout(first, 0, Integer.MAX_VALUE).stream().map(this::read).toList();
+    }
+
+    /** Replies with no transactions if the first is not here, and that the place is absent if it has been lost. */
+    public Reply timeline(Query.Timeline query) {
+        Recorded first = find(query.id());
+        Query.Timeline.Rest rest = Objects.requireNonNull(query.rest());
+        if (first == null) return new Reply.Transactions(List.of(), false);
+        if (isLost(rest.afterPosition(), rest.afterTime())) return Reply.ABSENT;
+        TransactionPage page = new TransactionPage(rest.limit(), Frames.FULL_PAGE_BYTES, effort());
+        for (long position : positionsAbout(first, rest.afterPosition(), rest.limit() + 1)) {
+            if (page.full()) return page.reply();
+            page.add(read(position));
+        }
+        return page.lastReply();
+    }
+
+    /** The first so many positions of a timeline that follow a position. */
+    private List<Long> positionsAbout(Recorded first, long after, int count) {
+        long start = first.position();
+        Tracked tracked = track(first);
+        Stream<Long> later = switch (tracked.sequel()) {
+            case Sequel.Known _,Sequel.Paired _ -> tracked.known().later().stream();
+            case Sequel.Totalled(_, List<Long> recent) ->
+                Stream.concat(paymentRows.later(start, after - start, count).stream(), recent.stream());
+            case Sequel.Captured captured -> Stream.of(captured.payment().position() - start);
+            case Sequel.Reversed reversed -> Stream.of(reversed.by().position() - start);
+            case Sequel.Released _,Sequel.Viewed _ -> Stream.empty();
+            case null -> Stream.empty();
+        };
+        return Stream.concat(Stream.of(0L), later).map(distance -> start + distance)
+                .filter(position -> position > after)
+                .limit(count).toList();
+    }
+
+    /** The limit for a page that begins now. */
+    public Effort effort() {
+        return Effort.forPage(store);
+    }
+
+    /** Whether a restore or a forced quorum has lost the record that had this position and time. */
+    private boolean isLost(long position, long time) {
+        return position > lastPosition() || (position > 0 && head(position).time != time);
+    }
+
+    /** Replies that the place is absent if a restore or a forced quorum has lost it. */
+    public Reply after(long position, long time, int limit) {
+        if (isLost(position, time)) return Reply.ABSENT;
+        TransactionPage page = new TransactionPage(limit, Frames.FULL_PAGE_BYTES, effort());
+        for (long at = position > 0 ? position : lastUpTo(time); at < lastPosition() && !page.full(); at++) {
+            Recorded recorded = read(at + 1);
+            if (!(recorded.cause() instanceof Cause.Seal)) page.add(recorded);
+        }
+        return page.reply();
+    }
+
+    /** The position of the last record that is not later than a time, or 0. */
+    public long lastUpTo(long time) {
+        long low = 0;
+        for (long high = lastPosition(); low < high;) {
+            long middle = (low + high + 1) >>> 1;
+            if (head(middle).time <= time) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
+}

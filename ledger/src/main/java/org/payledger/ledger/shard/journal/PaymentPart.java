@@ -1,0 +1,228 @@
+package org.payledger.ledger.shard.journal;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Since;
+import org.payledger.codec.Tag;
+import org.payledger.ledger.model.Deductions;
+import org.payledger.ledger.model.Fact;
+
+/** All that is known of one refund or dispute. Joining a report is commutative and idempotent. */
+public sealed interface PaymentPart {
+    /** Stands where the index of an attempt would, for whatever names no charge. */
+    static final int NO_CHARGE = -1;
+
+    /** The index of the attempt that the processor reported it under. */
+    int attempt();
+
+    /** The latest state and the largest amount. */
+    Fact fact();
+
+    /** Who gave a refund its id, if a caller asked for it. */
+    enum Request {
+        NONE, NAMED, MADE_UP
+    }
+
+    /**
+     * What a part adds to a payment's totals, while its attempt counts. A request that is <b>waiting</b> for its notice
+     * is the same refund as a <b>free</b> notice of its amount, so each such pair is taken off again.
+     */
+    record Effect(int attempt, Deductions deductions, long amount, int waiting, int free) {
+        public Effect negate() {
+            return new Effect(attempt, deductions.negate(), amount, -waiting, -free);
+        }
+
+        Effect under(int other) {
+            return new Effect(other, deductions, amount, waiting, free);
+        }
+    }
+
+    /** The ledger's id that a notice gave its refund. The latest stands, and is only for show. */
+    record Alias(String id, long time) {
+        public static final Alias NONE = new Alias("", 0);
+
+        Alias later(Alias other) {
+            if (other.id.isEmpty()) return this;
+            return other.time > time || (other.time == time && other.id.compareTo(id) > 0) ? other : this;
+        }
+    }
+
+    /**
+     * What a refund has beyond its first try. A caller's refund may be carried out on one charge after another, and
+     * its id may be put on another refund by mistake.
+     *
+     * @param others the further attempts that it was reported under. No two of its attempts count together
+     * @param failures the attempts under which its own notice, or one that names it as its request, has failed
+     * @param cancelled whether an attempt that it was reported under has ended, so that the request no longer counts by
+     *        the caller's word
+     * @param lesser the smallest amounts of the notices that name it, without the largest of all
+     */
+    record Tries(List<Integer> others, List<Integer> failures, boolean cancelled, List<Long> lesser) {
+        static final Tries NONE = new Tries(List.of(), List.of(), false, List.of());
+
+        private static final int MOST_AMOUNTS = 16;
+    }
+
+    /**
+     * An amount is 0 if nobody has given it.
+     *
+     * @param asked the amount of the caller's request under this id
+     * @param noticed the largest amount of the notices under this id
+     * @param cited the largest amount of the notices under other ids that name this one as their request
+     * @param varied whether notices under this id differed in amount
+     * @param inherited whether an earlier release stored it
+     * @param separate whether that release counted it beside a later request, which it then never pairs with
+     * @param storedTries null in place of {@link Tries#NONE}
+     */
+    @Tag(1)
+    record Refund(String id, int attempt, Request request, long asked, long noticed, long cited, boolean failed,
+            boolean varied, Alias alias, boolean inherited, boolean separate, @Since(5) @Nullable Tries storedTries)
+            implements
+                PaymentPart {
+        public static Refund unknown(String id) {
+            return new Refund(id, NO_CHARGE, Request.NONE, 0, 0, 0, false, false, Alias.NONE, false, false, null);
+        }
+
+        public Refund ask(Request kind, long amount) {
+            return new Refund(id, attempt, kind, amount, noticed, cited, failed, varied, alias, inherited, separate,
+                    storedTries);
+        }
+
+        public Refund notice(Fact fact, Alias named) {
+            return new Refund(id, attempt, request, asked, Math.max(noticed, fact.amount()), cited,
+                    failed || fact.type() == Fact.Type.REFUND_FAILED,
+                    varied || (noticed > 0 && noticed != fact.amount()), alias.later(named), inherited,
+                    separate && named.id.isEmpty(), storedTries);
+        }
+
+        public Refund cite(long amount) {
+            return new Refund(id, attempt, request, asked, noticed, Math.max(cited, amount), failed, varied, alias,
+                    inherited, separate, storedTries);
+        }
+
+        /** Call it before {@link #cite}, which keeps only the largest amount. */
+        public Refund keepLesser(long amount) {
+            if (cited == 0 || cited == amount) return this;
+            List<Long> lesser = Stream.concat(tries().lesser.stream(), Stream.of(Math.min(cited, amount))).distinct()
+                    .sorted().limit(Tries.MOST_AMOUNTS).toList();
+            return with(attempt, new Tries(tries().others, tries().failures, tries().cancelled, lesser));
+        }
+
+        public Refund under(List<Integer> attempts) {
+            return with(attempts.getFirst(),
+                    new Tries(List.copyOf(attempts.subList(1, attempts.size())), tries().failures, tries().cancelled,
+                            tries().lesser));
+        }
+
+        public Refund failedUnder(int failure) {
+            List<Integer> failures = Stream.concat(tries().failures.stream(), Stream.of(failure)).distinct().toList();
+            return with(attempt, new Tries(tries().others, failures, tries().cancelled, tries().lesser));
+        }
+
+        public Refund cancel() {
+            return with(attempt, new Tries(tries().others, tries().failures, true, tries().lesser));
+        }
+
+        private Refund with(int first, Tries tries) {
+            return new Refund(id, first, request, asked, noticed, cited, failed, varied, alias, inherited, separate,
+                    tries.equals(Tries.NONE) ? null : tries);
+        }
+
+        public Tries tries() {
+            return storedTries == null ? Tries.NONE : storedTries;
+        }
+
+        /** All that it was reported under. */
+        public List<Integer> attempts() {
+            return isReported() ? Stream.concat(Stream.of(attempt), tries().others.stream()).toList() : List.of();
+        }
+
+        public boolean isReported() {
+            return noticed > 0 || cited > 0;
+        }
+
+        /** Whether a request for an amount would be the refund that has been reported under its id. */
+        public boolean admits(long amount) {
+            return !failed && (fact().amount() == amount || tries().lesser.contains(amount));
+        }
+
+        /** False for an id that was only named by a notice under another. */
+        boolean exists() {
+            return asked > 0 || noticed > 0;
+        }
+
+        /** Of the notices that name a request, one of its own amount is the one that carries it out. */
+        @Override
+        public Fact fact() {
+            return new Fact(failed ? Fact.Type.REFUND_FAILED : Fact.Type.REFUND_SUCCEEDED, id,
+                    cited == 0 ? Math.max(asked, noticed) : tries().lesser.contains(asked) ? asked : cited);
+        }
+
+        /** While none of its attempts counts. */
+        public Effect asAsked() {
+            if (tries().cancelled) {
+                // A request with no id stays paired with its notice, whichever charge comes next.
+                // If that notice has a label which no request has, the label's row stands for it.
+                long free = isFree() && alias.id.isEmpty() ? noticed : exists() ? 0 : cited;
+                return new Effect(NO_CHARGE, Deductions.NONE, free > 0 ? free : asked, 0, free > 0 ? 1 : 0);
+            }
+            return new Effect(NO_CHARGE, Deductions.of(asked, 0, 0), asked, request == Request.MADE_UP ? 1 : 0, 0);
+        }
+
+        /** By the processor's word too. */
+        public Effect asReported() {
+            long amount = exists() ? fact().amount() : 0;
+            boolean waiting = cited > 0 && exists() && !failed;
+            return new Effect(attempt, Deductions.of(failed ? 0 : amount, 0, 0), amount, waiting ? 1 : 0,
+                    isFree() ? 1 : 0);
+        }
+
+        private boolean isFree() {
+            return noticed > 0 && cited == 0 && request == Request.NONE && !separate;
+        }
+    }
+
+    /** @param lostAt the latest time at which the processor said so, 0 if it gave none, or {@link #NEVER} */
+    @Tag(2)
+    record Dispute(int attempt, Fact fact, boolean varied, long reinstated, long lostAt, long wonAt)
+            implements
+                PaymentPart {
+        public static final long NEVER = -1;
+
+        public static Dispute of(int attempt, Fact fact, long reinstated, long time) {
+            long at = Math.max(0, time);
+            return new Dispute(attempt, fact, false, reinstated, fact.type() == Fact.Type.DISPUTE_LOST ? at : NEVER,
+                    fact.type() == Fact.Type.DISPUTE_WON ? at : NEVER);
+        }
+
+        /** @param mayGrow whether the other's amount is a running total, so that two amounts are no contradiction */
+        public Dispute join(Dispute other, boolean mayGrow) {
+            Fact.Type type = fact.type().compareTo(other.fact.type()) >= 0 ? fact.type() : other.fact.type();
+            return new Dispute(other.attempt, new Fact(type, fact.id(), Math.max(fact.amount(), other.fact.amount())),
+                    varied || (!mayGrow && fact.amount() != other.fact.amount()),
+                    Math.max(reinstated, other.reinstated),
+                    Math.max(lostAt, other.lostAt), Math.max(wonAt, other.wonAt));
+        }
+    }
+
+    static List<Effect> effects(PaymentPart part) {
+        return switch (part) {
+            case Refund refund -> {
+                List<Effect> effects = new ArrayList<>(List.of(refund.asAsked()));
+                for (int attempt : refund.attempts()) {
+                    effects.add(refund.asAsked().negate().under(attempt));
+                    effects.add(refund.asReported().under(attempt));
+                }
+                yield effects;
+            }
+            case Dispute dispute -> {
+                long net = Math.max(0, dispute.fact.amount() - dispute.reinstated);
+                Fact.Type type = dispute.fact.type();
+                yield List.of(new Effect(dispute.attempt, Deductions.of(0, type == Fact.Type.DISPUTE_LOST ? net : 0,
+                        type == Fact.Type.DISPUTE_OPENED ? net : 0), 0, 0, 0));
+            }
+        };
+    }
+}

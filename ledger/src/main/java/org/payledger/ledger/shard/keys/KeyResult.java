@@ -1,0 +1,36 @@
+package org.payledger.ledger.shard.keys;
+
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Since;
+import org.payledger.codec.Tag;
+import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.Refusal;
+
+/** What came of a key, on the shard that executed it. */
+public sealed interface KeyResult {
+    /** Its transaction's, or 0 if there is none. */
+    long position();
+
+    @Tag(1)
+    record Posted(long position) implements KeyResult {}
+
+    /** @param origin present if the key's claim is on another shard, which may lose it */
+    @Tag(2)
+    record Refused(Refusal refusal, @Since(5) @Nullable Origin origin) implements KeyResult {
+        @Override
+        public long position() {
+            return 0;
+        }
+    }
+
+    /** What a refusal needs to give back its claim, since it has no transaction that tells the order. */
+    record Origin(int slot, Digest fingerprint) {}
+
+    /**
+     * Posted, with what the transaction does not tell of a claim that may be lost. That is the slot of a tagged key.
+     *
+     * @param fingerprint present if the order was amended, so that the claim is not that of the order as it was executed
+     */
+    @Tag(3)
+    record Tagged(long position, int slot, @Since(5) @Nullable Digest fingerprint) implements KeyResult {}
+}

@@ -1,0 +1,129 @@
+package org.payledger.ledger.shard.keys;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Codec;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.store.Keys;
+import org.payledger.ledger.store.Slice;
+import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.store.Table;
+
+/** The rows that a {@code ReadSet} has named, and the look-ups by which it gets from one row to the next. */
+public final class NamedRows {
+    public record Row(Table table, byte[] key) {}
+
+    private static final Table[] TABLES = {Table.CLAIMS, Table.RESULTS, Table.ACCOUNTS, Table.SPANS, Table.STATES,
+            Table.NOTICES, Table.PARKED, Table.DEADLINES, Table.KEY_USES, Table.KEY_FINDINGS};
+    private static final Codec<KeyResult> RESULTS = Codec.of(KeyResult.class);
+
+    /** Whether the way from one row to the next has led to the disk, since this was last cleared. */
+    public boolean blocked;
+
+    private final StoreReader store;
+    private final boolean mayWait;
+    private final Keys[] keys = new Keys[Table.values().length];
+    private final Slice found = new Slice();
+    private final Keys single = new Keys();
+    private byte[] copy = new byte[64];
+
+    /** @param mayWait whether it may read from disk */
+    public NamedRows(StoreReader store, boolean mayWait) {
+        this.store = store;
+        this.mayWait = mayWait;
+        for (Table table : TABLES)
+            keys[table.ordinal()] = new Keys();
+    }
+
+    public void add(Table table, byte[] key) {
+        add(table, key, key.length);
+    }
+
+    public void add(Table table, byte[] key, int length) {
+        keys[table.ordinal()].add(key, 0, length);
+    }
+
+    /** Tells the store the named rows, forgets them, and returns those that are not in memory. */
+    public List<Row> prefetch() {
+        List<Row> cold = List.of();
+        for (Table table : TABLES) {
+            Keys named = keys[table.ordinal()];
+            if (named.count() == 0) continue;
+            boolean warm = store.prefetch(table, named);
+            boolean leadsOn = table == Table.CLAIMS || table == Table.RESULTS;
+            for (int i = 0; (leadsOn || !warm) && i < named.count(); i++) {
+                if (named.isAbsent(i)) continue;
+                blocked = named.isCold(i);
+                if (leadsOn && !blocked) follow(table, copy(named, i), named.length(i));
+                if (!blocked) continue;
+                if (cold.isEmpty()) cold = new ArrayList<>();
+                cold.add(new Row(table, Arrays.copyOf(copy(named, i), named.length(i))));
+            }
+            named.clear();
+        }
+        return cold;
+    }
+
+    /** Reads the named rows. */
+    public void fetch() {
+        for (Table table : TABLES) {
+            Keys named = keys[table.ordinal()];
+            for (int i = 0; i < named.count(); i++)
+                follow(table, copy(named, i), named.length(i));
+        }
+    }
+
+    /** The position of a key's transaction, or 0 if it has none here, or if the way to it is not in memory. */
+    public long positionOf(KeyHash hash, long knownClaimTime) {
+        ClaimRow claimed = claimOf(hash);
+        if (claimed != null && claimed.position() != 0
+                && (knownClaimTime == 0 || claimed.positionFor(knownClaimTime) != 0))
+            return claimed.position();
+        long claimTime = claimed != null && knownClaimTime == 0 ? claimed.claim().time() : knownClaimTime;
+        return claimTime == 0 ? 0 : positionIn(RowKeys.result(claimTime, hash.digest()));
+    }
+
+    public @Nullable ClaimRow claimOf(KeyHash hash) {
+        byte[] claim = row(Table.CLAIMS, RowKeys.key(hash));
+        return claim == null ? null : ClaimRow.CODEC.decode(claim);
+    }
+
+    /** A record, or null if there is none or it may not be waited for. */
+    public byte @Nullable [] record(long position) {
+        if (position < 1 || position > store.lastPosition()) return null;
+        if (mayWait || store.prefetchRecord(position)) return store.read(position);
+        blocked = true;
+        return null;
+    }
+
+    /** A row, or null if there is none or it may not be waited for. */
+    public byte @Nullable [] row(Table table, byte[] key) {
+        single.clear();
+        single.add(key, 0, key.length);
+        if (mayWait || store.prefetch(table, single)) return store.get(table, key);
+        blocked = true;
+        return null;
+    }
+
+    /** Reads a row. An idempotency key that is known already leads on to its first answer. */
+    private void follow(Table table, byte[] key, int length) {
+        if (!store.find(table, key, length, found)) return;
+        if (table == Table.CLAIMS) record(positionOf(RowKeys.keyOf(Arrays.copyOf(key, length)), 0));
+        if (table == Table.RESULTS) record(positionIn(Arrays.copyOf(key, length)));
+    }
+
+    private long positionIn(byte[] resultRow) {
+        byte[] result = row(Table.RESULTS, resultRow);
+        return result == null ? 0 : RESULTS.decode(result).position();
+    }
+
+    /** Copies a named key to the start of an array, which it returns. */
+    private byte[] copy(Keys named, int index) {
+        if (copy.length < named.length(index)) copy = new byte[named.length(index)];
+        System.arraycopy(named.bytes(), named.offset(index), copy, 0, named.length(index));
+        return copy;
+    }
+}

@@ -1,0 +1,506 @@
+package org.payledger.ledger.shard.moves;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.payledger.codec.Exact;
+import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Consignment;
+import org.payledger.ledger.protocol.Counters;
+import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.Handover;
+import org.payledger.ledger.protocol.Home;
+import org.payledger.ledger.protocol.Link;
+import org.payledger.ledger.protocol.Milestones;
+import org.payledger.ledger.protocol.Move;
+import org.payledger.ledger.protocol.Parcel;
+import org.payledger.ledger.protocol.Parked;
+import org.payledger.ledger.protocol.ParkedPage;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.Reply.MoveHistory.Stage;
+import org.payledger.ledger.shard.accounts.Account;
+import org.payledger.ledger.shard.accounts.AccountBook;
+import org.payledger.ledger.shard.accounts.AccountRow;
+import org.payledger.ledger.shard.accounts.Postings;
+import org.payledger.ledger.shard.keys.ClaimRow;
+import org.payledger.ledger.shard.keys.KeyBook;
+import org.payledger.ledger.shard.keys.KeyUses;
+import org.payledger.ledger.shard.keys.LiveClaims;
+import org.payledger.ledger.shard.keys.PassedClaims;
+import org.payledger.ledger.shard.payments.EarlyNotices;
+import org.payledger.ledger.shard.payments.ParkedNotices;
+import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.OwnedSlots;
+import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.shard.state.Rows;
+import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.ledger.shard.time.InheritedGaps;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/**
+ * A shard's side of moving slots. The claims, which are the bulk, are copied while the source still serves them, and
+ * those made meanwhile are packed as well. Then the source stops serving and packs its homes; each becomes an ordinary
+ * part that keeps its entries and gives its rights to the new home. Only then does the target serve.
+ */
+public final class Moves {
+    private static final int ROWS_PER_STEP = 1000;
+    private static final int LINKS_PER_STEP = 5000;
+    private static final long PATIENCE_MICROS = 3_000_000;
+
+    private final Rows<Parcel> packed;
+    private final Rows<Rows.Present> arrived;
+    private final Header header;
+    private final OwnedSlots ownedSlots;
+    private final AccountBook book;
+    private final Postings postings;
+    private final KeyBook keys;
+    private final KeyUses uses;
+    private final EarlyNotices early;
+    private final MoveRecovery recovery;
+    private final MoveLog log;
+    private final MilestoneBook milestones;
+    public final Intakes intakes;
+    private final InheritedGaps inherited;
+    private final PassedClaims passed;
+    /** When this replica was last asked for claims. It is not replicated, and only decides when a janitor steps in. */
+    private long copiedAt;
+
+    public Moves(Store store, Header header, OwnedSlots ownedSlots, AccountBook book, Postings postings, KeyBook keys,
+            KeyUses uses, EarlyNotices early, MoveRecovery recovery, MoveLog log, PassedClaims passed) {
+        this.passed = passed;
+        this.recovery = recovery;
+        this.log = log;
+        milestones = recovery.milestones();
+        intakes = new Intakes(store, ownedSlots, keys, recovery, milestones);
+        inherited = new InheritedGaps(store, header);
+        packed = new Rows<>(store, Table.REGISTERS, Parcel.class);
+        arrived = new Rows<>(store, Table.REGISTERS, Rows.Present.class);
+        this.header = header;
+        this.ownedSlots = ownedSlots;
+        this.book = book;
+        this.postings = postings;
+        this.keys = keys;
+        this.uses = uses;
+        this.early = early;
+    }
+
+    /** Replies with the move under way, which may be another one, or may cover only the first of these slots. */
+    public Reply begin(Command.BeginMove command) {
+        if (ownedSlots.leaving() == null) {
+            if (!ownedSlots.owns(command.from())) return ownedSlots.moved(command.from());
+            int to = Math.min(command.to(), ownedSlots.endOfRange(command.from()));
+            if (command.target() == ownedSlots.shard) return new Reply.More(RowKeys.slot(to));
+            ownedSlots.setLeaving(new Move(command.from(), to, ownedSlots.shard, command.target(), header.clock));
+        }
+        return leaving();
+    }
+
+    /** In an old mending, the target has a step of a move that this shard has lost. */
+    public Reply resume(Command.ResumeMove command) {
+        Move move = command.move();
+        // What the sender saw may be out of date, and a move that has ended must not take the slots away again.
+        if (!ownedSlots.owns(move.from()) || ownedSlots.endOfRange(move.from()) < move.to() || log.hasReached(move)) {
+            return leaving();
+        }
+        Move leaving = ownedSlots.leaving();
+        // A move that waits for the doubt to end gives way to one that the doubt waits for, and is resumed afterwards.
+        boolean givesWay = leaving != null && recovery.inDoubt() && ownedSlots.owns(leaving.from())
+                && command.remembered() != Stage.RECEIVING;
+        if (leaving == null || givesWay) ownedSlots.setLeaving(move);
+        if (command.remembered() == Stage.RECEIVED && move.equals(ownedSlots.leaving())) handOver(move);
+        return leaving();
+    }
+
+    /** A second driver would only copy everything again. Once the slots are paused, any help is welcome. */
+    public Reply unattended() {
+        Move move = ownedSlots.leaving();
+        boolean copying = move != null && ownedSlots.owns(move.from())
+                && header.clock - Math.max(copiedAt, move.started()) < PATIENCE_MICROS;
+        return copying ? Reply.ABSENT : leaving();
+    }
+
+    private Reply leaving() {
+        Move move = ownedSlots.leaving();
+        return move == null ? Reply.ABSENT : new Reply.Moving(move);
+    }
+
+    /** Answers for a move that is under way. For any other, the reply says that it has ended. */
+    public Reply during(Move move, Supplier<Reply> answer) {
+        if (!move.equals(ownedSlots.leaving())) return Reply.ABSENT;
+        return recovery.searchesFirst() ? Reply.LATER : answer.get();
+    }
+
+    /** Like {@link #during}, for a step that relies on those before it, which a forced quorum may have undone. */
+    public Reply sending(Move move, Supplier<Reply> step) {
+        return during(move, () -> recovery.barsFrame() ? recovery.refusal() : step.get());
+    }
+
+    /**
+     * Acts as a move's target, unless it is complete. Slots may not come back while the move that took them away is
+     * unfinished, or a repeated step of that move would give them away again.
+     */
+    public Reply receiving(Move move, Supplier<Reply> action) {
+        if (arrived.get(RowKeys.arrived(move)) != null || log.hadReceived(move) || log.hasReached(move)) {
+            return Reply.OK;
+        }
+        Move leaving = ownedSlots.leaving();
+        if (leaving != null && leaving.overlaps(move)) return Reply.LATER;
+        return recovery.barsFrame() ? recovery.refusal() : action.get();
+    }
+
+    public boolean isLeaving(int slot) {
+        Move move = ownedSlots.leaving();
+        return move != null && move.covers(slot);
+    }
+
+    public void claimed(KeyHash key, Claim claim) {
+        if (isLeaving(key.slot())) keep('c', RowKeys.key(key), new Parcel.OfClaim(key, claim));
+        Parcel.OfClaim rebuilt = keys.updateRebuilt(key, claim);
+        if (rebuilt != null && isLeaving(key.slot())) keep('c', RowKeys.key(rebuilt.key()), rebuilt);
+    }
+
+    /** Notes that a key which had no claim has got one. If its slot is leaving, that goes too. */
+    public void used(int slot, long keyHigh, long claimTime) {
+        if (uses.areKept()) keepUse(slot, keyHigh, uses.periodOf(claimTime));
+    }
+
+    public Reply remember(List<Parcel.OfUse> found) {
+        if (!ownedSlots.owns(found.getFirst().slot())) return ownedSlots.moved(found.getFirst().slot());
+        List<Parcel> rest = new ArrayList<>();
+        for (Parcel.OfUse use : found) {
+            if (ownedSlots.owns(use.slot())) keepUse(use.slot(), use.keyHigh(), use.period());
+            else
+                rest.add(use);
+        }
+        return new Reply.Parcels(rest, RowKeys.FIRST);
+    }
+
+    private void keepUse(int slot, long keyHigh, long period) {
+        uses.add(slot, keyHigh, period);
+        if (isLeaving(slot))
+            keep('u', RowKeys.result(period, new Digest(keyHigh, slot)), new Parcel.OfUse(slot, keyHigh, period));
+    }
+
+    /** Takes a claim that a forced quorum lost. If its slot is leaving, it goes too. */
+    public boolean reclaim(Doubt doubt, KeyHash key, Claim claim) {
+        if (key.slot() != KeyHash.UNKNOWN_SLOT) reclaimUse(key, claim);
+        if (keys.hasNextUse(doubt, key, claim)) return true;
+        if (key.slot() == KeyHash.UNKNOWN_SLOT) {
+            keys.adoptRebuilt(key, claim);
+            return true;
+        }
+        boolean taken = keys.adoptExecuted(key, claim);
+        if (header.follows(RuleVersion.V0_4)) claimed(key, claim);
+        return taken;
+    }
+
+    /** A copy that has lost the order to forget a key still has the claim of its earlier use. */
+    private void reclaimUse(KeyHash key, Claim claim) {
+        Claim known = keys.claim(RowKeys.key(key));
+        boolean isAnotherUse = known != null && keys.areOfTwoUses(known, claim);
+        if (known == null || isAnotherUse) used(key.slot(), key.digest().high(), claim.time());
+        if (isAnotherUse) uses.outdateFindings();
+    }
+
+    public void noteCopying(Move move) {
+        if (move.equals(ownedSlots.leaving())) copiedAt = header.clock;
+    }
+
+    /** The pages of the claims, then those of unknown slots, and then those of the keys' uses. */
+    public Reply claims(Move move, byte[] cursor) {
+        if (!move.equals(ownedSlots.leaving()) && !hasEnded(move)) return Reply.ABSENT;
+        // A claim in doubt may yet give way to an earlier one, and the target would keep the later.
+        boolean waits = recovery.searchesFirst() || (recovery.inDoubt() && ownedSlots.owns(move.from()));
+        if (waits && move.equals(ownedSlots.leaving())) return Reply.LATER;
+        noteCopying(move);
+        if (KeyUses.isCursor(cursor)) return uses.page(move, cursor);
+        boolean isUnknown = cursor.length > 0 && RowKeys.slotOf(cursor) == KeyHash.UNKNOWN_SLOT;
+        Rows.Page<ClaimRow> page = LiveClaims.page(keys, cursor.length == 0 ? RowKeys.slot(move.from()) : cursor,
+                isUnknown ? slot -> slot == KeyHash.UNKNOWN_SLOT : move::covers);
+        List<Parcel> parcels = new ArrayList<>();
+        if (cursor.length == 0) parcels.addAll(ages(move));
+        parcels.addAll(page.map(row -> new Parcel.OfClaim(RowKeys.keyOf(row.key()), row.value().claim())));
+        if (!page.isLast()) return new Reply.Parcels(parcels, page.next());
+        return new Reply.Parcels(parcels, !isUnknown && keys.hasClaimsOfUnknownSlots()
+                ? RowKeys.slot(KeyHash.UNKNOWN_SLOT)
+                : uses.firstCursor(move));
+    }
+
+    public Reply formerHomes(Move move, byte[] cursor) {
+        if (!hasEnded(move)) return Reply.ABSENT;
+        byte[] end = RowKeys.concat(RowKeys.FORMER_HOMES, RowKeys.slot(move.to()));
+        Rows.Page<Parcel> page = packed.page(
+                cursor.length == 0 ? RowKeys.concat(RowKeys.FORMER_HOMES, RowKeys.slot(move.from())) : cursor,
+                key -> Arrays.compareUnsigned(key, end) < 0, ROWS_PER_STEP);
+        return new Reply.Parcels(page.map(Rows.Row::value), page.next());
+    }
+
+    /** An account's home as this shard has it, or as it gave it away. */
+    public Reply lastHome(String id) {
+        Account account = book.find(id);
+        Parcel home = account != null && account.isHome()
+                ? new Parcel.OfHome(id, account.kind, account.currency, account.home(), List.of())
+                : packed.get(RowKeys.concat(RowKeys.FORMER_HOMES, RowKeys.account(SlotMap.slotOf(id), id)));
+        return home == null ? Reply.ABSENT : new Reply.Parcels(List.of(home), RowKeys.FIRST);
+    }
+
+    private boolean hasEnded(Move move) {
+        Move leaving = ownedSlots.leaving();
+        return log.hasSent(move) && (leaving == null || !leaving.includes(move));
+    }
+
+    /** Mending then joins the part to the true home, like any other whose link was lost. */
+    public Reply disown(String id, long settled) {
+        Account stray = book.find(id);
+        if (stray == null || !stray.isHome() || ownedSlots.owns(stray.slot()) || isLeaving(stray.slot())
+                || log.isArriving(stray.slot(), settled)) {
+            return Reply.ABSENT;
+        }
+        demote(stray);
+        return Reply.OK;
+    }
+
+    /** Packs the waiting notices, and then replies with the homes, so that the target can take one page while the source packs the next. */
+    public Reply pack(Move move, byte[] cursor) {
+        Reply reply = packNext(move, cursor);
+        return reply instanceof Reply.Parcels page
+                ? new Reply.Parcels(page.parcels(), page.cursor(), milestones.handoverOf(move))
+                : reply;
+    }
+
+    private Reply packNext(Move move, byte[] cursor) {
+        if (ownedSlots.owns(move.from())) {
+            // The slots may not leave without their lost claims.
+            if (header.follows(RuleVersion.V0_4) && recovery.inDoubt()) return Reply.LATER;
+            handOver(move);
+            if (header.follows(RuleVersion.V0_5)) return packNext(move, RowKeys.FIRST);
+        }
+        if (header.follows(RuleVersion.V0_5) && (cursor.length == 0 || ParkedNotices.isCursor(cursor))) {
+            byte[] next = early.packSome(move, cursor, this::keepNotices);
+            return next.length > 0 ? new Reply.Parcels(List.of(), next) : packAccounts(move, RowKeys.FIRST);
+        }
+        return packAccounts(move, cursor);
+    }
+
+    private Reply packAccounts(Move move, byte[] cursor) {
+        book.save();
+        Rows.Page<AccountRow> page = page(book.rows, move, cursor);
+        if (header.follows(RuleVersion.V0_4)) return packHomes(page);
+        for (Rows.Row<AccountRow> row : page.rows()) {
+            Account account = book.get(RowKeys.accountOf(row.key()));
+            if (account.isHome()) keep('h', row.key(), demote(account));
+        }
+        return page.next().length == 0 ? Reply.OK : new Reply.More(page.next());
+    }
+
+    /** Each home is kept for good, since only that could tell its credit limit and debt again if the target lost them. */
+    private Reply packHomes(Rows.Page<AccountRow> page) {
+        List<Parcel> homes = new ArrayList<>();
+        int links = 0;
+        for (Rows.Row<AccountRow> row : page.rows()) {
+            if (links >= LINKS_PER_STEP) return new Reply.Parcels(homes, row.key());
+            Account account = book.get(RowKeys.accountOf(row.key()));
+            byte[] former = RowKeys.concat(RowKeys.FORMER_HOMES, row.key());
+            boolean isHome = account.isHome();
+            if (!((isHome ? demote(account) : packed.get(former)) instanceof Parcel.OfHome home)) continue;
+            if (isHome) packed.put(former, home);
+            homes.add(home);
+            links += home.links().size();
+        }
+        return new Reply.Parcels(homes, page.next());
+    }
+
+    /** A source that still serves the slots has lost what it packed. */
+    public Reply packed(Move move, byte[] cursor) {
+        if (ownedSlots.owns(move.from())) return Reply.LATER;
+        Rows.Page<Parcel> page = packedPage(cursor);
+        List<Parcel> parcels = new ArrayList<>(page.map(Rows.Row::value));
+        // The shard may have been down since its claims were copied, and this is the last that the target hears of it.
+        if (page.isLast() && header.follows(RuleVersion.V0_5)) parcels.addAll(ages(move));
+        return new Reply.Parcels(parcels, page.next());
+    }
+
+    public Reply expect(Command.Expect command) {
+        return header.follows(RuleVersion.V0_6) ? intakes.expect(command.move(), command.upTo()) : Reply.LATER;
+    }
+
+    public Reply unpack(Command.Unpack command) {
+        Move move = command.move();
+        if (!header.follows(RuleVersion.V0_6)) log.note(move, Stage.RECEIVING);
+        else if (!admit(command)) return Reply.OUTDATED;
+        for (Parcel parcel : command.parcels()) {
+            switch (parcel) {
+                case Parcel.OfClaim(KeyHash key, Claim claim) -> keys.adopt(key, claim);
+                case Parcel.OfParked(KeyHash key, Parked parked) -> early.unpack(key, parked);
+                case Parcel.OfNotices(KeyHash key, ParkedPage page) -> early.unpack(key, page);
+                case Parcel.OfUse use -> uses.add(use.slot(), use.keyHigh(), use.period());
+                case Parcel.OfHome home -> promote(home, move.source());
+                case Parcel.OfGaps gaps -> {
+                    inherited.take(gaps.gaps());
+                    passed.note(move, keys.horizon());
+                }
+                case Parcel.OfPassedClaims(long before) -> passed.note(move, before);
+            }
+        }
+        return Reply.OK;
+    }
+
+    /** Claims alone bind the source to nothing. The target remembers the handover from the first page that follows it. */
+    private boolean admit(Command.Unpack command) {
+        Move move = command.move();
+        Consignment page = command.consignment();
+        if (page == null || !intakes.count(move, page)) return false;
+        Long handover = page.handover();
+        if (handover != null) milestones.remember(new Handover(move, handover));
+        if (command.parcels().stream().anyMatch(Parcel.OfHome.class::isInstance)) log.note(move, Stage.RECEIVING);
+        return true;
+    }
+
+    public Reply accept(Command.Accept command) {
+        Move move = command.move();
+        // A restore sets the counts back, so they cannot be compared with a fence's. The password does that job.
+        boolean sourceWasForced = !header.follows(RuleVersion.V0_5)
+                && recovery.hasBeenForcedSince(move.source(), command.source().forcedQuorums());
+        if (command.forcedQuorums() != recovery.forcedQuorums() || sourceWasForced) return Reply.LATER;
+        if (header.follows(RuleVersion.V0_6)) {
+            Consignment last = command.consignment();
+            if (last == null || !intakes.holdsAllBefore(move, last)) return Reply.OUTDATED;
+            intakes.end(move);
+            milestones.arrive();
+        }
+        log.note(move, Stage.RECEIVED);
+        ownedSlots.reassign(move);
+        recovery.received(move, command.source());
+        return Reply.OK;
+    }
+
+    public Reply own(Move move) {
+        arrived.put(RowKeys.arrived(move), new Rows.Present());
+        ownedSlots.reassign(move);
+        return Reply.OK;
+    }
+
+    public Reply end(Move move) {
+        if (header.follows(RuleVersion.V0_4) && ownedSlots.owns(move.from())) return Reply.LATER;
+        milestones.beginToEnd(move);
+        // Release 0.3.0 noted no handover, and the source must remember the arrival.
+        if (header.follows(RuleVersion.V0_6) && !log.hasSent(move)) log.note(move, Stage.SENT);
+        Rows.Page<Parcel> page = packedPage(RowKeys.FIRST);
+        page.rows().forEach(row -> packed.delete(row.key()));
+        if (page.next().length > 0) return new Reply.More(page.next());
+        ownedSlots.setLeaving(null);
+        return Reply.OK;
+    }
+
+    public Milestones milestones() {
+        Reply.MoveHistory all = (Reply.MoveHistory) log.history();
+        var binding = new Reply.MoveHistory(all.slots(), all.leaving(),
+                all.steps().stream().filter(step -> step.stage() != Stage.RECEIVING || hasHomeOf(step.move())).toList(),
+                all.oldArrivals());
+        return new Milestones(ownedSlots.shard, false, recovery.recovery(), milestones.forcings(),
+                milestones.handovers(),
+                binding, milestones.isEnding(all.leaving()), recovery.olderMilestones());
+    }
+
+    /** Whether a home has come in a slot of the move that has yet to arrive. */
+    private boolean hasHomeOf(Move move) {
+        byte[] cursor = RowKeys.FIRST;
+        do {
+            Rows.Page<AccountRow> page = page(book.rows, move, cursor);
+            if (page.rows().stream().anyMatch(row -> row.value().role() instanceof AccountRow.AtHome
+                    && mayHaveBrought(move, RowKeys.slotOf(row.key())))) {
+                return true;
+            }
+            cursor = page.next();
+        } while (cursor.length > 0);
+        return false;
+    }
+
+    /** A named handover of another move, which began no earlier, accounts for the homes in its own slots. */
+    private boolean mayHaveBrought(Move move, int slot) {
+        return !ownedSlots.owns(slot) && milestones.handovers().stream().map(Handover::move)
+                .noneMatch(other -> other.target() == ownedSlots.shard && other.covers(slot) && !other.equals(move)
+                        && other.started() >= move.started());
+    }
+
+    private void handOver(Move move) {
+        ownedSlots.reassign(move);
+        log.note(move, Stage.SENT);
+        milestones.handOver(move);
+        if (!header.follows(RuleVersion.V0_5)) early.pack(move, this::keepNotices);
+    }
+
+    /** What the target needs to tell which keys have expired. */
+    private List<Parcel> ages(Move move) {
+        Parcel gaps = new Parcel.OfGaps(header.ageing.bequest(header.clock));
+        return Stream.concat(Stream.of(gaps), passed.parcel(move).stream()).toList();
+    }
+
+    private void keepNotices(byte[] key, Parcel parcel) {
+        keep('p', key, parcel);
+    }
+
+    /** Turns a home into a part with no rights. Its counters start from its totals, so its rights stay what they were. */
+    private Parcel demote(Account account) {
+        Home home = account.home();
+        List<Link> links = new ArrayList<>(book.links(account));
+        Exact rights = account.rights();
+        Counters counters = new Counters(account.counters().era() + 1, account.counters().given(),
+                account.counters().received().add(Exact.valueOf(home.creditLimit())));
+        counters = rights.signum() >= 0 ? counters.give(rights) : counters.receive(rights.negate());
+        if (account.owes()) postings.debts.remove(account);
+        book.setLinks(account, List.of());
+        account.setCounters(counters);
+
+        boolean holding = account.sums().held().signum() > 0;
+        account.setRole(
+                new AccountRow.Away(holding ? AccountRow.Phase.OPEN : AccountRow.Phase.RETIRED, 0, header.clock));
+        links.add(new Link(ownedSlots.shard, 0, counters.mirrored(),
+                holding ? null : new Link.Frozen(account.sums(), account.lastTime)));
+        return new Parcel.OfHome(account.id(), account.kind, account.currency, home, links);
+    }
+
+    /** Dropping the link to this shard hands it whatever was on its way in either direction. */
+    private void promote(Parcel.OfHome parcel, int source) {
+        AccountRow.Role role = new AccountRow.AtHome(parcel.home(), 0, 0);
+        Account account = book.find(parcel.id());
+        if (account == null) {
+            account = book.create(parcel.id(), parcel.kind(), parcel.currency(), role);
+        } else if (account.isHome()) {
+            if (!header.follows(RuleVersion.V0_4)) return;
+            // After a forced quorum the source may pack it again, and differently.
+            if (account.owes()) postings.debts.remove(account);
+        }
+        account.setRole(role);
+        book.setLinks(account, parcel.links().stream().filter(link -> link.shard() != ownedSlots.shard).toList());
+        Exact lacking = account.rights().negate();
+        if (lacking.signum() > 0 && !account.kind.unlimited()) {
+            // A forced quorum has lost credits here. Mending finds that the source never gave these, and borrows them.
+            Link link = Objects.requireNonNull(book.link(account, source));
+            book.setLink(account, link.with(link.counters().receive(lacking)));
+        }
+        if (account.owes()) postings.debts.add(account);
+    }
+
+    private void keep(char kind, byte[] key, Parcel parcel) {
+        packed.put(RowKeys.concat(RowKeys.concat(RowKeys.PACKED, new byte[]{(byte) kind}), key), parcel);
+    }
+
+    private Rows.Page<Parcel> packedPage(byte[] cursor) {
+        return packed.page(cursor.length == 0 ? RowKeys.PACKED : cursor, key -> RowKeys.startsWith(key, RowKeys.PACKED),
+                ROWS_PER_STEP);
+    }
+
+    private static <V> Rows.Page<V> page(Rows<V> rows, Move move, byte[] cursor) {
+        return rows.page(cursor.length == 0 ? RowKeys.slot(move.from()) : cursor,
+                key -> move.covers(RowKeys.slotOf(key)), ROWS_PER_STEP);
+    }
+}

@@ -1,0 +1,301 @@
+package org.payledger.ledger.shard.orders;
+
+import java.security.MessageDigest;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.Fingerprints;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Evidence;
+import org.payledger.ledger.protocol.KeyedCommand;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.journal.Journal;
+import org.payledger.ledger.shard.keys.ClaimRow;
+import org.payledger.ledger.shard.keys.KeyBook;
+import org.payledger.ledger.shard.keys.KeyResult;
+import org.payledger.ledger.shard.keys.PassedClaims;
+import org.payledger.ledger.shard.moves.Moves;
+import org.payledger.ledger.shard.payments.EarlyNotices;
+import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.OwnedSlots;
+import org.payledger.ledger.shard.state.Recovery;
+import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.shard.state.Rows;
+import org.payledger.ledger.shard.state.RuleVersion;
+
+/** The two steps of a keyed request, and the look-up of what came of one. */
+public final class KeyedOrders {
+    private final Header header;
+    private final OwnedSlots ownedSlots;
+    private final Journal journal;
+    private final KeyBook keys;
+    private final Orders orders;
+    private final EarlyNotices early;
+    private final Moves moves;
+    private final Recovery recovery;
+    private final PassedClaims passed;
+    private final MessageDigest sha256 = Hashes.sha256();
+    private long earliestReplaced = Long.MAX_VALUE;
+
+    public KeyedOrders(Header header, OwnedSlots ownedSlots, Journal journal, KeyBook keys, Orders orders,
+            EarlyNotices early,
+            Moves moves, Recovery recovery, PassedClaims passed) {
+        this.header = header;
+        this.ownedSlots = ownedSlots;
+        this.journal = journal;
+        this.keys = keys;
+        this.orders = orders;
+        this.early = early;
+        this.moves = moves;
+        this.recovery = recovery;
+        this.passed = passed;
+    }
+
+    public Reply apply(KeyedCommand command) {
+        if (command.claims) return claim(command);
+        return recovery.barsFrame() ? recovery.refusal() : execute(command, command.claimTime);
+    }
+
+    /** A shard in doubt shows no claim, since any may be one that the lost replicas never had, or had replaced. */
+    private Reply claim(KeyedCommand command) {
+        if (!ownedSlots.owns(command.slot)) return ownedSlots.moved(command.slot);
+        Claim claim = keys.claim(command);
+        if (claim == null) return recovery.inDoubt() ? recovery.doubts() : claimFirst(command);
+        Reply reply = claimAgain(command, claim);
+        return recovery.inDoubt() ? recovery.doubts() : reply;
+    }
+
+    private Reply claimAgain(KeyedCommand command, Claim claim) {
+        if (!claim.fingerprint().equals(command.fingerprint())) {
+            return Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_REUSED);
+        }
+        Reply reply = command.hasOrder() && claim.shard() == ownedSlots.shard
+                ? execute(command, claim.time())
+                : Reply.LATER;
+        return finalOrClaimed(reply, command, claim.shard(), claim.time());
+    }
+
+    /** A claim that is being made can have no result yet, and its row takes the position of a transaction made now. */
+    private Reply claimFirst(KeyedCommand command) {
+        if (passed.mayInclude(command)) return new Reply.Forgotten();
+        if (header.parkedKeys > 0 && !early.clearForClaim(command.key()))
+            return new Reply.Backfilling(recovery.forcedQuorums());
+        boolean sharesRow = header.follows(RuleVersion.V0_4);
+        Reply reply = Reply.LATER;
+        if (command.hasOrder() && command.shard == ownedSlots.shard) {
+            reply = sharesRow ? executeFirst(command, header.clock) : execute(command, header.clock);
+        }
+        keys.putClaim(command, sharesRow ? positionOf(reply) : 0);
+        moves.used(command.slot, command.keyHigh, header.clock);
+        if (moves.isLeaving(command.slot)) {
+            moves.claimed(command.key(), new Claim(command.fingerprint(), command.shard, header.clock));
+        }
+        return finalOrClaimed(reply, command, command.shard, header.clock);
+    }
+
+    private Reply finalOrClaimed(Reply reply, KeyedCommand command, int executor, long claimTime) {
+        return positionOf(reply) != 0 || reply instanceof Reply.Refused
+                ? reply
+                : new Reply.Claimed(executor, claimTime, header.parkedKeys > 0 && early.hasAny(command.key()));
+    }
+
+    /** Only the key's shard knows how long it will keep the key, and so whether a late execution is safe. */
+    public Reply renew(Command.Renew command) {
+        if (recovery.barsFrame()) return recovery.refusal();
+        KeyHash key = command.claim().key();
+        byte[] row = RowKeys.key(key);
+        Claim lapsed = ownedSlots.owns(key.slot()) ? keys.claim(row) : null;
+        if (lapsed == null || lapsed.time() != command.lapsedTime()) return claim(KeyedCommand.of(command.claim()));
+        if (recovery.inDoubt()) return recovery.doubts();
+        if (!keys.reallyPastWindow(lapsed.time())) {
+            put(key, new Claim(lapsed.fingerprint(), lapsed.shard(), header.clock));
+            return claim(KeyedCommand.of(command.claim()));
+        }
+        // Later than the lapsed claim, so that it wins if both are copied in a move.
+        Claim refused = new Claim(lapsed.fingerprint(), ownedSlots.shard, lapsed.time() + 1);
+        Reply.Refused expired = Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED);
+        put(key, refused);
+        keys.results.put(RowKeys.result(refused.time(), key.digest()), new KeyResult.Refused(expired.refusal(), null));
+        return expired;
+    }
+
+    /** The shard that the claim names can never execute its order, since the order's subject is not there. */
+    public Reply redirect(Command.Redirect command) {
+        if (recovery.barsFrame()) return recovery.refusal();
+        Command.ClaimKey next = command.claim();
+        byte[] row = RowKeys.key(next.key());
+        Claim old = ownedSlots.owns(next.key().slot()) ? keys.claim(row) : null;
+        if (old != null && old.time() == command.oldTime()) {
+            if (recovery.inDoubt()) return recovery.doubts();
+            put(next.key(), new Claim(old.fingerprint(), next.shard(), header.clock));
+        }
+        return claim(KeyedCommand.of(next));
+    }
+
+    public Reply restate(Command.Restate command) {
+        KeyHash key = command.key();
+        KeyResult result = keys.forgotten(command.claimTime()) ? null : keys.result(key, command.claimTime());
+        if (result == null) return Reply.ABSENT;
+        keys.results.put(RowKeys.result(header.clock, key.digest()),
+                result instanceof KeyResult.Posted(long position)
+                        ? new KeyResult.Tagged(position, key.slot(), null)
+                        : result);
+        return new Reply.Claimed(ownedSlots.shard, header.clock, false);
+    }
+
+    /** Replies {@link Reply#LATER} if the key's claim has changed since its sender looked. */
+    public Reply adopt(Command.Adopt command) {
+        KeyHash key = command.claim().key();
+        if (!ownedSlots.owns(key.slot())) return ownedSlots.moved(key.slot());
+        if (recovery.inDoubt()) return recovery.doubts();
+        Claim known = keys.claim(RowKeys.key(key));
+        if ((known == null ? 0 : known.time()) != command.replaced()) return Reply.LATER;
+        if (known == null) moves.used(key.slot(), key.digest().high(), command.claim().claim().time());
+        if (known == null || keys.result(key, known.time()) == null) put(key, command.claim().claim());
+        return Reply.OK;
+    }
+
+    public Reply claimOf(long prefix) {
+        int slot = KeyHash.slotOf(prefix);
+        if (!ownedSlots.owns(slot)) return ownedSlots.moved(slot);
+        if (recovery.inDoubt()) return recovery.doubts();
+        for (Rows.Row<ClaimRow> row : keys.claims.page(RowKeys.key(KeyHash.firstWith(prefix)),
+                key -> RowKeys.keyOf(key).prefix() == prefix, 1).rows()) {
+            Claim claim = row.value().claim();
+            if (!keys.forgotten(claim.time())) return new Reply.KeyClaim(RowKeys.keyOf(row.key()), claim);
+        }
+        return Reply.ABSENT;
+    }
+
+    private Reply execute(KeyedCommand command, long claimTime) {
+        if (keys.forgotten(claimTime)) return new Reply.Forgotten();
+        KeyResult first = keys.result(command.slot, command.keyHigh, command.keyLow, claimTime);
+        if (first instanceof KeyResult.Refused(Refusal refusal, _)) return new Reply.Refused(refusal, true);
+        if (first != null) return new Reply.Located(first.position(), true);
+        Reply reply = executeFirst(command, claimTime);
+        if (positionOf(reply) != 0) posted(command, claimTime, positionOf(reply));
+        return reply;
+    }
+
+    /** Executes an order whose claim has no result. It stores a refusal, and leaves a transaction's position to its caller. */
+    private Reply executeFirst(KeyedCommand command, long claimTime) {
+        if (recovery.holdsBack()) return recovery.doubts();
+        boolean late = keys.pastWindow(claimTime);
+        if ((late && header.ageing.timed()) || recovery.isFenced(command.slot, claimTime)) return new Reply.Lapsed();
+        journal.executing(KeyHash.prefix(command.slot, command.keyHigh));
+        Reply reply;
+        if (late) {
+            reply = Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED);
+        } else if (early.mayAwait(command)) {
+            reply = early.around(command, disputed -> orders.execute(command, claimTime, disputed));
+        } else {
+            reply = orders.execute(command, claimTime, false);
+        }
+        journal.executing(KeyHash.NO_PREFIX);
+        TransactionId subject = command.other == null ? null : command.other.subject();
+        if (reply instanceof Reply.Refused && subject != null && journal.hasLost(subject)) reply = ofLost(subject);
+        if (reply instanceof Reply.Refused(Refusal refusal, _))
+            keys.putResult(command, claimTime, new KeyResult.Refused(refusal, originOf(command)));
+        return reply;
+    }
+
+    /** An id with no key can never lead to a replacement. Only its own shard knows that it is lost. */
+    private Reply ofLost(TransactionId id) {
+        boolean forGood = header.follows(RuleVersion.V0_5) && id.keyPrefix() == KeyHash.NO_PREFIX
+                && id.shard() == ownedSlots.shard;
+        return forGood ? Reply.Refused.of(Refusal.Reason.ID_LOST) : new Reply.Lost();
+    }
+
+    private KeyResult.@Nullable Origin originOf(KeyedCommand command) {
+        if (!header.follows(RuleVersion.V0_5) || ownedSlots.owns(command.slot)) return null;
+        return new KeyResult.Origin(command.slot, Objects.requireNonNullElseGet(asSent(command),
+                () -> Fingerprints.of(sha256, command.other != null ? command.other : command.payment.order())));
+    }
+
+    /** The fingerprint of the order that the key is bound to, if that is not the command's. */
+    private static @Nullable Digest asSent(KeyedCommand command) {
+        return command.aided && !command.evidence.isEmpty()
+                && command.evidence.getLast() instanceof Evidence.Amended amended
+                        ? amended.fingerprint()
+                        : null;
+    }
+
+    /** The reply that sends a gateway to step 2 of a key that is known to be claimed here. */
+    Reply claimed(KeyHash key) {
+        if (recovery.inDoubt()) return recovery.doubts();
+        Claim claim = Objects.requireNonNull(keys.claim(RowKeys.key(key)));
+        return new Reply.Claimed(claim.shard(), claim.time(), false);
+    }
+
+    /** Like {@link #find}, for a query. */
+    public Reply lookUp(Query.FindKey query) {
+        KeyHash key = query.key();
+        if (query.anyway() != null) {
+            Claim claim = keys.claim(RowKeys.key(key));
+            return claim == null ? Reply.ABSENT : new Reply.Claimed(claim.shard(), claim.time(), false);
+        }
+        boolean isDoubted = query.claimTime() == 0 && recovery.inDoubt() && ownedSlots.owns(key.slot());
+        if (isDoubted) return recovery.doubts();
+        boolean isPassed = query.claimTime() == 0 && ownedSlots.owns(key.slot()) && passed.mayInclude(key)
+                && keys.claim(RowKeys.key(key)) == null;
+        return isPassed ? new Reply.Forgotten() : find(key, query.claimTime());
+    }
+
+    /** With claim time 0, this is the key's shard, and the reply may name the shard to ask next. */
+    Reply find(KeyHash key, long knownClaimTime) {
+        byte[] row = RowKeys.key(key);
+        long claimTime = knownClaimTime;
+        if (claimTime == 0) {
+            if (!ownedSlots.owns(key.slot())) return ownedSlots.moved(key.slot());
+            if (recovery.inDoubt() && header.follows(RuleVersion.V0_5)) return recovery.doubts();
+            Claim claim = keys.claim(row);
+            if (claim == null) return recovery.inDoubt() ? recovery.doubts() : Reply.ABSENT;
+            if (claim.shard() != ownedSlots.shard) return claimed(key);
+            claimTime = claim.time();
+        }
+        if (keys.forgotten(claimTime)) return new Reply.Forgotten();
+        return switch (keys.result(key, claimTime)) {
+            case KeyResult.Refused refused -> new Reply.Refused(refused.refusal(), true);
+            case null -> Reply.ABSENT;
+            case KeyResult posted -> new Reply.Located(posted.position(), true);
+        };
+    }
+
+    /** The position of a reply's transaction, or 0 if it has none. */
+    private static long positionOf(Reply reply) {
+        if (reply instanceof Reply.Paid paid) return paid.position();
+        if (reply instanceof Reply.Located located) return located.position();
+        return reply instanceof Reply.Posted posted ? posted.recorded().position() : 0;
+    }
+
+    private void posted(KeyedCommand command, long claimTime, long position) {
+        boolean needsSlot = command.slot != KeyHash.untaggedSlot(command.keyLow) && !ownedSlots.owns(command.slot);
+        Digest sent = asSent(command);
+        if ((needsSlot && header.follows(RuleVersion.V0_3)) || sent != null) {
+            keys.putResult(command, claimTime, new KeyResult.Tagged(position, command.slot, sent));
+        } else {
+            keys.putPosted(command, claimTime, position);
+        }
+    }
+
+    /**
+     * The time of the earliest claim that has been replaced since the shard was opened. If only a deposed leader did that,
+     * the claim may have got a result after all.
+     */
+    public long earliestReplaced() {
+        return earliestReplaced;
+    }
+
+    private void put(KeyHash key, Claim claim) {
+        Claim replaced = keys.claim(RowKeys.key(key));
+        if (replaced != null) earliestReplaced = Math.min(earliestReplaced, replaced.time());
+        keys.replace(key, claim);
+        moves.claimed(key, claim);
+    }
+}

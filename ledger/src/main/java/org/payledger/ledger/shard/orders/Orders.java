@@ -1,0 +1,188 @@
+package org.payledger.ledger.shard.orders;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Exact;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Accounts;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Leg;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.protocol.Evidence;
+import org.payledger.ledger.protocol.KeyedCommand;
+import org.payledger.ledger.protocol.PaymentOrder;
+import org.payledger.ledger.protocol.Rank;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.accounts.Account;
+import org.payledger.ledger.shard.accounts.AccountBook;
+import org.payledger.ledger.shard.accounts.AccountRecovery;
+import org.payledger.ledger.shard.accounts.Holds;
+import org.payledger.ledger.shard.accounts.Posting;
+import org.payledger.ledger.shard.accounts.Postings;
+import org.payledger.ledger.shard.journal.Journal;
+import org.payledger.ledger.shard.payments.Payments;
+import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.RuleVersion;
+
+/** What each kind of order does. An order either posts, or is refused, or says what it lacks. */
+public final class Orders {
+    private static final List<AccountKind> PAYMENT_KINDS = List.of(AccountKind.CUSTOMER, AccountKind.MERCHANT);
+    private static final int PAYMENT_LEGS = 3;
+    private static final Cause OPENING = new Cause.Opening();
+    private static final Reply CREATED = new Reply.Created(false);
+
+    private final Header header;
+    private final AccountBook book;
+    private final Journal journal;
+    private final Postings postings;
+    private final Holds holds;
+    private final Payments payments;
+    /** The currency that was last used, and the ids of two of its accounts in UTF-8. */
+    private @Nullable String latestCurrency;
+    private byte[] fees = {};
+    private byte[] funding = {};
+
+    public Orders(Header header, AccountBook book, Journal journal, Postings postings, Holds holds, Payments payments) {
+        this.header = header;
+        this.book = book;
+        this.journal = journal;
+        this.postings = postings;
+        this.holds = holds;
+        this.payments = payments;
+    }
+
+    /** @param disputed whether a dispute waits, so that a payment must also be able to post to {@code disputes:} */
+    Reply execute(KeyedCommand command, long claimTime, boolean disputed) {
+        if (!command.pays) return execute(Objects.requireNonNull(command.other), command, claimTime, disputed);
+        Reply obstacle = pay(command.payment, null, disputed, command.evidence);
+        if (obstacle != null) return obstacle;
+        // The sender takes the id to have its key's prefix, which earlier releases' rules do not give it.
+        return header.follows(RuleVersion.V0_4)
+                ? new Reply.Paid(journal.lastPosition(), header.clock)
+                : new Reply.Posted(journal.last(), false);
+    }
+
+    private Reply execute(Order other, KeyedCommand command, long claimTime, boolean disputed) {
+        List<Evidence> evidence = command.evidence;
+        Rank rank = new Rank(claimTime, command.keyLow);
+        return switch (other) {
+            case Order.Payment _ -> throw new IllegalStateException("a payment is read in place");
+            case Order.Transfer order -> post(_ -> new Cause.Transfer(order.metadata()),
+                    Postings.move(order.from(), order.to(), order.currency(), order.amount()), rank, evidence);
+            case Order.Legs order -> post(_ -> new Cause.Legs(order.metadata()), order.legs(), rank, evidence);
+            case Order.Hold order -> hold(order, evidence);
+            case Order.Capture order -> holds.whileOpen(order.hold(), hold -> capture(hold, order, disputed, evidence));
+            case Order.Release order -> holds.whileOpen(order.hold(),
+                    hold -> new Reply.Posted(holds.release(hold, false), false));
+            case Order.Refund order -> payments.refund(order, command.key(), claimTime, evidence);
+            case Order.Reversal order -> reverse(order, rank, evidence);
+        };
+    }
+
+    /** On the account's home. */
+    public Reply create(AccountDefinition definition, List<Evidence> evidence) {
+        Account existing = book.find(definition.id());
+        boolean isAwaited = existing != null && header.follows(RuleVersion.V0_5)
+                && AccountRecovery.awaits(existing, definition);
+        if (existing != null && !isAwaited) {
+            return book.view(existing, Exact.ZERO).definition().equals(definition)
+                    ? new Reply.Created(true)
+                    : Reply.Refused.of(Refusal.Reason.ACCOUNT_EXISTS, definition.id());
+        }
+        long amount = definition.openingBalance();
+        if (amount == 0) {
+            define(existing, definition);
+            return CREATED;
+        }
+        useCurrency(definition.currency());
+        Posting legs = postings.begin().add(funding, 0, funding.length, definition.currency(), -amount);
+        Reply obstacle = postings.unusable(legs, List.of(), evidence);
+        if (obstacle != null) return obstacle;
+        postings.post(journal.begin(OPENING), legs.add(define(existing, definition), amount));
+        return CREATED;
+    }
+
+    private Account define(@Nullable Account bare, AccountDefinition definition) {
+        return bare == null ? book.createHome(definition) : AccountRecovery.define(bare, definition, header.clock);
+    }
+
+    private void useCurrency(String currency) {
+        if (currency.equals(latestCurrency)) return;
+        fees = Accounts.fees(currency).getBytes(StandardCharsets.UTF_8);
+        funding = Accounts.funding(currency).getBytes(StandardCharsets.UTF_8);
+        latestCurrency = currency;
+    }
+
+    /** Posts a payment and returns null, or returns what stands in its way. */
+    private @Nullable Reply pay(PaymentOrder order, @Nullable Recorded hold, boolean disputed,
+            List<Evidence> evidence) {
+        String currency = order.currency;
+        useCurrency(currency);
+        Posting legs = postings.begin()
+                .add(order.bytes, order.customerFrom, order.customerLength, currency, -order.amount)
+                .add(order.bytes, order.merchantFrom, order.merchantLength, currency, order.amount - order.fee)
+                .add(fees, 0, fees.length, currency, order.fee);
+        legs.line(Cause.Payment.MERCHANT).inHistory = true;
+        // Early facts are applied with the payment, whose own credits pay for them; they can lack only an open account.
+        if (disputed) legs.add(Accounts.disputes(currency), currency, 0);
+        Reply obstacle = postings.unusable(legs, PAYMENT_KINDS, evidence);
+        legs.keep(PAYMENT_LEGS);
+        if (obstacle == null && hold == null) obstacle = postings.unfunded(legs, Postings.VOLUNTARY, evidence);
+        if (obstacle != null) return obstacle;
+        if (hold == null && header.follows(RuleVersion.V0_4)) postings.postShort(order, legs);
+        else
+            postings.post(journal.begin(order, hold), legs);
+        return null;
+    }
+
+    private Reply hold(Order.Hold order, List<Evidence> evidence) {
+        Posting legs = postings.begin()
+                .of(Postings.move(order.customer(), order.merchant(), order.currency(), order.amount()));
+        Reply obstacle = postings.unusable(legs, PAYMENT_KINDS, evidence);
+        if (obstacle == null) obstacle = postings.unfunded(legs, Postings.VOLUNTARY, evidence);
+        return obstacle != null ? obstacle : new Reply.Posted(holds.place(order), false);
+    }
+
+    private Reply capture(Recorded hold, Order.Capture order, boolean disputed, List<Evidence> evidence) {
+        Cause.Hold terms = (Cause.Hold) hold.cause();
+        if (holds.isInDoubt(hold)) return new Reply.Leapt();
+        if (order.amount() > terms.amount()) return Reply.Refused.of(Refusal.Reason.CAPTURE_EXCEEDS_HOLD);
+        Reply obstacle = pay(PaymentOrder.of(new Order.Payment(terms.customer(), terms.merchant(), order.amount(),
+                order.fee(), terms.currency(), order.metadata())), hold, disputed, evidence);
+        if (obstacle != null) return obstacle;
+        Recorded payment = journal.last();
+        holds.end(hold, new Sequel.Captured(payment.id()));
+        return new Reply.Posted(payment, false);
+    }
+
+    private Reply reverse(Order.Reversal order, Rank rank, List<Evidence> evidence) {
+        Recorded original = journal.find(order.transaction());
+        if (original == null) return Reply.Refused.of(Refusal.Reason.TRANSACTION_NOT_FOUND);
+        if (!(original.cause() instanceof Cause.Transfer || original.cause() instanceof Cause.Legs)) {
+            return Reply.Refused.of(Refusal.Reason.NOT_REVERSIBLE);
+        }
+        if (journal.track(original).sequel() != null) return Reply.Refused.of(Refusal.Reason.ALREADY_REVERSED);
+        boolean ofTransfer = original.cause() instanceof Cause.Transfer;
+        Reply reply = post(next -> new Cause.Reversal(next.earlier(original), ofTransfer, order.metadata()),
+                original.entries().stream()
+                        .map(entry -> new Leg(entry.account(), entry.currency(), -entry.amount())).toList(),
+                rank, evidence);
+        if (reply instanceof Reply.Posted posted)
+            journal.setSequel(original, new Sequel.Reversed(posted.recorded().id()));
+        return reply;
+    }
+
+    /** The cause is made last, because the checks may first post a repayment. */
+    private Reply post(Function<Journal, Cause> cause, List<Leg> legs, Rank rank, List<Evidence> evidence) {
+        Reply obstacle = postings.obstacle(legs, Postings.VOLUNTARY, evidence);
+        return postings.turns.tried(rank, legs, evidence,
+                obstacle != null ? obstacle : new Reply.Posted(postings.post(cause.apply(journal), legs), false));
+    }
+}

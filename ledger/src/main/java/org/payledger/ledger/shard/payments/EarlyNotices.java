@@ -1,0 +1,360 @@
+package org.payledger.ledger.shard.payments;
+
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Checks;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Evidence;
+import org.payledger.ledger.protocol.KeyedCommand;
+import org.payledger.ledger.protocol.Move;
+import org.payledger.ledger.protocol.Parcel;
+import org.payledger.ledger.protocol.Parked;
+import org.payledger.ledger.protocol.ParkedPage;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.cases.Cases;
+import org.payledger.ledger.shard.journal.Journal;
+import org.payledger.ledger.shard.keys.KeyBook;
+import org.payledger.ledger.shard.keys.KeyResult;
+import org.payledger.ledger.shard.payments.ParkedNotices.Queue;
+import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.OwnedSlots;
+import org.payledger.ledger.shard.state.Recovery;
+import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.shard.state.Rows;
+import org.payledger.ledger.shard.state.RuleVersion;
+
+/**
+ * Notices that name a key with no payment yet. One shard alone decides whether such a notice is applied or listed as
+ * unmatched: the key's owner while there is no claim, and from then on the shard that the claim names. Any other shard
+ * that holds one only passes it on, and forgets it once the copy is durable.
+ */
+public final class EarlyNotices {
+    /** Notices that were parked more recently are most likely about to be taken by their payment. */
+    private static final long SETTLE_MICROS = 2_000_000;
+    /** A payment applies them all in one step, which must stay short. */
+    private static final int MAX_PER_KEY = Payments.MAX_PARTS;
+    private static final int PACKED_PER_STEP = 1000;
+
+    @FunctionalInterface
+    public interface Execution {
+        /** @param disputed whether a dispute waits, so that a payment must also be able to post to {@code disputes:} */
+        Reply run(boolean disputed);
+    }
+
+    /** What should become of a key's notices now. */
+    private sealed interface Verdict {
+        record Wait() implements Verdict {}
+
+        record Apply(Recorded payment) implements Verdict {}
+
+        /** @param due takes a notice's number, and holds for the first at least */
+        record Unmatched(IntPredicate due) implements Verdict {}
+
+        /** @param where a claim, the key's owner, or that the owner must be asked */
+        record PassOn(Reply where) implements Verdict {}
+    }
+
+    private final LedgerRules rules;
+    private final Header header;
+    private final OwnedSlots ownedSlots;
+    private final Journal journal;
+    private final KeyBook keys;
+    private final ParkedNotices parked;
+    private final OldParkedFacts old;
+    private final Payments payments;
+    private final Cases cases;
+    private final Recovery recovery;
+    private final KeyReuse reuse;
+    private final MessageDigest sha256 = Hashes.sha256();
+
+    public EarlyNotices(LedgerRules rules, Header header, OwnedSlots ownedSlots, Journal journal, KeyBook keys,
+            ParkedNotices parked, OldParkedFacts old, Payments payments, Cases cases, Recovery recovery,
+            KeyReuse reuse) {
+        this.rules = rules;
+        this.header = header;
+        this.ownedSlots = ownedSlots;
+        this.journal = journal;
+        this.keys = keys;
+        this.parked = parked;
+        this.old = old;
+        this.payments = payments;
+        this.cases = cases;
+        this.recovery = recovery;
+        this.reuse = reuse;
+    }
+
+    public boolean hasAny(KeyHash key) {
+        return header.follows(RuleVersion.V0_4) && parked.open(key) != null;
+    }
+
+    /** Whether any notice could be waiting for an order. */
+    public boolean mayAwait(KeyedCommand command) {
+        return header.parkedKeys > 0 || !command.early.isEmpty();
+    }
+
+    /** Runs an order, and applies to the payment that it makes whatever waited for it. */
+    public Reply around(KeyedCommand command, Execution order) {
+        KeyHash key = command.key();
+        if (!header.follows(RuleVersion.V0_4)) return aroundAsBefore(command, order);
+        Queue queue = parked.open(key);
+        Reply reply = order.run(queue != null && queue.disputed());
+        Recorded payment = queue == null ? null : paymentOf(reply);
+        if (queue != null && payment != null) {
+            parked.drain(key, queue, page -> page.notices()
+                    .forEach(notice -> requireDone(apply(key, queue, payment, notice, command.evidence))));
+        }
+        return reply;
+    }
+
+    /**
+     * Lists the notices that a key's new payment must not take. Earlier rules may have let one wait that is about an ended use.
+     *
+     * @return false if that cannot be told yet, so that the key must not be claimed
+     */
+    public boolean clearForClaim(KeyHash key) {
+        Queue queue = giveUpIfOverdue(key);
+        if (queue == null || !header.follows(RuleVersion.V0_6)) return true;
+        if (reuse.awaitsUses()) return false;
+        while (queue != null && reuse.hasEndedUse(key))
+            queue = giveUpPage(key, queue, _ -> true) ? null : parked.get(key);
+        return true;
+    }
+
+    /** Before a key is claimed or gets another notice: lists those that have had their time, as the sweep may not have yet. Returns the rest. */
+    private @Nullable Queue giveUpIfOverdue(KeyHash key) {
+        Queue queue = header.follows(RuleVersion.V0_5) ? parked.open(key) : null;
+        while (queue != null && verdict(key, queue, null) instanceof Verdict.Unmatched(IntPredicate due)) {
+            queue = giveUpPage(key, queue, due) ? null : parked.get(key);
+        }
+        return queue;
+    }
+
+    /** Returns whether none is left. */
+    private boolean giveUpPage(KeyHash key, Queue queue, IntPredicate due) {
+        return parked.removePage(key, queue, due, notice -> {
+            cases.unmatched(key.slot(), queue.key(), notice);
+            return true;
+        });
+    }
+
+    /** Keeps a notice that has just arrived, on the shard that decides about it. */
+    public Reply park(KeyHash key, Command.DeliverByKey command) {
+        giveUpIfOverdue(key);
+        Queue queue = parked.open(key);
+        if (queue != null && parked.count(queue) >= MAX_PER_KEY && !parked.has(key, command.notice())) {
+            return cases.unmatched(key.slot(), command.key(), command.notice());
+        }
+        parked.add(key, new ParkedPage(command.key(), header.clock, List.of(command.notice())), command.claimTime());
+        return new Reply.Kept();
+    }
+
+    /** Takes over some of what an earlier release parked. */
+    public void tick() {
+        if (header.follows(RuleVersion.V0_4) && header.parkedKeys > 0) parked.inherit();
+    }
+
+    /** The keys on a page that need {@link #review}. */
+    public Reply due(byte[] cursor) {
+        if (header.parkedKeys == 0) return new Reply.Names(List.of(), RowKeys.FIRST);
+        Rows.Page<Queue> page = parked.keys(cursor, 0, SlotMap.SLOTS);
+        List<String> due = new ArrayList<>();
+        for (Rows.Row<Queue> row : page.rows()) {
+            Queue queue = row.value();
+            if (header.clock - queue.since() >= SETTLE_MICROS
+                    && !(verdict(ParkedNotices.keyOf(row.key()), queue, null) instanceof Verdict.Wait)) {
+                due.add(queue.key());
+            }
+        }
+        return new Reply.Names(due, page.next());
+    }
+
+    /** Deals with a page of a key's notices, or says where they belong. It replies {@link Reply.More} if some are left. */
+    public Reply review(Command.ReviewParked command) {
+        KeyHash key = KeyHash.of(sha256, command.key());
+        Queue queue = parked.open(key);
+        if (queue == null) return Reply.OK;
+        Reply[] left = {new Reply.More(RowKeys.FIRST)};
+        return switch (verdict(key, queue, command.claimTime())) {
+            case Verdict.Wait _ -> Reply.OK;
+            case Verdict.PassOn(Reply where) -> where;
+            case Verdict.Apply(Recorded payment) -> parked.removePage(key, queue, _ -> true, notice -> {
+                Reply reply = apply(key, queue, payment, notice, command.evidence());
+                if (!Payments.isDone(reply)) left[0] = reply;
+                return Payments.isDone(reply);
+            }) ? Reply.OK : left[0];
+            case Verdict.Unmatched(IntPredicate due) -> giveUpPage(key, queue, due) ? Reply.OK : left[0];
+        };
+    }
+
+    public Reply read(Query.ParkedNotices query) {
+        KeyHash key = query.key();
+        if (query.asOwner() && !ownedSlots.owns(key.slot())) return ownedSlots.moved(key.slot());
+        Queue queue = parked.get(key);
+        if (queue == null) return Reply.ABSENT;
+        // A page of a queue that has changed is refused by its reader, so the offset need only be in range.
+        int from = Math.clamp((long) queue.first() + query.offset(), queue.first(), queue.next());
+        ParkedPage page = parked.page(key, queue, from);
+        return new Reply.Notices(ownedSlots.shard, queue.touched(), page, from + page.notices().size() < queue.next());
+    }
+
+    /** Takes a copy of notices from another shard: as the one that a claim names, or with no claim as the owner. */
+    public Reply receive(Command.Park command) {
+        KeyHash key = KeyHash.of(sha256, command.page().key());
+        if (command.claimTime() == 0 && !ownedSlots.owns(key.slot())) return ownedSlots.moved(key.slot());
+        parked.open(key);
+        parked.add(key, command.page(), command.claimTime());
+        return Reply.OK;
+    }
+
+    /** Anything that came after the copy was read, even a copy coming back, keeps the notices here. */
+    public Reply forget(Command.ForgetParked command) {
+        Queue queue = parked.open(command.key());
+        if (queue != null && queue.touched() == command.touched()) parked.drain(command.key(), queue, _ -> {});
+        return Reply.OK;
+    }
+
+    /**
+     * Gives up some notices of slots that have left. It may be repeated after the target has stopped taking them, so it
+     * leaves whatever has come here since, which is under a claim.
+     *
+     * @return the cursor of the rest, or empty
+     */
+    public byte[] packSome(Move move, byte[] cursor, BiConsumer<byte[], Parcel> packer) {
+        if (header.parkedKeys == 0) return RowKeys.FIRST;
+        if (parked.inherit()) return ParkedNotices.cursorAt(move.from());
+        Rows.Page<Queue> page = parked.keys(cursor, move.from(), move.to());
+        int notices = 0;
+        for (Rows.Row<Queue> row : page.rows()) {
+            if (notices >= PACKED_PER_STEP) return row.key();
+            if (row.value().claimTime() != 0) continue;
+            notices += row.value().next() - row.value().first();
+            pack(ParkedNotices.keyOf(row.key()), row.value(), packer);
+        }
+        return page.next();
+    }
+
+    /** Before version 5: gives up all notices of slots that are leaving, except under the keys that this shard executes. */
+    public void pack(Move move, BiConsumer<byte[], Parcel> packer) {
+        if (!header.follows(RuleVersion.V0_4)) {
+            old.copy(move, packer);
+            return;
+        }
+        boolean more = header.parkedKeys > 0;
+        while (more)
+            more = parked.inherit();
+        byte[] cursor = RowKeys.FIRST;
+        do {
+            Rows.Page<Queue> page = parked.keys(cursor, move.from(), move.to());
+            page.rows().forEach(row -> pack(ParkedNotices.keyOf(row.key()), row.value(), packer));
+            cursor = page.next();
+        } while (cursor.length > 0);
+    }
+
+    public void unpack(KeyHash key, Parked packed) {
+        if (header.follows(RuleVersion.V0_4)) {
+            unpack(key, ParkedNotices.pageOf(packed));
+        } else {
+            old.park(RowKeys.key(key), packed);
+        }
+    }
+
+    public void unpack(KeyHash key, ParkedPage page) {
+        parked.open(key);
+        parked.add(key, page, 0);
+    }
+
+    private Reply aroundAsBefore(KeyedCommand command, Execution order) {
+        byte[] row = RowKeys.key(command.key());
+        List<Fact> facts = OldParkedFacts.union(command.early, old.parked(row));
+        Reply reply = order.run(facts.stream().anyMatch(fact -> fact.type().isDispute()));
+        Recorded payment = facts.isEmpty() ? null : paymentOf(reply);
+        if (payment != null) {
+            facts.forEach(
+                    fact -> requireDone(payments.apply(journal.track(payment), Notice.of(fact), command.evidence)));
+            old.unpark(row, facts, false);
+        }
+        return reply;
+    }
+
+    private Reply apply(KeyHash key, Queue queue, Recorded payment, Notice notice, List<Evidence> evidence) {
+        if (reuse.isSuspect(notice, 0, payment)) {
+            cases.unmatched(key.slot(), queue.key(), notice);
+            return Reply.OK;
+        }
+        long before = journal.lastPosition();
+        Reply reply = payments.apply(journal.track(payment), notice, evidence);
+        if (header.follows(RuleVersion.V0_5) && notice instanceof Notice.Failed(Charge charge) && !charge.id().isEmpty()
+                && journal.lastPosition() > before) {
+            parked.failures.note(journal.lastPosition(), charge);
+        }
+        return reply;
+    }
+
+    /** A new payment's own credits pay for the notices that came before it. */
+    private static void requireDone(Reply applied) {
+        Checks.invariant(Payments.isDone(applied), "a new payment can take any notice", applied);
+    }
+
+    private @Nullable Recorded paymentOf(Reply reply) {
+        if (reply instanceof Reply.Paid paid) return journal.read(paid.position());
+        return reply instanceof Reply.Posted(Recorded made, _) && made.cause() instanceof Cause.Payment ? made : null;
+    }
+
+    private void pack(KeyHash key, Queue queue, BiConsumer<byte[], Parcel> packer) {
+        Claim claim = keys.claim(RowKeys.key(key));
+        if (claim != null && claim.shard() == ownedSlots.shard) {
+            parked.add(key, new ParkedPage(queue.key(), queue.since(), List.of()), claim.time());
+            return;
+        }
+        int[] pages = {0};
+        parked.drain(key, queue,
+                page -> packer.accept(RowKeys.concat(RowKeys.key(key), RowKeys.position(pages[0]++)),
+                        new Parcel.OfNotices(key, page)));
+    }
+
+    private Verdict verdict(KeyHash key, Queue queue, @Nullable Long confirmed) {
+        long claimTime = Math.max(queue.claimTime(), confirmed == null ? 0 : confirmed);
+        boolean owner = ownedSlots.owns(key.slot());
+        if (owner) {
+            Claim claim = keys.claim(RowKeys.key(key));
+            if (claim == null && recovery.inDoubt()) return new Verdict.Wait();
+            if (claim != null && claim.shard() != ownedSlots.shard) {
+                return new Verdict.PassOn(new Reply.Claimed(claim.shard(), claim.time(), true));
+            }
+            claimTime = claim == null ? 0 : claim.time();
+        } else if (claimTime == 0) {
+            return new Verdict.PassOn(ownedSlots.moved(key.slot()));
+        }
+        KeyResult result = claimTime == 0 || keys.forgotten(claimTime) ? null : keys.result(key, claimTime);
+        if (result == null) {
+            if (!owner && confirmed == null) return new Verdict.PassOn(new Reply.Unsure());
+            IntPredicate overdue = overdue(key, queue, claimTime);
+            return overdue.test(queue.first()) ? new Verdict.Unmatched(overdue) : new Verdict.Wait();
+        }
+        Recorded made = result instanceof KeyResult.Refused ? null : journal.read(result.position());
+        return made != null && made.cause() instanceof Cause.Payment
+                ? new Verdict.Apply(made)
+                : new Verdict.Unmatched(_ -> true);
+    }
+
+    /** A claim is the payment's coming, so the notices that it has met wait for as long as it may be executed. */
+    private IntPredicate overdue(KeyHash key, Queue queue, long claimTime) {
+        return number -> header.ageing.leastSince(Math.max(parked.arrival(key, queue, number), claimTime),
+                header.clock) > rules.windowMicros();
+    }
+}

@@ -1,0 +1,143 @@
+package org.payledger.ledger.shard.payments;
+
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.shard.keys.BackfillWait;
+import org.payledger.ledger.shard.keys.EarlierUses;
+import org.payledger.ledger.shard.keys.KeyBook;
+import org.payledger.ledger.shard.keys.KeyUses;
+import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.ledger.shard.time.ClockJumps;
+import org.payledger.ledger.store.Store;
+
+/**
+ * Keeps a notice that names a key from a payment that it may not be meant for. From version 6, a key with a use that has
+ * ended names no payment. The earliest releases left no trace of a use, so a notice's own times and amounts can veto a
+ * match too.
+ */
+public final class KeyReuse {
+    private final Store store;
+    private final LedgerRules rules;
+    private final Header header;
+    private final ClockJumps jumps;
+    private final KeyBook keys;
+    private final KeyUses uses;
+    private final EarlierUses earlier;
+
+    public KeyReuse(Store store, LedgerRules rules, Header header, ClockJumps jumps, KeyBook keys, KeyUses uses) {
+        this.store = store;
+        this.rules = rules;
+        this.header = header;
+        this.jumps = jumps;
+        this.keys = keys;
+        this.uses = uses;
+        earlier = new EarlierUses(store, header, keys, uses);
+    }
+
+    /** Whether a notice can move money, and says nothing of its payment's age. */
+    public static boolean isAgeless(Notice notice) {
+        Charge charge = Notice.chargeOf(notice);
+        return charge == null ? !Payments.onlyConfirms(notice) : charge.created() == 0;
+    }
+
+    /** On the key's owner: whether the notice could as well be about a use of the key that has expired. */
+    public boolean isAmbiguous(KeyHash key, Notice notice) {
+        return header.follows(RuleVersion.V0_6) ? hasEndedUse(key) : wasAmbiguousAtVersion5(key, notice);
+    }
+
+    /** For a command on the key's owner, from version 6. */
+    public boolean hasEndedUse(KeyHash key) {
+        return mayHaveForgottenAKey() && earlier.existFor(key);
+    }
+
+    /** Whether a backfill may yet find an ended use of any key. */
+    boolean awaitsUses() {
+        return mayHaveForgottenAKey() && BackfillWait.isOn(store);
+    }
+
+    /** Null if no notice of the next entry is expected to search. */
+    public EarlierUses.@Nullable Foresight foresight() {
+        boolean version6 = header.follows(RuleVersion.V0_6);
+        return version6 && !mayHaveForgottenAKey()
+                ? null
+                : new EarlierUses.Foresight(uses.past(), keys.horizon(), version6);
+    }
+
+    private boolean wasAmbiguousAtVersion5(KeyHash key, Notice notice) {
+        if (isAgeless(notice)) return uses.hasEnded(key, keys.claim(RowKeys.key(key)));
+        Charge charge = Notice.chargeOf(notice);
+        if (charge == null || !header.follows(RuleVersion.V0_5)) return false;
+        // The payment's shard leaves its downtime out of a charge's age. A key that has been used before gets no such benefit.
+        long longAfter = charge.created() + rules.keyLifeMicros() / 2;
+        if (header.clock <= longAfter) return false;
+        Claim claim = keys.claim(RowKeys.key(key));
+        return (claim == null || claim.time() > longAfter) && uses.hasEnded(key, claim);
+    }
+
+    /** @param listed the time before which the processor's list puts the notice, or 0 */
+    public boolean isSuspect(Notice notice, long listed, Recorded payment) {
+        if (!mayHaveForgottenAKey()) return false;
+        long amount = PaymentTerms.of(payment).amount();
+        return switch (notice) {
+            case Notice.Plain(Fact fact, long time) ->
+                (fact.amount() > amount && hasRunForAKeysLife()) || isStale(time, payment.time())
+                        || isStale(listed, payment.time());
+            case Notice.Processing(Charge charge) -> isSuspect(charge, 0, payment);
+            case Notice.Captured(Charge charge) -> isSuspect(charge, 0, payment);
+            case Notice.Failed(Charge charge) -> isSuspect(charge, 0, payment);
+            case Notice.Refund refund -> isSuspect(refund.charge(), refund.time(), payment);
+            case Notice.Dispute dispute -> isSuspect(dispute.charge(), dispute.time(), payment);
+        };
+    }
+
+    /** Whether something that was listed at a time is too old for any payment that is yet to be made. */
+    public boolean isTooOldToWait(long listed) {
+        return mayHaveForgottenAKey() && isStale(listed, header.clock);
+    }
+
+    /** The key's own shard may have run while this one was down, but no longer than the calendar says. */
+    private boolean mayHaveForgottenAKey() {
+        return hasRunForAKeysLife() || (header.follows(RuleVersion.V0_5)
+                && header.clock - header.ageing.firstTime() + rules.windowMicros() > rules.keyLifeMicros());
+    }
+
+    /** The horizon passes 0 once this shard has run for a key's life. The key's own shard may have run a window longer. */
+    private boolean hasRunForAKeysLife() {
+        return header.follows(RuleVersion.V0_4) && header.ageing.horizonAlone(header.clock) + rules.windowMicros() > 0;
+    }
+
+    /**
+     * A card may be authorised days before its payment is recorded. So a charge of the right amount is believed unless
+     * it is nearer to the latest time at which the key could have been used before.
+     */
+    private boolean isSuspect(Charge charge, long eventTime, Recorded payment) {
+        if (charge.created() == 0) return isStale(eventTime, payment.time());
+        Cause.Earlier hold = ((Cause.Payment) payment.cause()).hold();
+        long amount = PaymentTerms.of(payment).amount();
+        boolean sameAmount = charge.amount() == amount || charge.captured() == amount;
+        return lead(charge.created(), payment.time() - (hold == null ? 0 : hold.micros())) > (sameAmount
+                ? rules.keyLifeMicros() / 2
+                : rules.windowMicros());
+    }
+
+    /** Had such a fact come at once, it would have been given up before the payment came. */
+    private boolean isStale(long processorTime, long ledgerTime) {
+        return processorTime != 0 && lead(processorTime, ledgerTime) > rules.windowMicros();
+    }
+
+    /** No more than the time from one to the other, even if ledger time has followed a wrong date. */
+    private long lead(long processorTime, long ledgerTime) {
+        long date = ledgerTime - Math.max(0, header.clock - jumps.dateMicros());
+        return header.ageing.leastSince(processorTime, header.clock) - header.ageing.leastSince(date, header.clock);
+    }
+}

@@ -1,0 +1,281 @@
+package org.payledger.ledger.shard.payments;
+
+import static org.payledger.ledger.shard.journal.PaymentPart.NO_CHARGE;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Case;
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Deductions;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.PaymentState;
+import org.payledger.ledger.model.PaymentState.Attempt;
+import org.payledger.ledger.shard.cases.PaymentCase;
+import org.payledger.ledger.shard.journal.PaymentPart;
+import org.payledger.ledger.shard.journal.PaymentPart.Alias;
+import org.payledger.ledger.shard.journal.PaymentPart.Dispute;
+import org.payledger.ledger.shard.journal.PaymentPart.Effect;
+import org.payledger.ledger.shard.journal.PaymentPart.Refund;
+import org.payledger.ledger.shard.journal.PaymentRows;
+import org.payledger.ledger.shard.journal.PaymentRows.Pairs;
+
+/**
+ * A change to what is known of one payment. Nothing is stored before {@link #save}, since the money that it moves may
+ * first need rights. It reads only the rows that the change is about.
+ */
+final class PaymentDraft {
+    private record PartId(boolean refund, String id) {}
+
+    /** What was odd about the changed parts before the change, and what is after it. */
+    final List<PaymentCase> mattersBefore = new ArrayList<>();
+    final List<PaymentCase> mattersAfter = new ArrayList<>();
+    /** Whether a caller could see the change, so that it belongs in the journal. */
+    boolean visible;
+    /** The attempt that the notice was about. */
+    int attempt = NO_CHARGE;
+
+    private final PaymentRows rows;
+    private final long payment;
+    private final boolean version5;
+    private final int storedParts;
+    private final List<Attempt> attempts;
+    private final Map<PartId, PaymentPart> changedParts = new LinkedHashMap<>();
+    private final Map<Long, Pairs> changedPairs = new LinkedHashMap<>();
+    private boolean confirmed;
+    private boolean failed;
+    private Deductions deductions;
+    private int parts;
+    private int requests;
+    private int disputes;
+    private int failedRefunds;
+
+    /** @param version5 whether the entry follows {@code RuleVersion.V0_5} */
+    PaymentDraft(PaymentRows rows, long payment, PaymentState state, boolean version5) {
+        this.version5 = version5;
+        this.rows = rows;
+        this.payment = payment;
+        confirmed = state.confirmed();
+        failed = state.failed();
+        deductions = state.deductions();
+        attempts = new ArrayList<>(state.attempts());
+        parts = state.parts();
+        storedParts = parts;
+        requests = state.requests();
+        disputes = state.disputes();
+        failedRefunds = Objects.requireNonNullElse(state.failedRefunds(), 0);
+    }
+
+    PaymentState state() {
+        return new PaymentState(confirmed, failed, deductions, List.copyOf(attempts), parts, requests, disputes,
+                failedRefunds == 0 ? null : failedRefunds);
+    }
+
+    void save() {
+        changedParts.values().forEach(part -> rows.put(payment, part));
+        changedPairs.forEach((amount, pairs) -> rows.put(payment, amount, pairs));
+    }
+
+    Refund refund(String id) {
+        return part(true, id) instanceof Refund refund ? refund : Refund.unknown(id);
+    }
+
+    void join(Notice notice) {
+        switch (notice) {
+            case Notice.Plain(Fact stated, long time) -> {
+                Fact fact = stated.plain();
+                failed |= fact.type() == Fact.Type.PAYMENT_FAILED;
+                confirmed |= fact.type() != Fact.Type.PAYMENT_FAILED;
+                if (fact.type().isRefund()) joinRefund(fact, Alias.NONE);
+                if (fact.type().isDispute()) joinDispute(fact, 0, time);
+            }
+            case Notice.Processing(Charge charge) -> joinAttempt(charge, true, false, false);
+            case Notice.Captured(Charge charge) -> joinAttempt(charge, false, true, false);
+            case Notice.Failed(Charge charge) -> joinAttempt(charge, false, false, true);
+            case Notice.Refund(Charge charge, Fact fact, String request, long time) -> {
+                joinAttempt(charge, false, true, false);
+                joinRefund(fact, request.equals(fact.id()) ? Alias.NONE : new Alias(request, time));
+            }
+            case Notice.Dispute(Charge charge, Fact fact, long reinstated, long time) -> {
+                joinAttempt(charge, false, true, false);
+                joinDispute(fact, reinstated, time);
+            }
+        }
+    }
+
+    /** Replaces a part, and keeps the totals in step. */
+    void put(PaymentPart next) {
+        PartId id = new PartId(next instanceof Refund, next.fact().id());
+        PaymentPart known = part(id.refund, id.id);
+        if (next.equals(known)) return;
+        visible |= known == null || !known.fact().equals(next.fact())
+                || !PaymentPart.effects(known).equals(PaymentPart.effects(next));
+        if (known != null) {
+            count(known, -1);
+            PaymentPart.effects(known).forEach(effect -> apply(effect.negate()));
+            mattersBefore.addAll(matters(known));
+        }
+        count(next, 1);
+        PaymentPart.effects(next).forEach(this::apply);
+        mattersAfter.addAll(matters(next));
+        changedParts.put(id, next);
+    }
+
+    private void joinAttempt(Charge charge, boolean processing, boolean collected, boolean ended) {
+        attempt = indexOf(charge::isSameAs);
+        if (attempt == attempts.size() && version5) attempt = indexOf(charge::isOwnUnderAnotherName);
+        if (attempt == attempts.size()) {
+            Deductions shared = attempts.stream()
+                    .filter(other -> other.charge().id().isEmpty() && other.charge().account().equals(charge.account()))
+                    .map(Attempt::deductions).findAny().orElse(deductions);
+            attempts.add(new Attempt(charge, false, false, false, shared));
+        }
+        Attempt known = attempts.get(attempt);
+        Attempt next = new Attempt(known.charge().join(charge), known.processing() || processing,
+                known.collected() || collected, known.failed() || ended, known.deductions());
+        visible |= next.collected() != known.collected() || next.failed() != known.failed()
+                || next.processing() != known.processing() || next.charge().captured() != known.charge().captured();
+        visible |= version5 && next.charge().trusted() != known.charge().trusted();
+        attempts.set(attempt, next);
+        // A repeated failure counts too, since version 4 cancelled nothing.
+        if (version5 && storedParts > 0 && cancels(next) && (ended || !cancels(known))) {
+            for (PaymentPart part : rows.parts(payment)) {
+                if (part instanceof Refund refund
+                        && (refund.attempts().contains(attempt) || refund.tries().failures().contains(attempt))) {
+                    put(refund.cancel());
+                }
+            }
+        }
+    }
+
+    /** The size of the list if none fits. */
+    private int indexOf(Predicate<Charge> fits) {
+        int index = 0;
+        while (index < attempts.size() && !fits.test(attempts.get(index).charge()))
+            index++;
+        return index;
+    }
+
+    /** Whether a request that was carried out under an attempt has ended with it, so that it takes nothing of the next. */
+    static boolean cancels(Attempt attempt) {
+        return Binding.hasEnded(attempt) && attempt.charge().trusted();
+    }
+
+    private void joinRefund(Fact fact, Alias alias) {
+        Refund known = refund(fact.id());
+        if (!alias.id().isEmpty()) {
+            Refund request = refund(alias.id());
+            // Release 0.3.0 moved a refund to its alias by storing the processor's id as failed.
+            if (known.inherited() && known.failed() && request.inherited() && !request.failed()) {
+                known = Refund.unknown(fact.id());
+            }
+            if (version5) request = request.keepLesser(fact.amount());
+            put(withFailure(request.cite(fact.amount()).under(withThisAttempt(request)), fact));
+        }
+        if (version5 && fact.type() == Fact.Type.REFUND_FAILED && !known.failed()) failedRefunds++;
+        put(withFailure(known.notice(fact, alias).under(withThisAttempt(known)), fact));
+    }
+
+    private Refund withFailure(Refund refund, Fact fact) {
+        if (!version5 || attempt == NO_CHARGE) return refund;
+        Refund tried = fact.type() == Fact.Type.REFUND_FAILED ? refund.failedUnder(attempt) : refund;
+        return cancels(attempts.get(attempt)) ? tried.cancel() : tried;
+    }
+
+    /** The attempts of a refund once it has been reported under the notice's too. */
+    private List<Integer> withThisAttempt(Refund refund) {
+        List<Integer> earlier = refund.attempts();
+        List<Integer> joined = earlier.stream().map(this::shared).distinct().toList();
+        boolean covered = joined.stream().anyMatch(other -> Binding.counts(attempts, attempt, other)
+                || Binding.counts(attempts, other, attempt));
+        if (!earlier.isEmpty() && (covered || !version5)) return joined;
+        return Stream.concat(joined.stream(), Stream.of(attempt)).toList();
+    }
+
+    private void joinDispute(Fact fact, long reinstated, long time) {
+        put(part(false, fact.id()) instanceof Dispute known
+                ? known.join(Dispute.of(shared(known.attempt()), fact, reinstated, time),
+                        version5 && shared(known.attempt()) != NO_CHARGE)
+                : Dispute.of(attempt, fact, reinstated, time));
+    }
+
+    /** The attempt of a part that was reported under another before. Without a charge it always counts. */
+    private int shared(int earlier) {
+        if (earlier == NO_CHARGE || attempt == NO_CHARGE) return NO_CHARGE;
+        return Binding.counts(attempts, earlier, attempt) ? attempt : earlier;
+    }
+
+    private @Nullable PaymentPart part(boolean refund, String id) {
+        PaymentPart changed = changedParts.get(new PartId(refund, id));
+        return changed != null || storedParts == 0 ? changed : rows.part(payment, refund, id);
+    }
+
+    private void count(PaymentPart part, int sign) {
+        parts += sign;
+        if (part instanceof Dispute) disputes += sign;
+        if (part instanceof Refund refund && refund.asked() > 0) requests += sign;
+    }
+
+    private void apply(Effect effect) {
+        Pairs before = Pairs.NONE;
+        Pairs after = Pairs.NONE;
+        if (effect.waiting() != 0 || effect.free() != 0) {
+            before = changedPairs.computeIfAbsent(effect.amount(),
+                    amount -> storedParts == 0 ? Pairs.NONE : rows.pairs(payment, amount));
+            after = before.plus(effect);
+            changedPairs.put(effect.amount(), after);
+        }
+        for (int index = NO_CHARGE; index < attempts.size(); index++) {
+            int bound = index;
+            IntPredicate counts = other -> Binding.counts(attempts, other, bound);
+            if (!counts.test(effect.attempt())) continue;
+            long unpaired = (paired(before, counts) - paired(after, counts)) * effect.amount();
+            Deductions change = effect.deductions().plus(Deductions.of(unpaired, 0, 0));
+            if (bound == NO_CHARGE) {
+                deductions = deductions.plus(change);
+            } else {
+                attempts.set(bound, attempts.get(bound).with(attempts.get(bound).deductions().plus(change)));
+            }
+        }
+    }
+
+    private static int paired(Pairs pairs, IntPredicate counts) {
+        int waiting = 0;
+        int free = 0;
+        for (Pairs.Count count : pairs.counts()) {
+            if (!counts.test(count.attempt())) continue;
+            waiting += count.waiting();
+            free += count.free();
+        }
+        return Math.min(waiting, free);
+    }
+
+    private static List<PaymentCase> matters(PaymentPart part) {
+        List<PaymentCase> matters = new ArrayList<>();
+        switch (part) {
+            case Refund refund -> {
+                long reported = Math.max(refund.noticed(), refund.cited());
+                if (refund.varied() || (refund.asked() > 0 && reported > 0 && reported != refund.asked())) {
+                    matters.add(PaymentCase.amountsDiffer(
+                            new Fact(Fact.Type.REFUND_SUCCEEDED, refund.id(), Math.max(reported, refund.asked()))));
+                }
+            }
+            case Dispute dispute -> {
+                if (dispute.varied()) matters.add(PaymentCase.amountsDiffer(dispute.fact()));
+                boolean both = dispute.lostAt() != Dispute.NEVER && dispute.wonAt() != Dispute.NEVER;
+                if (both && (dispute.lostAt() == 0 || dispute.wonAt() <= dispute.lostAt())) {
+                    matters.add(new PaymentCase(Case.Kind.CONTRADICTION, "dispute " + dispute.fact().id()
+                            + " was reported as both won and lost, and counts as won"));
+                }
+            }
+        }
+        return matters;
+    }
+}

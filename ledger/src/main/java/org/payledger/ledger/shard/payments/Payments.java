@@ -1,0 +1,314 @@
+package org.payledger.ledger.shard.payments;
+
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Case;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Facts;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Leg;
+import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.PaymentState;
+import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Evidence;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.SuccessNotice;
+import org.payledger.ledger.shard.accounts.Account;
+import org.payledger.ledger.shard.accounts.Postings;
+import org.payledger.ledger.shard.cases.Cases;
+import org.payledger.ledger.shard.cases.PaymentCase;
+import org.payledger.ledger.shard.journal.Journal;
+import org.payledger.ledger.shard.journal.PaymentPart;
+import org.payledger.ledger.shard.journal.PaymentRows;
+import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.ledger.store.Store;
+
+/**
+ * A payment's life after it is made: each new fact is joined, and the difference that it makes is posted. A fact's work
+ * does not depend on how many came before it.
+ */
+public final class Payments {
+    /** A look-up lists them all, and must fit in one reply. */
+    static final int MAX_PARTS = 20_000;
+    private static final int MAX_CHARGES = 100;
+    private static final int TIMELINE_STRETCH = 16;
+
+    /** A payment as it is stored, with the end of its timeline. */
+    private record Stored(Recorded recorded, PaymentTerms terms, PaymentState state, List<Long> recent) {
+        Binding binding() {
+            return new Binding(state, terms.amount());
+        }
+    }
+
+    private final Header header;
+    private final Journal journal;
+    private final Postings postings;
+    private final Cases cases;
+    private final OverduePayments overdue;
+    private final OldPayments old;
+    private final PaymentRows rows;
+    private final OldRequests oldRequests;
+
+    public Payments(Store store, Header header, Journal journal, Postings postings, Cases cases,
+            OverduePayments overdue, OldPayments old) {
+        this.header = header;
+        this.journal = journal;
+        this.postings = postings;
+        this.cases = cases;
+        this.overdue = overdue;
+        this.old = old;
+        rows = new PaymentRows(store);
+        oldRequests = new OldRequests(store, rows, cases);
+    }
+
+    public Reply notify(SuccessNotice notice) {
+        if (journal.isPending(notice) && header.follows(RuleVersion.V0_4)) return confirm(notice.position);
+        Command.Deliver command = notice.command();
+        return notify(command.payment(), command.notice(), command.evidence());
+    }
+
+    public Reply notify(TransactionId id, Notice notice, List<Evidence> evidence) {
+        if (onlyConfirms(notice) && header.follows(RuleVersion.V0_4) && journal.isUntouchedPayment(id)) {
+            return confirm(id.position());
+        }
+        Tracked payment = journal.findPayment(id);
+        // Nothing can take the place of an id that has no key, so an operator must hear of its notice.
+        if (payment == null && id.keyPrefix() != KeyHash.NO_PREFIX && journal.hasLost(id)) return new Reply.Lost();
+        return payment == null ? cases.unknownPayment(id, notice) : apply(payment, notice, evidence);
+    }
+
+    /** Replies {@link Reply.Ok} or {@link Reply.Contradicted} once it is done, or else with what the money lacks. */
+    public Reply apply(Tracked tracked, Notice notice, List<Evidence> evidence) {
+        if (!header.follows(RuleVersion.V0_4) && notice instanceof Notice.Plain(Fact fact, _)) {
+            return old.apply(tracked, fact, evidence);
+        }
+        if (tracked.sequel() == null && onlyConfirms(notice)) return confirm(tracked.recorded().position());
+        Stored payment = load(tracked);
+        boolean misfit = misfit(payment, notice);
+        // A fact that 0.3.0 parked may assume other terms. That the payment was collected is true in any case.
+        if (misfit && !(notice instanceof Notice.Plain plain && plain.fact().type().isPayment())) {
+            return new Reply.Contradicted();
+        }
+        PaymentDraft draft = draft(payment);
+        draft.join(notice);
+        PaymentState next = draft.state();
+        if (next.attempts().size() > MAX_CHARGES
+                || (next.parts() > MAX_PARTS && next.parts() > payment.state.parts())) {
+            cases.raise(payment.recorded, new PaymentCase(Case.Kind.UNFOLLOWED,
+                    notice.describe() + " was not applied, as the payment has too many refunds, disputes or charges"));
+            return new Reply.Contradicted();
+        }
+        Binding after = new Binding(next, payment.terms.amount());
+        Reply reply = advance(payment, draft, after, Postings.FORCED,
+                earlier -> notice instanceof Notice.Plain plain
+                        ? new Cause.Notification(earlier, plain.fact().plain())
+                        : new Cause.Reported(earlier, notice),
+                evidence);
+        if (!(reply instanceof Reply.Posted || reply instanceof Reply.Ok)) return reply;
+        boolean followed = !misfit && (draft.attempt == PaymentPart.NO_CHARGE || after.matterOf(draft.attempt) == null);
+        return followed ? Reply.OK : new Reply.Contradicted();
+    }
+
+    /** Unlike a fact, this may be refused: it must fit the payment and the merchant's funds. */
+    public Reply refund(Order.Refund order, KeyHash key, long claimTime, List<Evidence> evidence) {
+        Tracked tracked = journal.findPayment(order.payment());
+        if (tracked == null) return Reply.Refused.of(Refusal.Reason.PAYMENT_NOT_FOUND);
+        boolean named = !order.refund().isEmpty();
+        String id = named ? order.refund() : madeUpId(key.digest(), claimTime);
+        if (!header.follows(RuleVersion.V0_4)) return old.refund(tracked, id, order, evidence);
+        Stored payment = load(tracked);
+        PaymentDraft draft = draft(payment);
+        PaymentPart.Refund known = draft.refund(id);
+        Binding before = payment.binding();
+        // The processor's notice of a refund may come before the request for it.
+        if (known.asked() > 0 || known.tries().cancelled() || known.tries().failures().stream().anyMatch(before::counts)
+                || (known.isReported() && !known.admits(order.amount()))) {
+            return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
+        }
+        if (!known.isReported() && payment.state.requests() >= Order.Refund.MAX_PER_PAYMENT) {
+            return Reply.Refused.of(Refusal.Reason.TOO_MANY_REFUNDS);
+        }
+        draft.put(known.ask(named ? PaymentPart.Request.NAMED : PaymentPart.Request.MADE_UP, order.amount()));
+        draft.visible = true;
+        Binding after = new Binding(draft.state(), payment.terms.amount());
+        if (before.status() == Facts.Status.FAILED
+                || (after.excess().signum() > 0 && after.excess().compareTo(before.excess()) > 0)) {
+            return Reply.Refused.of(Refusal.Reason.REFUND_EXCEEDS_PAYMENT);
+        }
+        if (header.follows(RuleVersion.V0_5)) {
+            boolean moves = !after.totals().deductions().equals(before.totals().deductions());
+            // Nothing tells whether a request with no id is the refund that a free notice reported, or one more like it.
+            if (!known.isReported() && !moves) return new Reply.Refused(Refusal.MAY_BE_REPORTED, false);
+            // Nor whether a notice that stands in for such a request is that one's, or this one's.
+            if (moves && known.attempts().stream().anyMatch(before::counts)) {
+                return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
+            }
+        }
+        return advance(payment, draft, after, account -> !account.id().equals(payment.terms.merchant()),
+                earlier -> new Cause.Refund(earlier, id, order.amount(), order.metadata()), evidence);
+    }
+
+    /** Makes a payment that a query has found fit to be sent. Any other reply passes through. */
+    public Reply viewed(Reply reply) {
+        if (!(reply instanceof Reply.Found(Tracked(Recorded payment, Sequel.Totalled(PaymentState state, List<Long> recent))))) {
+            return reply;
+        }
+        return new Reply.Found(new Tracked(payment,
+                new Sequel.Viewed(PaymentViews.of(new Binding(state, PaymentTerms.of(payment).amount()),
+                        partsOf(payment.position(), state.parts(), recent), header.follows(RuleVersion.V0_6)))));
+    }
+
+    /** A payment's latest transactions nearly always name its few parts, which saves a scan. */
+    private List<PaymentPart> partsOf(long payment, int count, List<Long> recent) {
+        if (count == 0) return List.of();
+        if (count > recent.size()) return rows.parts(payment);
+        List<Fact> named = new ArrayList<>();
+        for (long later : recent) {
+            switch (journal.read(payment + later).cause()) {
+                case Cause.Notification notification -> named.add(notification.fact());
+                case Cause.Refund refund ->
+                    named.add(new Fact(Fact.Type.REFUND_SUCCEEDED, refund.refund(), refund.amount()));
+                case Cause.Reported(_, Notice.Refund refund) -> named.add(refund.fact());
+                case Cause.Reported(_, Notice.Dispute dispute) -> named.add(dispute.fact());
+                default -> {
+                }
+            }
+        }
+        List<PaymentPart> found = rows.parts(payment, named);
+        return found.size() == count ? found : rows.parts(payment);
+    }
+
+    public Reply findSmall(Query.FindSmall query) {
+        Tracked payment = journal.findPayment(query.payment());
+        if (payment == null) return Reply.ABSENT;
+        int parts = payment.sequel() instanceof Sequel.Totalled(PaymentState state, _)
+                ? state.parts()
+                : payment.known().facts().parts().size();
+        return parts > query.mostParts() ? new Reply.Large(parts) : viewed(new Reply.Found(payment));
+    }
+
+    /** Whether a notice that version 4 applied is worth applying again, to watch or list its payment. None moves money. */
+    boolean meansMoreAtVersion5(long position, Notice notice) {
+        if (!(journal.sequel(position) instanceof Sequel.Totalled(PaymentState state, _))) return false;
+        return switch (notice) {
+            case Notice.Processing _ -> OldRequests.mayBeIn(state)
+                    || new Binding(state, PaymentTerms.of(journal.read(position)).amount()).triesAgain();
+            case Notice.Captured _ -> OldRequests.mayBeIn(state);
+            default -> false;
+        };
+    }
+
+    /** Whether a notice says no more than that its payment succeeded. */
+    public static boolean onlyConfirms(Notice notice) {
+        return notice instanceof Notice.Plain(Fact fact, _) && fact.equals(Fact.SUCCEEDED);
+    }
+
+    public static boolean isDone(Reply applied) {
+        return applied instanceof Reply.Ok || applied instanceof Reply.Contradicted;
+    }
+
+    /** How each id begins that is made up for a key's refund. The rest goes by its claim's time, which a mending may replace. */
+    public static String madeUpPrefix(Digest key) {
+        return "re_" + HexFormat.of().toHexDigits(key.high());
+    }
+
+    private static String madeUpId(Digest key, long claimTime) {
+        return madeUpPrefix(key) + HexFormat.of().toHexDigits(key.low() ^ claimTime);
+    }
+
+    /** Most payments only ever get this one fact, which moves no money and needs no totals. */
+    private Reply confirm(long position) {
+        journal.confirm(position);
+        overdue.heardOf(position);
+        return Reply.OK;
+    }
+
+    /** Lists a notice that is about other money than the payment's. */
+    private boolean misfit(Stored payment, Notice notice) {
+        Charge charge = Notice.chargeOf(notice);
+        if (charge != null && !charge.currency().equals(payment.terms.currency())) {
+            cases.misfit(payment.recorded, notice.describe());
+            return true;
+        }
+        if (!(notice instanceof Notice.Plain(Fact fact, _)) || fact.fits(payment.recorded)) return false;
+        cases.misfit(payment.recorded, fact.describe());
+        return true;
+    }
+
+    private Reply advance(Stored payment, PaymentDraft draft, Binding after, Predicate<Account> forced,
+            Function<Cause.Earlier, Cause> cause, List<Evidence> evidence) {
+        Binding before = payment.binding();
+        List<Leg> legs = payment.terms.change(before.totals(), after.totals());
+        Reply obstacle = postings.obstacle(legs, forced, evidence);
+        if (obstacle != null) return obstacle;
+        Recorded recorded = draft.visible || !legs.isEmpty() || before.status() != after.status()
+                ? postings.post(cause.apply(journal.earlier(payment.recorded)), legs)
+                : null;
+        draft.save();
+        PaymentState next = draft.state();
+        if (recorded != null || !next.equals(payment.state)) {
+            save(payment.recorded, next, payment.recent, recorded);
+            draft.mattersBefore.addAll(before.matters(header.follows(RuleVersion.V0_5)));
+            draft.mattersAfter.addAll(after.matters(header.follows(RuleVersion.V0_5)));
+        }
+        overdue.follow(payment.recorded, before, after);
+        oldRequests.follow(payment.recorded, next, after);
+        cases.restate(payment.recorded, draft.mattersBefore, draft.mattersAfter);
+        return recorded == null ? Reply.OK : new Reply.Posted(recorded, false);
+    }
+
+    private void save(Recorded payment, PaymentState state, List<Long> recent, @Nullable Recorded latest) {
+        List<Long> later = new ArrayList<>(recent);
+        if (later.size() >= TIMELINE_STRETCH) {
+            rows.put(payment.position(), new PaymentRows.Stretch(recent));
+            later.clear();
+        }
+        if (latest != null) later.add(latest.position() - payment.position());
+        journal.setSequel(payment, new Sequel.Totalled(state, later));
+    }
+
+    private PaymentDraft draft(Stored payment) {
+        return draft(payment.recorded, payment.state);
+    }
+
+    private PaymentDraft draft(Recorded payment, PaymentState state) {
+        return new PaymentDraft(rows, payment.position(), state, header.follows(RuleVersion.V0_5));
+    }
+
+    /** A payment that an earlier release gave refunds or disputes is rewritten here, once, with the same money. */
+    private Stored load(Tracked tracked) {
+        Recorded recorded = tracked.recorded();
+        PaymentTerms terms = PaymentTerms.of(recorded);
+        if (tracked.sequel() instanceof Sequel.Totalled(PaymentState state, List<Long> recent)) {
+            return new Stored(recorded, terms, state, recent);
+        }
+        Sequel.Known known = tracked.known();
+        PaymentState bare = switch (known.facts().status()) {
+            case PENDING -> PaymentState.NONE;
+            case FAILED -> PaymentState.FAILED;
+            case SUCCEEDED -> PaymentState.CONFIRMED;
+        };
+        if (known.facts().parts().isEmpty()) return new Stored(recorded, terms, bare, known.later());
+        PaymentDraft draft = draft(recorded, bare);
+        old.parts(tracked).forEach(draft::put);
+        draft.save();
+        save(recorded, draft.state(), known.later(), null);
+        return load(journal.track(recorded));
+    }
+}

@@ -1,0 +1,187 @@
+package org.payledger.ledger.shard.recovery;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Since;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.Evidence;
+import org.payledger.ledger.protocol.Milestones;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.keys.KeyBook;
+import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.shard.state.Rows;
+import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.store.Table;
+
+/**
+ * A node may hold what it learned from a lost log entry, and pass it on at any time. So each shard puts up a <b>fence</b>
+ * before a loss is mended. The mending sees all that such knowledge did before, and the fence stops it afterwards.
+ *
+ * <p>A fence changes the shard's <b>password</b>, and a gateway must have known the present one before it began to learn
+ * what it passes on. That holds whatever the clocks say. The log entries of cluster version 4 have no passwords.
+ */
+public final class Fences {
+    private record Fence(Doubt doubt, long until) {}
+
+    /**
+     * @param latest the time of the latest fence, or of the latest arrival of slots, whose source may have had one
+     * @param everyClaimBefore earlier claims are fenced whatever their slot
+     * @param password null while no forced quorum has touched the shard
+     */
+    private record Stored(List<Fence> all, long latest, long everyClaimBefore, @Since(5) @Nullable Long password) {}
+
+    private final Rows<Stored> rows;
+    private final Header header;
+    private final KeyBook keys;
+    private Stored state;
+    /** Since when the present frame's sender has known the password, by its own clock. */
+    private long knownSince;
+
+    public Fences(Store store, Header header, KeyBook keys) {
+        rows = new Rows<>(store, Table.REGISTERS, Stored.class);
+        this.header = header;
+        this.keys = keys;
+        state = read(rows);
+    }
+
+    /** Whether the shard that a store belongs to has itself been forced, under cluster version 4 or later. */
+    static boolean wasForced(Store store) {
+        return read(new Rows<>(store, Table.REGISTERS, Stored.class)).everyClaimBefore > 0;
+    }
+
+    static boolean existIn(StoreReader view) {
+        byte[] row = view.get(Table.REGISTERS, RowKeys.FENCES);
+        return row != null && !Codec.of(Stored.class).decode(row).all.isEmpty();
+    }
+
+    private static Stored read(Rows<Stored> rows) {
+        return Objects.requireNonNullElse(rows.get(RowKeys.FENCES), new Stored(List.of(), 0, 0, null));
+    }
+
+    public @Nullable Long password() {
+        return state.password;
+    }
+
+    List<Doubt> doubts() {
+        return state.all.stream().map(Fence::doubt).toList();
+    }
+
+    /** What the fences, and the shard's own doubt, tell of forced quorums. */
+    Milestones.Older testimony(@Nullable Long oldLossMicros, int forcedQuorums, @Nullable Doubt open) {
+        Stream<Fence> all = Stream.concat(state.all.stream(),
+                Stream.ofNullable(open).map(doubt -> new Fence(doubt, header.clock)));
+        return new Milestones.Older(header.follows(RuleVersion.V0_6), oldLossMicros, forcedQuorums,
+                state.everyClaimBefore,
+                all.map(fence -> new Milestones.Fence(fence.doubt.shard(), fence.doubt.forcedQuorums(),
+                        fence.doubt.after(), fence.doubt.id(), keys.forgotten(fence.until))).toList(),
+                List.of(), false);
+    }
+
+    /** Gives a password to the fences that were put up before there were any. */
+    public void beginEntry() {
+        if (state.password == null && !state.all.isEmpty()) changePassword(0);
+    }
+
+    public void beginFrame() {
+        knownSince = state.password == null ? 0 : Long.MAX_VALUE;
+    }
+
+    public Reply pass(Command.Pass pass) {
+        if (state.password != null && state.password == pass.password()) knownSince = pass.since();
+        return Reply.OK;
+    }
+
+    /** Whether the frame lacks the password. If it has it, its sender holds back what it learned too early. */
+    public boolean barsFrame() {
+        return knownSince == Long.MAX_VALUE;
+    }
+
+    /** Whether what a node learned since this time may be from a lost log entry. */
+    public boolean isOutdated(long since) {
+        return since < state.latest || since < knownSince;
+    }
+
+    public boolean isOutdated(List<Evidence> evidence) {
+        return !evidence.isEmpty() && evidence.getFirst() instanceof Evidence.Dated(long since) && isOutdated(since);
+    }
+
+    /** The reply to what is barred or outdated. */
+    public Reply refusal() {
+        return state.password == null ? Reply.OUTDATED : new Reply.Barred(state.password);
+    }
+
+    /** A fence that is put up again keeps its password, or a long mending would starve every other request. */
+    public Reply putUp(Doubt doubt) {
+        boolean isNew = state.all.stream().noneMatch(fence -> fence.doubt.equals(doubt));
+        save(Stream.concat(
+                state.all.stream().filter(fence -> !fence.doubt.equals(doubt) && !keys.forgotten(fence.until)),
+                Stream.of(new Fence(doubt, header.clock))).toList(), state.everyClaimBefore);
+        if (isNew) changePassword(0);
+        return Reply.OK;
+    }
+
+    /** What was on its way to a home follows it here, past the fences of its source. */
+    void slotsArrived(Reply.Doubting source) {
+        save(state.all, state.everyClaimBefore);
+        if (source.password() != null) changePassword(source.password());
+    }
+
+    /** This shard's own loss may have taken the fences of others, which will not put them up again. */
+    public void fenceEveryClaim() {
+        if (header.follows(RuleVersion.V0_4)) save(state.all, header.clock);
+    }
+
+    /** @param salt sets the password apart from those of another lineage, which may have had the same state and time */
+    void changePassword(long salt) {
+        if (!header.follows(RuleVersion.V0_5)) return;
+        long old = state.password == null ? 0 : state.password;
+        save(new Stored(state.all, state.latest, state.everyClaimBefore,
+                Hashes.mix(Hashes.mix(old + salt) + header.clock)));
+        beginFrame();
+    }
+
+    /** Whether the claim may have been lost, and the key claimed again. */
+    boolean stops(int slot, long claimTime) {
+        if (claimTime < state.everyClaimBefore) return true;
+        for (int i = 0; i < state.all.size(); i++) {
+            Fence fence = state.all.get(i);
+            if (claimTime <= fence.until && fence.doubt.covers(slot, claimTime)) return true;
+        }
+        return false;
+    }
+
+    /** Whether this shard had yet to recover its claims from a forced quorum of its own at a time. */
+    boolean wasForcedAfter(long time) {
+        return time <= state.everyClaimBefore;
+    }
+
+    /** Whether another shard has put up a fence here after more forced quorums than these. */
+    boolean hasBeenForcedSince(int shard, int forcedQuorums) {
+        return state.all.stream()
+                .anyMatch(fence -> fence.doubt.shard() == shard && fence.doubt.forcedQuorums() > forcedQuorums);
+    }
+
+    /** Where the search for a doubt's claims starts. A rival survivor may have parted from the shard's log earlier. */
+    long searchAfter(Doubt doubt) {
+        return doubts().stream()
+                .filter(rival -> rival.shard() == doubt.shard() && rival.forcedQuorums() >= doubt.forcedQuorums())
+                .mapToLong(Doubt::after).reduce(doubt.after(), Math::min);
+    }
+
+    private void save(List<Fence> all, long everyClaimBefore) {
+        save(new Stored(all, header.clock, everyClaimBefore, state.password));
+    }
+
+    private void save(Stored next) {
+        state = next;
+        rows.put(RowKeys.FENCES, next);
+    }
+}

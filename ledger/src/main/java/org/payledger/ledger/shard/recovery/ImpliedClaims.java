@@ -1,0 +1,180 @@
+package org.payledger.ledger.shard.recovery;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.Entry;
+import org.payledger.ledger.model.Fingerprints;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Leg;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.GuessedTags;
+import org.payledger.ledger.protocol.Parcel;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.journal.Journal;
+import org.payledger.ledger.shard.keys.ClaimRow;
+import org.payledger.ledger.shard.keys.KeyBook;
+import org.payledger.ledger.shard.keys.KeyResult;
+import org.payledger.ledger.shard.payments.Payments;
+import org.payledger.ledger.shard.state.OwnedSlots;
+import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.shard.state.Rows;
+
+/** Rebuilds from this shard's results the claims that led to them, for a shard that may have lost those. */
+public final class ImpliedClaims {
+    private static final int RESULTS_PER_PAGE = 1000;
+
+    private final OwnedSlots ownedSlots;
+    private final Journal journal;
+    private final KeyBook keys;
+    private final Fences fences;
+    private final MessageDigest sha256 = Hashes.sha256();
+
+    public ImpliedClaims(OwnedSlots ownedSlots, Journal journal, KeyBook keys, Fences fences) {
+        this.ownedSlots = ownedSlots;
+        this.journal = journal;
+        this.keys = keys;
+        this.fences = fences;
+    }
+
+    public Reply page(Query.ImpliedClaims query) {
+        if (query.doubt().slots().ranges().stream().noneMatch(range -> range.shard() == query.doubt().shard())) {
+            return new Reply.Parcels(List.of(), RowKeys.FIRST);
+        }
+        // A forgotten result may still be in the store, and its claim must not displace that of the key's next use.
+        long after = Math.max(fences.searchAfter(query.doubt()), keys.horizon() - 1);
+        if (query.doubt().forcedQuorums() == Doubt.OWN_TAGS) return tagged(query.cursor());
+        if (query.cursor().length > 0 && query.cursor().length != RowKeys.RESULT_BYTES) {
+            return postedAtOnce(query, after);
+        }
+        byte[] from = query.cursor().length > 0 ? query.cursor() : RowKeys.result(after + 1, new Digest(0, 0));
+        Rows.Page<KeyResult> page = keys.results.page(from, key -> claimTimeOf(key) <= query.until(), RESULTS_PER_PAGE);
+        List<Parcel> claims = new ArrayList<>();
+        long firstWithPrefix = Long.MAX_VALUE;
+        for (Rows.Row<KeyResult> row : page.rows()) {
+            Digest key = RowKeys.digestOf(row.key());
+            long time = claimTimeOf(row.key());
+            if (row.value() instanceof KeyResult.Refused(_, KeyResult.Origin origin)) {
+                if (origin != null && query.doubt().covers(origin.slot())) {
+                    claims.add(new Parcel.OfClaim(new KeyHash(origin.slot(), key),
+                            new Claim(origin.fingerprint(), ownedSlots.shard, time)));
+                }
+                continue;
+            }
+            long position = row.value().position();
+            int slot = row.value() instanceof KeyResult.Tagged tagged ? tagged.slot() : KeyHash.untaggedSlot(key);
+            if (position > firstWithPrefix && !query.doubt().covers(slot)) continue;
+            Recorded recorded = journal.read(position);
+            if (!GuessedTags.arePossibleFor(recorded)) firstWithPrefix = Math.min(firstWithPrefix, position);
+            if (query.doubt().forcedQuorums() == Doubt.OWN_RESULTS) {
+                long prefix = recorded.transaction().keyPrefix();
+                int told = prefix == KeyHash.NO_PREFIX ? slot : KeyHash.slotOf(prefix);
+                if (query.doubt().covers(told)) claims.add(claimOf(row, told, recorded));
+                continue;
+            }
+            // The forced shard has the claims that came before its own results, and learns their tags from them.
+            IntStream tags = position < firstWithPrefix && query.doubt().shard() != ownedSlots.shard
+                    ? GuessedTags.slotsOf(recorded)
+                    : IntStream.empty();
+            boolean mayHaveAnyTag = position < firstWithPrefix && row.value() instanceof KeyResult.Posted
+                    && query.doubt().id() != null;
+            IntStream.concat(IntStream.concat(IntStream.of(slot), tags).distinct().filter(query.doubt()::covers),
+                    mayHaveAnyTag ? IntStream.of(KeyHash.UNKNOWN_SLOT) : IntStream.empty())
+                    .forEach(each -> claims.add(claimOf(row, each, recorded)));
+        }
+        return new Reply.Parcels(claims, page.next().length > 0 ? page.next() : RowKeys.slot(0));
+    }
+
+    private Parcel claimOf(Rows.Row<KeyResult> result, int slot, Recorded recorded) {
+        Digest key = RowKeys.digestOf(result.key());
+        long time = claimTimeOf(result.key());
+        return new Parcel.OfClaim(new KeyHash(slot, key),
+                new Claim(fingerprintOf(result.value(), recorded, key), ownedSlots.shard, time));
+    }
+
+    /** After the results come the claims that are their own results, in slots that this shard once owned. */
+    private Reply postedAtOnce(Query.ImpliedClaims query, long after) {
+        Doubt doubt = query.doubt();
+        int slot = RowKeys.slotOf(query.cursor());
+        int first = slot;
+        while (first < SlotMap.SLOTS && !doubt.covers(first)) {
+            first = doubt.slots().endOfRange(first);
+        }
+        List<Parcel> claims = new ArrayList<>();
+        if (first == SlotMap.SLOTS) return new Reply.Parcels(claims, RowKeys.FIRST);
+        int end = doubt.slots().endOfRange(first);
+        Rows.Page<ClaimRow> page = keys.claims.page(first == slot ? query.cursor() : RowKeys.slot(first),
+                key -> RowKeys.slotOf(key) < end, RESULTS_PER_PAGE);
+        for (Rows.Row<ClaimRow> row : page.rows()) {
+            Claim claim = row.value().claim();
+            KeyHash key = RowKeys.keyOf(row.key());
+            if (claim.time() <= after || claim.time() > query.until()) continue;
+            if (row.value().position() != 0 || (doubt.forcedQuorums() == Doubt.OWN_RESULTS
+                    && claim.shard() == ownedSlots.shard && keys.result(key, claim.time()) != null)) {
+                claims.add(new Parcel.OfClaim(key, claim));
+            }
+        }
+        return new Reply.Parcels(claims, page.next().length > 0 ? page.next() : RowKeys.slot(end));
+    }
+
+    /** A result does not keep a slot that was this shard's. Its claim is then among this shard's rows, even if the slot has left. */
+    private Reply tagged(byte[] cursor) {
+        Rows.Page<ClaimRow> page = keys.claims.page(cursor, key -> RowKeys.slotOf(key) < SlotMap.SLOTS,
+                RESULTS_PER_PAGE);
+        List<Parcel> claims = new ArrayList<>();
+        for (Rows.Row<ClaimRow> row : page.rows()) {
+            KeyHash key = RowKeys.keyOf(row.key());
+            if (key.slot() != KeyHash.untaggedSlot(key.digest()))
+                claims.add(new Parcel.OfClaim(key, row.value().claim()));
+        }
+        return new Reply.Parcels(claims, page.next());
+    }
+
+    private Digest fingerprintOf(KeyResult result, Recorded recorded, Digest key) {
+        Digest kept = result instanceof KeyResult.Tagged tagged ? tagged.fingerprint() : null;
+        return kept != null ? kept : Fingerprints.of(sha256, orderOf(recorded, key));
+    }
+
+    private static Order orderOf(Recorded recorded, Digest key) {
+        List<Entry> entries = recorded.entries();
+        return switch (recorded.cause()) {
+            case Cause.Payment(var metadata, var hold) -> {
+                PaymentTerms paid = PaymentTerms.of(recorded);
+                yield hold == null
+                        ? new Order.Payment(paid.customer(), paid.merchant(), paid.amount(), paid.fee(),
+                                paid.currency(), metadata)
+                        : new Order.Capture(recorded.resolve(hold), paid.amount(), paid.fee(), metadata);
+            }
+            case Cause.Transfer(var metadata) -> new Order.Transfer(entries.getFirst().account(),
+                    entries.getLast().account(), entries.getLast().amount(), entries.getLast().currency(), metadata);
+            case Cause.Legs(var metadata) -> new Order.Legs(
+                    entries.stream().map(entry -> new Leg(entry.account(), entry.currency(), entry.amount())).toList(),
+                    metadata);
+            case Cause.Hold hold -> new Order.Hold(hold.customer(), hold.merchant(), hold.amount(), hold.currency(),
+                    (hold.expires() - recorded.time()) / 1_000_000, hold.metadata());
+            case Cause.HoldEnd end -> new Order.Release(recorded.resolve(end.hold()));
+            case Cause.Refund(var payment, String id, long amount, var metadata) -> new Order.Refund(
+                    recorded.resolve(payment), id.startsWith(Payments.madeUpPrefix(key)) ? "" : id, amount,
+                    metadata);
+            case Cause.Reversal reversal ->
+                new Order.Reversal(recorded.resolve(reversal.reverses()), reversal.metadata());
+            case Cause.Opening _,Cause.Notification _,Cause.Reported _,Cause.Shortfall _,Cause.Repayment _,Cause.Seal _ ->
+                throw new IllegalStateException("no key leads to " + recorded);
+        };
+    }
+
+    static long claimTimeOf(byte[] resultKey) {
+        return ByteBuffer.wrap(resultKey).getLong();
+    }
+}

@@ -1,0 +1,39 @@
+package org.payledger.ledger.shard.state;
+
+import java.util.function.Supplier;
+import org.payledger.ledger.protocol.Reply;
+
+/**
+ * What everyday work asks about a forced quorum, which may have lost log entries. A shard that was never forced is sound,
+ * is not in doubt and bars nothing.
+ */
+public interface Recovery {
+    int forcedQuorums();
+
+    /** Whether the shard may lack claims, so that it neither makes nor shows one. */
+    boolean inDoubt();
+
+    /** Whether the shard has recovered both its claims and its accounts. */
+    boolean isSound();
+
+    /** Whether to put off whatever would spend, refuse or hand over on the strength of rows that may lack something. */
+    boolean holdsBack();
+
+    /** The reply to what is put off. */
+    Reply doubts();
+
+    /** Answers for a slot's homes once they are sound. Until then one may lack parts, and so show a wrong balance. */
+    Reply asSoundHome(int slot, Supplier<Reply> answer);
+
+    /** Whether the claim may have been lost, and the key claimed again. */
+    boolean isFenced(int slot, long claimTime);
+
+    /** Whether the present frame lacks the fencing token, so that its sender may be passing on what was lost. */
+    boolean barsFrame();
+
+    /** The reply to a frame that is barred. */
+    Reply refusal();
+
+    /** Whether a restore or a forced quorum may have changed the past up to a time, since it was first read. */
+    boolean mayHaveChanged(long asOf);
+}

@@ -1,0 +1,33 @@
+package org.payledger.ledger.shard.state;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.payledger.ledger.model.Register;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/** Small named values that change by compare-and-set. */
+public final class Registers {
+    private final Rows<Register> rows;
+
+    public Registers(Store store) {
+        rows = new Rows<>(store, Table.REGISTERS, Register.class);
+    }
+
+    public Register get(String name) {
+        return Objects.requireNonNullElse(rows.get(RowKeys.register(name)), Register.UNSET);
+    }
+
+    public Reply set(Command.SetRegister command) {
+        Register current = get(command.name());
+        Register next = new Register(command.expectedVersion() + 1, command.value());
+        if (current.version() == command.expectedVersion()) {
+            rows.put(RowKeys.register(command.name()), next);
+        } else if (current.version() != next.version() || !Arrays.equals(current.value(), next.value())) {
+            return Reply.ABSENT;
+        }
+        return new Reply.Value(next);
+    }
+}

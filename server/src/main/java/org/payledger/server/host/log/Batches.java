@@ -1,0 +1,87 @@
+package org.payledger.server.host.log;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.ReplicaStatus;
+import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.ledger.store.StoreReader;
+import org.payledger.runtime.Loop;
+import org.payledger.server.host.time.EntryClock;
+import org.payledger.server.host.time.EntryClock.EntryDate;
+import org.payledger.server.host.time.Timekeeper;
+
+/** Makes log entries of a replica's frames, by giving them their rules, their date and their stopwatch. It runs on the replica's loop. */
+public final class Batches {
+    private final int number;
+    private final int self;
+    private final Loop loop;
+    private final ShardState state;
+    private final EntryClock clock;
+    private final IntSupplier clusterVersion;
+    private final Timekeeper timekeeper;
+    private final Supplier<ReplicaStatus> status;
+
+    public Batches(int number, int self, Loop loop, ShardState state, EntryClock clock, IntSupplier clusterVersion,
+            Timekeeper timekeeper, Supplier<ReplicaStatus> status) {
+        this.number = number;
+        this.self = self;
+        this.loop = loop;
+        this.state = state;
+        this.clock = clock;
+        this.clusterVersion = clusterVersion;
+        this.timekeeper = timekeeper;
+        this.status = status;
+    }
+
+    public RuleVersion rulesFor(Shard shard) {
+        return shard.rulesFor(RuleVersion.numbered(clusterVersion.getAsInt(), "a cluster map"));
+    }
+
+    /** What a frame would need from disk if it were logged now. */
+    public @Nullable Consumer<StoreReader> readsOf(Frame frame) {
+        Shard shard = state.get().shard();
+        long now = dateFor(status.get()).map(EntryDate::micros).orElse(shard.clock());
+        var batch = new Batch(rulesFor(shard), now, 0, null, null, status.get().forcedQuorums(), -1, 0,
+                List.of(Batch.Part.of(frame)));
+        return shard.prefetcher().prefetch(batch.calls(), batch::beginOn);
+    }
+
+    /** An entry as of now. Null while the shard is closed or has no date. */
+    public @Nullable Batch batchOf(List<Frame> frames) {
+        EntryDate now = dateFor(status.get()).orElse(null);
+        ShardState.Open open = state.ifOpen();
+        if (now == null || open == null) return null;
+        return new Batch(rulesFor(open.shard()), now.micros(), now.doubtedMicros(),
+                timekeeper.read(loop.nanoTime() / 1000, now.micros()), timekeeper.readLapsed(loop.nanoTime() / 1000),
+                status.get().forcedQuorums(), open.shard().clock(), open.shard().digest(),
+                frames.stream().map(Batch.Part::of).toList());
+    }
+
+    /** The entry with which this replica would go on alone after these, by the latest rules. */
+    public Batch forcingAfter(List<Batch> kept, Frame frame) {
+        EntryDate now = clock.dateFor(number, List.of(self), true, false)
+                .orElseThrow(() -> new Unavailable("too few of its nodes have told their time", false));
+        kept.forEach(this::follow);
+        return new Batch(RuleVersion.LATEST, now.micros(), now.doubtedMicros(),
+                timekeeper.read(loop.nanoTime() / 1000, now.micros()), timekeeper.readLapsed(loop.nanoTime() / 1000),
+                status.get().forcedQuorums() + 1, -1, 0,
+                List.of(Batch.Part.of(frame)));
+    }
+
+    public void follow(Batch batch) {
+        if (batch.stopwatch() != null)
+            timekeeper.follow(batch.stopwatch(), batch.clockMicros(), loop.nanoTime() / 1000);
+    }
+
+    public Optional<EntryDate> dateFor(ReplicaStatus replica) {
+        ShardState.Open open = state.ifOpen();
+        return clock.dateFor(number, replica.members(), replica.forcedQuorums() > 0,
+                open != null && open.shard().clock() == 0);
+    }
+}

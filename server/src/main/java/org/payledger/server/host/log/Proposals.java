@@ -1,0 +1,125 @@
+package org.payledger.server.host.log;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import org.payledger.server.host.log.Caller.Refusal;
+
+/**
+ * The frames that wait for a leader's log. There is one rule for batching: at the end of a turn, all of them become one
+ * entry, unless the last one is still on its way to a majority. So what arrives during a write or a round shares the
+ * next. It belongs to the replica's loop.
+ */
+public final class Proposals {
+    /** The log. If it takes an entry, {@link #settled} must be called once that is committed or abandoned. */
+    @FunctionalInterface
+    interface Log {
+        boolean propose(List<Frame> frames, List<Caller> callers);
+    }
+
+    /** An entry takes frames until it has this size. It bounds how long a read waits behind one entry. */
+    public static final int ENTRY_BYTES = 256 << 10;
+    /** Entries that may be in flight. All but the first must be full. */
+    public static final int MAX_IN_FLIGHT = 4;
+    static final int MAX_WAITING_BYTES = 32 << 20;
+    /** New work is refused once more than an entry's worth is waiting, and some of it for this long. It is well
+     * beyond the queue that admission allows, so only a shard that is hotter than the rest refuses admitted work. */
+    static final long BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+    /** By then the gateway has given up on the frame. */
+    static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private record Waiting(Frame frame, Caller caller, long sinceNanos) {}
+
+    private final Log log;
+    private final LongSupplier nanos;
+    private final Executor endOfTurn;
+    private final ArrayDeque<Waiting> finishing = new ArrayDeque<>();
+    private final ArrayDeque<Waiting> starting = new ArrayDeque<>();
+    private final AtomicInteger waitingBytes = new AtomicInteger();
+    private final ArrayDeque<Runnable> awaitingLull = new ArrayDeque<>();
+    private int inFlight;
+    private boolean deferred;
+
+    public Proposals(Log log, LongSupplier nanos, Executor endOfTurn) {
+        this.log = log;
+        this.nanos = nanos;
+        this.endOfTurn = endOfTurn;
+    }
+
+    /** Queues a frame. Those that start new work go last, and are refused first. */
+    public void offer(Frame frame, boolean starts, Caller caller) {
+        long now = nanos.getAsLong();
+        int bytes = waitingBytes();
+        Waiting oldest = starting.isEmpty() ? finishing.peek() : starting.peek();
+        boolean backlog = oldest != null && bytes > ENTRY_BYTES
+                && (now - oldest.sinceNanos() > BACKLOG_NANOS || bytes > MAX_WAITING_BYTES / 2);
+        if ((starts && backlog) || bytes + frame.size() > MAX_WAITING_BYTES) {
+            caller.refuse(Refusal.OVERLOADED);
+            return;
+        }
+        (starts ? starting : finishing).add(new Waiting(frame, caller, now));
+        waitingBytes.addAndGet(frame.size());
+        deferIfDue();
+    }
+
+    public void settled() {
+        inFlight--;
+        while (inFlight == 0 && !awaitingLull.isEmpty())
+            awaitingLull.remove().run();
+        deferIfDue();
+    }
+
+    /** Runs a task once no entry is in flight, and makes no new entry until then. */
+    public void atALull(Runnable task) {
+        if (inFlight == 0) task.run();
+        else
+            awaitingLull.add(task);
+    }
+
+    /** Any thread may ask. */
+    public int waitingBytes() {
+        return waitingBytes.get();
+    }
+
+    private boolean isDue() {
+        return !(finishing.isEmpty() && starting.isEmpty()) && awaitingLull.isEmpty()
+                && inFlight < (waitingBytes() >= ENTRY_BYTES ? MAX_IN_FLIGHT : 1);
+    }
+
+    private void deferIfDue() {
+        if (deferred || !isDue()) return;
+        deferred = true;
+        endOfTurn.execute(() -> {
+            deferred = false;
+            if (isDue()) proposeEntry();
+            deferIfDue();
+        });
+    }
+
+    private void proposeEntry() {
+        List<Frame> frames = new ArrayList<>();
+        List<Caller> callers = new ArrayList<>();
+        long now = nanos.getAsLong();
+        for (int size = 0; size < ENTRY_BYTES;) {
+            Waiting next = finishing.isEmpty() ? starting.poll() : finishing.poll();
+            if (next == null) break;
+            waitingBytes.addAndGet(-next.frame().size());
+            if (now - next.sinceNanos() > STALE_NANOS) {
+                next.caller().refuse(Refusal.OVERLOADED);
+            } else {
+                frames.add(next.frame());
+                callers.add(next.caller());
+                size += next.frame().size();
+            }
+        }
+        inFlight++;
+        if (frames.isEmpty() || !log.propose(frames, callers)) {
+            settled();
+            callers.forEach(caller -> caller.refuse(Refusal.NOT_LEADER));
+        }
+    }
+}

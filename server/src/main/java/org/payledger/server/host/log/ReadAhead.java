@@ -1,0 +1,98 @@
+package org.payledger.server.host.log;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.Replica;
+import org.payledger.ledger.store.StoreReader;
+import org.payledger.server.host.log.Caller.Refusal;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has a leader read an entry's rows before it logs the entry. One that no replica can apply would stop the shard, and once
+ * it is logged it cannot be left out. It belongs to the replica's loop.
+ */
+public final class ReadAhead implements Proposals.Log {
+    private static final Logger LOG = LoggerFactory.getLogger(ReadAhead.class);
+
+    /** @param layerChanges the store's count before the entry's rows were read */
+    private record Fetched(byte[] entry, long layerChanges) {}
+
+    private final ShardState state;
+    private final Replica<List<Caller>> replica;
+    private final Function<List<Frame>, @Nullable Batch> batches;
+    private final Consumer<byte[]> whenLogging;
+    private final Runnable whenDropped;
+    /** The latest entries that it has logged, and that have yet to be applied. */
+    private final ArrayDeque<Fetched> fetched = new ArrayDeque<>();
+
+    /**
+     * @param batches makes an entry as of now, or gives null if none may be logged
+     * @param whenDropped hears of an entry that was taken, and then not logged after all
+     */
+    public ReadAhead(ShardState state, Replica<List<Caller>> replica, Function<List<Frame>, @Nullable Batch> batches,
+            Consumer<byte[]> whenLogging, Runnable whenDropped) {
+        this.state = state;
+        this.replica = replica;
+        this.batches = batches;
+        this.whenLogging = whenLogging;
+        this.whenDropped = whenDropped;
+    }
+
+    @Override
+    public boolean propose(List<Frame> frames, List<Caller> callers) {
+        Batch batch = batches.apply(frames);
+        if (batch == null) return false;
+        long layerChanges;
+        try {
+            ShardState.Open open = state.get();
+            layerChanges = open.store().layerChanges();
+            Consumer<StoreReader> missing = open.shard().prefetcher().prefetch(batch.calls(), batch::beginOn);
+            if (missing != null) {
+                var failure = new AtomicReference<RuntimeException>();
+                open.store().fetch(view -> {
+                    try {
+                        missing.accept(view);
+                    } catch (RuntimeException e) {
+                        failure.set(e);
+                    }
+                }, () -> afterFetch(frames, callers, layerChanges, failure.get()));
+                return true;
+            }
+        } catch (RuntimeException e) {
+            if (!replica.reportFault(e)) LOG.error("Could not tell what an entry will read, so it is not logged", e);
+            return false;
+        }
+        return log(batch, callers, layerChanges);
+    }
+
+    /** Whether this is one of its own entries, whose rows were read before it was logged and are still in memory. It says so only once. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean hasFetched(ByteBuffer entry) {
+        long now = state.get().store().layerChanges();
+        fetched.removeIf(each -> each.layerChanges != now);
+        return entry.arrayOffset() == 0 && fetched.removeIf(each -> each.entry == entry.array());
+    }
+
+    /** After damage, the frames come again and go through {@link Trials} one by one. Any other failure says nothing about the disk. */
+    private void afterFetch(List<Frame> frames, List<Caller> callers, long layerChanges,
+            @Nullable RuntimeException failure) {
+        Batch batch = failure != null && replica.reportFault(failure) ? null : batches.apply(frames);
+        if (batch != null && log(batch, callers, layerChanges)) return;
+        callers.forEach(caller -> caller.refuse(Refusal.NOT_LEADER));
+        whenDropped.run();
+    }
+
+    private boolean log(Batch batch, List<Caller> callers, long layerChanges) {
+        byte[] entry = batch.encode();
+        whenLogging.accept(entry);
+        if (fetched.size() == Proposals.MAX_IN_FLIGHT) fetched.removeFirst();
+        fetched.add(new Fetched(entry, layerChanges));
+        return replica.append(entry, callers);
+    }
+}

@@ -1,0 +1,150 @@
+package org.payledger.server.host.time;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.shard.state.Stopwatch;
+
+/**
+ * One replica's copy of its shard's stopwatch. Within a <b>run</b> the stopwatch keeps real time, to within a round trip,
+ * whoever leads. So a replica carries a run on only if it is <b>in step</b>: it has led in that run, or has had a prompt
+ * answer from a replica that is in step. Log entries alone are not enough, since it cannot tell how old they are. Any
+ * other leader starts a new run, and what anyone saw of the old one then only bars late captures. No date decides anything here.
+ * It reads no clock itself. Thread-safe.
+ */
+public final class Timekeeper {
+    /** A leader writes every second, so a longer step is an outage, or a monotonic clock that has jumped after all. */
+    private static final long LONGEST_STEP_MICROS = TimeUnit.MINUTES.toMicros(1);
+    private static final long RECENT_MICROS = TimeUnit.SECONDS.toMicros(1);
+    private static final long PROMPT_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
+    /** A follower leaves out this part of what it sees pass, so that a monotonic clock that runs fast gains nothing. */
+    private static final int DRIFT = 1000;
+
+    /**
+     * The stopwatch had reached {@code micros} when this replica's monotonic clock read {@code atMicros}.
+     *
+     * @param written the latest reading that is known to have been taken for an entry, whose date was {@code dateMicros}
+     * @param own whether this replica took it
+     */
+    private record Step(Stopwatch written, long dateMicros, long micros, long atMicros, boolean own) {
+        long microsAt(long nowMicros) {
+            long passed = nowMicros - atMicros;
+            return micros + (own ? passed : passed - passed / DRIFT);
+        }
+
+        long ageAt(long nowMicros) {
+            return microsAt(nowMicros) - written.micros();
+        }
+
+        /** With news of another replica's entry of this run, and the stopwatch as it is known now. */
+        Step with(Stopwatch reading, long itsDateMicros, long known, long nowMicros) {
+            return reading.micros() > written.micros()
+                    ? new Step(reading, itsDateMicros, known, nowMicros, false)
+                    : new Step(written, dateMicros, known, nowMicros, false);
+        }
+    }
+
+    private final int shard;
+    private final LongSupplier random;
+    /** Null unless this replica is in step. */
+    private @Nullable Step step;
+    /** The log's run, as far as is known, if this replica is not in step with it. */
+    private @Nullable Step lapsed;
+    private @Nullable Stopwatch applied;
+
+    public Timekeeper(int shard, LongSupplier random) {
+        this.shard = shard;
+        this.random = random;
+    }
+
+    /** Notes an entry that this replica applies, perhaps long after it was written, and did not propose as the present leader. */
+    public synchronized void follow(Stopwatch reading, long dateMicros, long nowMicros) {
+        Step known = stepAt(nowMicros);
+        if (known == null) return;
+        if (known.written.run() == reading.run())
+            step = known.with(reading, dateMicros, Math.max(reading.micros(), known.microsAt(nowMicros)), nowMicros);
+        else if (known.own) step = null;
+    }
+
+    /** Notes that an entry has been applied, whoever proposed it. Returns whether it begins a run that is unknown here. */
+    public synchronized boolean applied(@Nullable Stopwatch reading) {
+        boolean isNew = reading != null && !isOfTheLog(reading)
+                && (step == null || step.written.run() != reading.run());
+        applied = reading;
+        if (step != null && isOfTheLog(step.written)) lapsed = null;
+        return isNew;
+    }
+
+    /** Whether the last entry that was applied is known to have been written within a second. */
+    public synchronized boolean isStateRecent(long nowMicros) {
+        return step != null && step.own && applied != null && isOfTheLog(step.written)
+                && step.microsAt(nowMicros) - applied.micros() <= RECENT_MICROS;
+    }
+
+    /** What this replica can tell the others, if it is in step, or if that is too old to put them in step. */
+    public synchronized @Nullable Sighting sighting(long nowMicros) {
+        Step known = stepAt(nowMicros);
+        if (known == null && lapsed != null && lapsed.ageAt(nowMicros) > LONGEST_STEP_MICROS) {
+            return new Sighting(shard, lapsed.written, lapsed.dateMicros, lapsed.ageAt(nowMicros), false,
+                    Sighting.Role.FOLLOWER);
+        }
+        return known == null
+                ? null
+                : new Sighting(shard, known.written, known.dateMicros, known.ageAt(nowMicros), false,
+                        known.own ? Sighting.Role.WRITER : Sighting.Role.FOLLOWER);
+    }
+
+    public synchronized void heard(Sighting theirs, long roundTripMicros, long nowMicros) {
+        Step known = stepAt(nowMicros);
+        Stopwatch reading = theirs.reading();
+        long least = reading.micros() + theirs.ageMicros();
+        boolean isOld = theirs.ageMicros() > LONGEST_STEP_MICROS;
+        if (known != null && known.written.run() == reading.run()) {
+            long beyond = reading.micros() - known.written.micros();
+            if (isOld || (known.own && beyond <= 0)) return;
+            // The latest leader's stopwatch is the shard's, so its word also takes back what has run ahead.
+            long most = !theirs.isSecondHand() && beyond >= 0 ? least + roundTripMicros : Long.MAX_VALUE;
+            step = known.with(reading, theirs.dateMicros(), Math.max(least, Math.min(known.microsAt(nowMicros), most)),
+                    nowMicros);
+        } else if (!isOld && roundTripMicros <= PROMPT_MICROS
+                && (known == null || !(known.own || isOfTheLog(known.written)))) {
+            step = new Step(reading, theirs.dateMicros(), least, nowMicros, false);
+            if (applied != null) follow(applied, theirs.dateMicros(), nowMicros);
+        } else if (known == null || !isOfTheLog(known.written)) {
+            noteLapsed(new Step(reading, theirs.dateMicros(), least, nowMicros, false));
+        }
+    }
+
+    public synchronized Stopwatch read(long nowMicros, long dateMicros) {
+        Step known = stepAt(nowMicros);
+        Stopwatch next = known == null
+                ? new Stopwatch(random.getAsLong(), 0)
+                : new Stopwatch(known.written.run(), Math.max(known.written.micros(), known.microsAt(nowMicros)));
+        step = new Step(next, dateMicros, next.micros(), nowMicros, true);
+        return next;
+    }
+
+    /** What the stopwatch would read now in a run that this replica does not carry on. */
+    public synchronized @Nullable Stopwatch readLapsed(long nowMicros) {
+        stepAt(nowMicros);
+        return lapsed == null ? null : new Stopwatch(lapsed.written.run(), lapsed.microsAt(nowMicros));
+    }
+
+    private @Nullable Step stepAt(long nowMicros) {
+        if (step != null && Math.abs(step.ageAt(nowMicros)) > LONGEST_STEP_MICROS) {
+            noteLapsed(step);
+            step = null;
+        }
+        return step;
+    }
+
+    /** It is kept as this replica's own, so that nothing is left out for drift. */
+    private void noteLapsed(Step old) {
+        if (lapsed == null || !isOfTheLog(lapsed.written))
+            lapsed = new Step(old.written, old.dateMicros, old.micros, old.atMicros, true);
+    }
+
+    private boolean isOfTheLog(Stopwatch reading) {
+        return applied != null && applied.run() == reading.run();
+    }
+}

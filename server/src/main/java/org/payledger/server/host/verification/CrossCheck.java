@@ -1,0 +1,173 @@
+package org.payledger.server.host.verification;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Since;
+import org.payledger.consensus.Origin;
+import org.payledger.consensus.Replica;
+import org.payledger.runtime.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the replica that has made something else of the log than the others. Each entry carries its leader's latest
+ * digest, and the leader hears of its followers' in its {@link ReplyVerifier}. A replica whose digest is contradicted is <b>in dispute</b>: it answers nothing
+ * and exchanges digests with the others, until a majority is with it, or is against it and it is rebuilt. A digest covers
+ * all that came before, so one time settles every earlier one. It belongs to the replica's loop.
+ */
+public final class CrossCheck {
+    /**
+     * What replicas tell each other: their digests if one is in dispute, or else a leader's question or the answer to it.
+     * Those of different forced quorums have applied different logs. Release 0.4.0 answers every report with its digests.
+     *
+     * @param origin of the sender's state
+     */
+    public record Report(int shard, int forcedQuorums, byte[] digests,
+            @Since(value = 5, ignorable = true) @Nullable Origin origin,
+            @Since(value = 5, ignorable = true) Opinion.@Nullable Question question,
+            @Since(value = 5, ignorable = true) @Nullable Opinion opinion) {
+        public static final Codec<Report> CODEC = Codec.of(Report.class);
+
+        int originOf(int sender) {
+            return origin == null ? sender : origin.node();
+        }
+    }
+
+    private record Heard(int origin, Digests digests) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(CrossCheck.class);
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final byte[] NO_DIGESTS = {};
+
+    private final int shard;
+    private final Loop loop;
+    private final DigestPeers peers;
+    private final Replica<?> replica;
+    private final Map<Integer, Heard> others = new HashMap<>();
+    private Digests own = new Digests();
+    /** The earliest time at which it is contradicted, and no majority has been seen to agree with it. */
+    private volatile long disputedTime = NEVER;
+    private long confirmedTime = -1;
+    private boolean asking;
+
+    public CrossCheck(int shard, Loop loop, DigestPeers peers, Replica<?> replica) {
+        this.shard = shard;
+        this.loop = loop;
+        this.peers = peers;
+        this.replica = replica;
+    }
+
+    /** Forgets the state that the replica has left. Any fault of the new one shows again with the next entry. */
+    public void restart() {
+        own = new Digests();
+        others.clear();
+        disputedTime = NEVER;
+        confirmedTime = -1;
+    }
+
+    /** Any thread may ask. */
+    public boolean inDispute() {
+        return disputedTime != NEVER;
+    }
+
+    /** Takes this replica's digest between two entries. */
+    public void add(long time, long digest) {
+        own.add(time, digest);
+    }
+
+    /** Takes another replica's digest. */
+    public void compare(long time, long digest) {
+        if (time <= confirmedTime || time >= disputedTime || own.at(time).orElse(digest) == digest) return;
+        if (!inDispute()) LOG.error("Replicas of shard {} have made different things of its log", shard);
+        disputedTime = time;
+        if (!asking) ask();
+    }
+
+    public byte[] report() {
+        return report(own.encode(), null, null);
+    }
+
+    public OptionalLong digestAt(long time) {
+        return own.at(time);
+    }
+
+    /** Puts a question to another replica. It completes on the loop. */
+    CompletableFuture<Poll.Vote> consult(int node, Opinion.Question question) {
+        return peers.exchange(node, report(NO_DIGESTS, question, null)).thenApply(bytes -> {
+            Report answer = Report.CODEC.decode(bytes);
+            return new Poll.Vote(answer.originOf(node), answer.forcedQuorums == replica.status().forcedQuorums()
+                    ? Objects.requireNonNullElse(answer.opinion, Opinion.ABSTAINS)
+                    : Opinion.NONE);
+        });
+    }
+
+    /** The answer to such a question. */
+    public byte[] report(Opinion opinion) {
+        return report(NO_DIGESTS, null, opinion);
+    }
+
+    private byte[] report(byte[] digests, Opinion.@Nullable Question question, @Nullable Opinion opinion) {
+        return Report.CODEC.encode(
+                new Report(shard, replica.status().forcedQuorums(), digests, replica.origin(), question, opinion));
+    }
+
+    public void receive(int node, Report report) {
+        List<Integer> voters = replica.status().members();
+        if (report.forcedQuorums != replica.status().forcedQuorums() || !voters.contains(node))
+            return;
+        Digests theirs = Digests.decode(report.digests);
+        others.put(node, new Heard(report.originOf(node), theirs));
+        for (int age = theirs.size() - 1; age >= 0; age--) {
+            OptionalLong mine = own.at(theirs.time(age));
+            if (mine.isEmpty() || mine.getAsLong() == theirs.digest(age)) continue;
+            // Only the first difference counts, since all that follow come of it.
+            compare(theirs.time(age), theirs.digest(age));
+            break;
+        }
+        if (inDispute()) count(voters);
+    }
+
+    private void ask() {
+        List<Integer> voters = replica.status().members();
+        if (inDispute()) count(voters);
+        asking = inDispute();
+        if (!asking) return;
+        byte[] report = report();
+        for (int node : voters) {
+            if (node != peers.self())
+                peers.exchange(node, report).thenAccept(answer -> receive(node, Report.CODEC.decode(answer)));
+        }
+        loop.schedule(RETRY_NANOS, this::ask);
+    }
+
+    /** Follows the majority at the latest time for which one is known. */
+    private void count(List<Integer> voters) {
+        for (int age = 0; age < own.size() && own.time(age) >= disputedTime; age++) {
+            long time = own.time(age);
+            Map<Long, Majority> votes = new HashMap<>();
+            for (int node : voters) {
+                Heard heard = node == peers.self() ? new Heard(replica.origin().node(), own) : others.get(node);
+                if (heard == null) continue;
+                OptionalLong vote = heard.digests.at(time);
+                if (vote.isEmpty()
+                        || !votes.computeIfAbsent(vote.getAsLong(), _ -> new Majority(voters.size())).add(heard.origin))
+                    continue;
+                if (vote.getAsLong() == own.digest(age)) {
+                    confirmedTime = time;
+                    disputedTime = NEVER;
+                } else {
+                    replica.rebuild("what it made of the log differs from what a majority did");
+                }
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,11 @@
+package org.payledger.server.host.verification;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The other nodes, as replicas need them to compare their digests and answers. */
+public interface DigestPeers {
+    int self();
+
+    /** Gives a report to a node's {@code Hosts.exchangeDigests}, and gets its own. It completes on the caller's loop. */
+    CompletableFuture<byte[]> exchange(int node, byte[] report);
+}

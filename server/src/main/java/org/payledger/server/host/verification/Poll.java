@@ -1,0 +1,88 @@
+package org.payledger.server.host.verification;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The followers' opinions of one of a leader's answers, and the rule by which they decide whether it is given. */
+public final class Poll {
+    public enum Verdict {
+        CONFIRMED,
+        /** A majority has another answer. */
+        OUTVOTED,
+        /** A follower has another answer, and no majority is to be had. */
+        CONTRADICTED,
+        /** A follower had applied later entries, and has another answer. Asking again may settle it. */
+        OVERTAKEN,
+        /** Only copies of the leader's own state agree, and a replica that could show it wrong is away. */
+        ONLY_COPIES,
+        /** Too few followers have said anything. */
+        UNHEARD
+    }
+
+    /** An opinion, and the origin of the replica that holds it. */
+    record Vote(int origin, Opinion opinion) {}
+
+    private final int voters;
+    private final List<Integer> followers;
+    private final Map<Integer, Vote> votes = new HashMap<>();
+
+    Poll(int voters, List<Integer> followers) {
+        this.voters = voters;
+        this.followers = followers;
+    }
+
+    void add(int follower, Vote vote) {
+        votes.put(follower, vote);
+    }
+
+    boolean hasHeard(int follower) {
+        return votes.containsKey(follower);
+    }
+
+    /**
+     * An answer needs a majority of distinct origins. Where none can be had, it is enough that a majority runs, and that
+     * no replica which can be heard says otherwise. The shard then has one source of truth, as if it had one replica.
+     * But copies alone never stand in for a replica of another origin.
+     *
+     * @param isCopy whether a follower that gives no opinion is known to be of the leader's origin
+     * @param awaited whether a follower that has not been heard may well be soon
+     * @return null while it is open
+     */
+    @Nullable
+    Verdict judge(Vote own, IntPredicate isCopy, IntPredicate awaited) {
+        Majority with = new Majority(voters);
+        if (with.add(own.origin)) return Verdict.CONFIRMED;
+        List<Vote> against = new ArrayList<>();
+        int running = 1;
+        boolean overtaken = false;
+        boolean onlyCopies = true;
+        for (Vote vote : votes.values()) {
+            if (vote.opinion.kind() == Opinion.Kind.NONE) continue;
+            running++;
+            onlyCopies &= vote.origin == own.origin;
+            if (vote.opinion.kind() == Opinion.Kind.ABSTAINS) continue;
+            if (vote.opinion.isLike(own.opinion)) with.add(vote.origin);
+            else if (vote.opinion.time() == own.opinion.time()) against.add(vote);
+            else
+                overtaken = true;
+        }
+        if (with.isReached()) return Verdict.CONFIRMED;
+        if (against.stream().anyMatch(one -> hasMajority(one, against))) return Verdict.OUTVOTED;
+        if (followers.stream().anyMatch(follower -> !hasHeard(follower) && awaited.test(follower))) return null;
+        if (overtaken) return Verdict.OVERTAKEN;
+        if (!against.isEmpty()) return Verdict.CONTRADICTED;
+        boolean mostRun = 2 * running > voters;
+        if (mostRun && (!onlyCopies || followers.stream().allMatch(isCopy::test))) return Verdict.CONFIRMED;
+        if (votes.size() < followers.size()) return null;
+        return mostRun ? Verdict.ONLY_COPIES : Verdict.UNHEARD;
+    }
+
+    private boolean hasMajority(Vote one, List<Vote> all) {
+        Majority alike = new Majority(voters);
+        return all.stream().anyMatch(other -> other.opinion.isLike(one.opinion) && alike.add(other.origin));
+    }
+}

@@ -1,0 +1,279 @@
+package org.payledger.server.host.verification;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.Replica;
+import org.payledger.consensus.ReplicaStatus;
+import org.payledger.runtime.Loop;
+import org.payledger.server.host.log.ClusterVersions;
+import org.payledger.server.host.verification.Poll.Verdict;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has a leader's answers confirmed by its followers before they are given, so that a wrong row of its own reaches nobody.
+ * It asks a bare majority at first, and the rest if that is slow or does not settle it. It belongs to the replica's loop.
+ */
+public final class ReplyVerifier {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplyVerifier.class);
+    /** The least that the first followers have before the rest are asked. */
+    private static final long HEAD_START_NANOS = MILLISECONDS.toNanos(25);
+    /** A follower that takes longer is not waited for, unless there is no majority without it. */
+    private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(250);
+    /** For this long, a follower that was of no help is asked last. */
+    private static final long SHUNNED_NANOS = MILLISECONDS.toNanos(1_000);
+    private static final long REMEMBERED_NANOS = MINUTES.toNanos(10);
+
+    /** What is known of a follower from earlier polls. */
+    private static final class Follower {
+        private int origin;
+        private long shunnedUntil;
+        private boolean slow;
+
+        Follower(int node, long now) {
+            origin = node;
+            shunnedUntil = now;
+        }
+    }
+
+    private record Disagreement(boolean outvoted, long atNanos) {}
+
+    private final int shard;
+    private final Loop loop;
+    private final Replica<?> replica;
+    private final CrossCheck crossCheck;
+    private final int self;
+    private final Map<Integer, Follower> followers = new HashMap<>();
+    private final Set<Asking> open = new LinkedHashSet<>();
+    private volatile @Nullable Disagreement disagreement;
+    /** Followers of the leader's origin, since another replica has had another answer. They no longer stand in for that one. */
+    private final Set<Integer> discredited = ConcurrentHashMap.newKeySet();
+    /** Those that have said that they are of the leader's origin, since one of another last gave an opinion. */
+    private final Set<Integer> copies = new HashSet<>();
+    private volatile boolean lacksSecondSource;
+    /** How long a follower has lately taken over the leader. */
+    private long usualNanos;
+    private boolean watching;
+
+    public ReplyVerifier(int shard, int self, Loop loop, Replica<?> replica, CrossCheck crossCheck) {
+        this.shard = shard;
+        this.self = self;
+        this.loop = loop;
+        this.replica = replica;
+        this.crossCheck = crossCheck;
+    }
+
+    public boolean hasFollowers() {
+        return replica.status().members().size() > 1;
+    }
+
+    /**
+     * Asks about the state at a time, as {@link Opinion.Question} says. Call it while that is the leader's own state, so that
+     * the question reaches the followers before the commit of a later entry does.
+     */
+    public Asking ask(long time, byte[] queries) {
+        return new Asking(new Opinion.Question(ClusterVersions.THIS_RELEASE.newest(), time, queries));
+    }
+
+    /** Whether a majority has lately had another answer than this replica. Any thread may ask. */
+    public boolean wasOutvoted() {
+        Disagreement last = recentDisagreement();
+        return last != null && last.outvoted;
+    }
+
+    /** A sentence for an operator, or null. Any thread may ask. */
+    public @Nullable String problem() {
+        Disagreement last = recentDisagreement();
+        if (last != null) return describe(last.outvoted) + ". Run payledger verify";
+        return lacksSecondSource && replica.status().phase() == ReplicaStatus.Phase.LEADING
+                ? "it refuses requests, because the replicas that run are copies of one another and were never compared with one"
+                        + " that is away. Start that one, on an empty disk if need be, or stop the other copies and force a quorum"
+                : null;
+    }
+
+    /** Forgets the state that the replica has left, and gives none of its answers. */
+    public void restart() {
+        List.copyOf(open).forEach(asking -> asking.end(Verdict.UNHEARD));
+        disagreement = null;
+        discredited.clear();
+        copies.clear();
+        lacksSecondSource = false;
+    }
+
+    private static String describe(boolean outvoted) {
+        return "it has refused a request because " + (outvoted ? "a majority" : "another replica")
+                + " has another answer to it";
+    }
+
+    private @Nullable Disagreement recentDisagreement() {
+        Disagreement last = disagreement;
+        return last != null && (!discredited.isEmpty() || loop.nanoTime() - last.atNanos < REMEMBERED_NANOS)
+                ? last
+                : null;
+    }
+
+    private void disagree(boolean outvoted) {
+        Disagreement last = recentDisagreement();
+        if (last != null && (last.outvoted || !outvoted)) return;
+        LOG.error("The replica of shard {} may have a wrong row: {}", shard, describe(outvoted));
+        disagreement = new Disagreement(outvoted, loop.nanoTime());
+    }
+
+    private Follower follower(int node) {
+        return followers.computeIfAbsent(node, _ -> new Follower(node, loop.nanoTime()));
+    }
+
+    private boolean isTwin(int node) {
+        return follower(node).origin == replica.origin().node();
+    }
+
+    /** A copy is seldom asked while another origin answers, and may be compared meanwhile. So what it said before is forgotten. */
+    private void noteOrigin(int node, Poll.Vote vote) {
+        if (vote.origin() == replica.origin().node()) copies.add(node);
+        else if (vote.opinion().kind() == Opinion.Kind.GIVEN) copies.clear();
+        else
+            copies.remove(node);
+    }
+
+    /** The other voters, with those first that will probably settle a poll soonest. */
+    private List<Integer> ranked(List<Integer> voters) {
+        long now = loop.nanoTime();
+        List<Integer> prompt = replica.promptFollowers();
+        List<Integer> others = new ArrayList<>(voters);
+        others.removeIf(node -> node == self);
+        others.sort(Comparator.comparing((Integer node) -> follower(node).shunnedUntil - now > 0)
+                .thenComparing(this::isTwin).thenComparingInt(prompt::indexOf));
+        return others;
+    }
+
+    /** On busy nodes all followers are slow, and asking more of them would only add to their work. */
+    private long headStartNanos() {
+        return Math.clamp(4 * usualNanos, HEAD_START_NANOS, PATIENCE_NANOS);
+    }
+
+    private void watch() {
+        List.copyOf(open).forEach(Asking::age);
+        watching = !open.isEmpty();
+        if (watching) loop.schedule(HEAD_START_NANOS / 2, this::watch);
+    }
+
+    /** One poll, from its first question to its verdict. */
+    public final class Asking {
+        private final Opinion.Question question;
+        private final List<Integer> order;
+        private final Poll poll;
+        private Poll.@Nullable Vote own;
+        private Consumer<Verdict> then = _ -> {};
+        /** When each of the followers in {@link #order} was asked. */
+        private final long[] askedAt;
+        private long answeredAt;
+        private int asked;
+        private int heard;
+
+        private Asking(Opinion.Question question) {
+            this.question = question;
+            List<Integer> voters = replica.status().members();
+            order = ranked(voters);
+            poll = new Poll(voters.size(), order);
+            askedAt = new long[order.size()];
+            askUpTo(voters.size() / 2);
+        }
+
+        /** Takes the leader's own answer. The verdict comes once, by the time that the calls time out. */
+        public void compare(long digest, long replies, Consumer<Verdict> whenDecided) {
+            own = new Poll.Vote(replica.origin().node(), Opinion.given(question.time(), digest, replies));
+            then = whenDecided;
+            answeredAt = loop.nanoTime();
+            open.add(this);
+            if (!watching) loop.schedule(HEAD_START_NANOS / 2, ReplyVerifier.this::watch);
+            watching = true;
+            decide();
+        }
+
+        private void askUpTo(int count) {
+            while (asked < Math.min(count, order.size())) {
+                askedAt[asked] = loop.nanoTime();
+                int node = order.get(asked++);
+                crossCheck.consult(node, question).whenComplete((vote, _) -> {
+                    if (vote != null) noteOrigin(node, vote);
+                    hear(node, vote != null ? vote : new Poll.Vote(follower(node).origin, Opinion.NONE));
+                });
+                replica.hasten(node);
+            }
+        }
+
+        private void hear(int node, Poll.Vote vote) {
+            Follower follower = follower(node);
+            Opinion opinion = vote.opinion();
+            boolean given = opinion.kind() == Opinion.Kind.GIVEN;
+            follower.origin = vote.origin();
+            if (!given) shun(follower);
+            else if (own == null || waitedFor(node) < PATIENCE_NANOS) follower.slow = false;
+            if (given && question.isOfEntry()) crossCheck.compare(opinion.time(), opinion.digest());
+            if (!discredited.isEmpty())
+                discredited.removeIf(other -> !isTwin(other) || !order.contains(other));
+            poll.add(node, discredited.contains(node) ? new Poll.Vote(vote.origin(), Opinion.NONE) : vote);
+            heard++;
+            decide();
+        }
+
+        private void age() {
+            if (loop.nanoTime() - answeredAt < headStartNanos() || !open.contains(this)) return;
+            for (int node : order.subList(0, asked)) {
+                if (poll.hasHeard(node) || waitedFor(node) < headStartNanos()) continue;
+                shun(follower(node));
+                follower(node).slow |= waitedFor(node) >= PATIENCE_NANOS;
+            }
+            askUpTo(order.size());
+            decide();
+        }
+
+        private long waitedFor(int node) {
+            return Math.min(loop.nanoTime() - answeredAt, loop.nanoTime() - askedAt[order.indexOf(node)]);
+        }
+
+        private void shun(Follower follower) {
+            follower.shunnedUntil = loop.nanoTime() + SHUNNED_NANOS;
+        }
+
+        private void decide() {
+            if (!open.contains(this)) return;
+            Verdict verdict = poll.judge(Objects.requireNonNull(own), copies::contains,
+                    node -> order.indexOf(node) >= asked || !follower(node).slow);
+            if (verdict != null) end(verdict);
+            else if (heard == asked && asked < order.size()) {
+                askUpTo(order.size());
+                // Those that are known to be slow are no longer awaited, now that they have been asked.
+                decide();
+            }
+        }
+
+        private void end(Verdict verdict) {
+            if (!open.remove(this)) return;
+            // Only the first followers' times count, or the wait for one that is silent would feed itself.
+            if (verdict == Verdict.CONFIRMED && poll.hasHeard(order.isEmpty() ? self : order.getFirst()))
+                usualNanos += (Math.min(loop.nanoTime() - answeredAt, PATIENCE_NANOS) - usualNanos) / 16;
+            if (verdict == Verdict.CONFIRMED || verdict == Verdict.ONLY_COPIES)
+                lacksSecondSource = verdict == Verdict.ONLY_COPIES;
+            // A dispute over digests has its own remedy.
+            if ((verdict == Verdict.OUTVOTED || verdict == Verdict.CONTRADICTED) && !crossCheck.inDispute())
+                disagree(verdict == Verdict.OUTVOTED);
+            if (verdict == Verdict.CONTRADICTED)
+                order.stream().filter(ReplyVerifier.this::isTwin).forEach(discredited::add);
+            then.accept(verdict);
+        }
+    }
+}
