@@ -67,7 +67,7 @@ public interface DurableStore extends Store, AutoCloseable {
     /** Rises whenever a flush or a merge ends, after which rows that were in memory may be only on disk. */
     long layerChanges();
 
-    /** Whether new work should be refused, because merges are far behind or the node has no memory left for filters and indexes. Any thread may ask. */
+    /** Whether new work should be refused, because merges are far behind. Any thread may ask. */
     boolean congested();
 
     /** The damage that a merge has met, or else why merges are failing, or null. The store goes on without them. */

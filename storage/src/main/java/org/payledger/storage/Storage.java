@@ -13,10 +13,15 @@ public interface Storage {
     /**
      * @param memoryBytes a budget for the write buffers and caches of all stores together; the tables that they
      *     hold whole may take four times as much, as far as {@link MemoryLimits} allow
+     * @param maxIndexBytes the most memory for filters and indexes, which {@link MemoryLimits} bound too
      * @param random names files and salts hashes, so no two processes may share its sequence; the engine takes it over
      */
+    static Storage create(long memoryBytes, long maxIndexBytes, RandomGenerator random) {
+        return new LsmStorage(memoryBytes, maxIndexBytes, random);
+    }
+
     static Storage create(long memoryBytes, RandomGenerator random) {
-        return new LsmStorage(memoryBytes, random);
+        return create(memoryBytes, Long.MAX_VALUE, random);
     }
 
     static Storage create(long memoryBytes) {
@@ -35,9 +40,6 @@ public interface Storage {
 
     /** Opens a store for a program that has no loop. Each call does the slow work that it causes before it returns. */
     DurableStore open(Path directory);
-
-    /** Whether filters and indexes, which grow with the keys that are held, have taken all their memory. */
-    boolean indexesAreFull();
 
     /**
      * Reads all of one file in a checkpoint's directory. This call blocks.

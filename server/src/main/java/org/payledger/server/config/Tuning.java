@@ -10,17 +10,18 @@ import org.payledger.storage.MemoryLimits;
 /** Optional settings. Each method gives a setting or its default, which follows the JVM's cores and heap. */
 // A file that 0.3.0 read may have these settings, which no longer mean anything.
 @JsonIgnoreProperties({"http_threads", "peer_threads", "gather_micros"})
-public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer loops,
+public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer indexMemoryMb, @Nullable Integer loops,
         @Nullable Integer electionTimeoutMs, @Nullable Integer checkpointLogMb, @Nullable Integer rebuildAfterSeconds,
         @Nullable Integer stopDelaySeconds, @Nullable Integer packetMicros, @Nullable String witnessDirectory,
         @Nullable Integer warmUpSeconds) {
-    public static final Tuning DEFAULT = new Tuning(null, null, null, null, null, null, null, null, null);
+    public static final Tuning DEFAULT = new Tuning(null, null, null, null, null, null, null, null, null, null);
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final int PACKET_MICROS = 500;
     private static final int MOST_LOOPS = 128;
 
     public Tuning {
         atLeast("store_memory_mb", storeMemoryMb, 16);
+        atLeast("index_memory_mb", indexMemoryMb, 1);
         atLeast("loops", loops, 1);
         atLeast("election_timeout_ms", electionTimeoutMs, 50);
         atLeast("checkpoint_log_mb", checkpointLogMb, 1);
@@ -32,6 +33,11 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer loops,
 
     public long storeMemoryBytes() {
         return storeMemoryMb == null ? MemoryLimits.defaultBufferBytes() : (long) storeMemoryMb << 20;
+    }
+
+    /** Without the setting, only the machine's memory limits it. */
+    public long indexMemoryBytes() {
+        return indexMemoryMb == null ? Long.MAX_VALUE : (long) indexMemoryMb << 20;
     }
 
     public int loopCount() {

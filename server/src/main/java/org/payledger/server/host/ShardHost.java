@@ -153,8 +153,6 @@ public final class ShardHost {
     private @Nullable String problemOfState() {
         String problem = merges.problem();
         if (problem == null && !crossCheck.inDispute()) problem = polls.problem();
-        if (problem == null && state.isOutOfMemory())
-            return "its node has no memory left for filters and indexes, so the shard refuses new requests";
         if (problem == null && leads() && isUnsound() && !crossCheck.inDispute()) {
             problem = "it refuses requests until it has been mended after a forced quorum, which needs every other shard";
         }
@@ -220,7 +218,8 @@ public final class ShardHost {
     }
 
     public StoreUsage usage() {
-        return Optional.ofNullable(state.ifOpen()).map(open -> open.store().usage()).orElse(new StoreUsage(0, 0, 0, 0));
+        return Optional.ofNullable(state.ifOpen()).map(open -> open.store().usage())
+                .orElse(new StoreUsage(0, 0, 0, 0, 0));
     }
 
     /** See {@link Shard#lagMicros}. */
@@ -230,8 +229,7 @@ public final class ShardHost {
 
     @Nullable
     Sighting sighting() {
-        Sighting own = timekeeper.sighting(loop.nanoTime() / 1000);
-        return own != null && state.isOutOfMemory() ? own.whileOutOfMemory() : own;
+        return timekeeper.sighting(loop.nanoTime() / 1000);
     }
 
     void askWith(IntConsumer asker) {
@@ -334,7 +332,7 @@ public final class ShardHost {
         });
     }
 
-    /** A follower cannot refuse what it has no memory for, so its leader must. */
+    /** A follower on release 0.5.0 can run out of memory for keys. It cannot refuse them, so its leader must. */
     private boolean isCongested(ShardState.Open open) {
         return open.store().congested() || loop.nanoTime() - peerFullUntilNanos < 0;
     }

@@ -49,12 +49,11 @@ class ShardHostTest {
 
     private final Simulation simulation = new Simulation(1);
     private final Loop loop = watched(Loop.class, simulation.machine(0).start(1).loops().first());
-    private final Storage storage = watched(Storage.class, Storage.create(16 << 20));
+    private final Storage storage = Storage.create(16 << 20);
     private final ShardState state;
     private final ShardHost host;
     private int logged;
     private int jobs;
-    private boolean outOfMemory;
 
     ShardHostTest(@TempDir Path directory) throws IOException {
         state = new ShardState(storage, loop, directory,
@@ -105,7 +104,7 @@ class ShardHostTest {
     }
 
     @Test
-    void newWorkIsRefusedWhileAMemberHasNoMemoryForIt() {
+    void newWorkIsRefusedWhileAMemberOfAnOlderReleaseHasNoMemoryForIt() {
         byte[] tick = frame(Frames.COMMANDS, new Command.Tick());
         Sighting full = new Sighting(0, new Stopwatch(1, 0), 0, 0, true, null);
         host.heard(7, full, 0);
@@ -115,18 +114,13 @@ class ShardHostTest {
         assertThat(submit(Access.FINISH, tick)).isInstanceOf(Reply.Status.class);
         simulation.scheduler().runFor(Duration.ofSeconds(3));
         assertThat(submit(Access.START, tick)).isInstanceOf(Reply.Status.class);
-
-        assertThat(host.sighting()).matches(own -> own != null && !own.outOfMemory());
-        outOfMemory = true;
-        assertThat(host.sighting()).matches(own -> own != null && own.outOfMemory());
-        assertThat(host.problem()).contains("no memory");
     }
 
-    /** Counts the jobs that go to workers, and lets a test say that memory has run out. */
+    /** Counts the jobs that go to workers. */
     private <T> T watched(Class<T> type, T real) {
         return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[]{type}, (_, method, given) -> {
             if (method.getName().equals("offload")) jobs++;
-            return method.getName().equals("indexesAreFull") ? (Object) outOfMemory : method.invoke(real, given);
+            return method.invoke(real, given);
         }));
     }
 

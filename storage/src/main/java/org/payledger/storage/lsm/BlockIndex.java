@@ -3,8 +3,6 @@ package org.payledger.storage.lsm;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -17,13 +15,10 @@ import java.util.Arrays;
 final class BlockIndex {
     static final int FIXED_BYTES_PER_BLOCK = 2 * Long.BYTES + Integer.BYTES;
 
-    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-
-    private final MemorySegment columns;
+    private final Region columns;
     private final int blocks;
 
-    BlockIndex(MemorySegment columns, int blocks) {
+    BlockIndex(Region columns, int blocks) {
         this.columns = columns;
         this.blocks = blocks;
     }
@@ -34,21 +29,23 @@ final class BlockIndex {
 
     /** The offset of a block in the file; for the block after the last, the end of the blocks. */
     long start(int block) {
-        return block == 0 ? 0 : columns.getAtIndex(LONG, blocks + block - 1L);
+        return block == 0 ? 0 : columns.getLong((blocks + block - 1L) * Long.BYTES);
     }
 
     /** The prefix of a block's separator. */
     long prefix(int block) {
-        return columns.getAtIndex(LONG, block);
+        return columns.getLong((long) block * Long.BYTES);
     }
 
     /** The only block that can hold a key. */
     int blockOf(byte[] key, int keyLength, long prefix) {
-        int low = 0;
-        for (int high = blocks - 1; low < high;) {
+        int high = columns.floor(prefix);
+        if (prefix(high) < prefix) return high;
+        // The separators after this one, up to that one, all have the key's prefix.
+        int low = prefix == Long.MIN_VALUE ? 0 : columns.floor(prefix - 1);
+        while (low < high) {
             int middle = (low + high + 1) >>> 1;
-            long separator = prefix(middle);
-            if (separator < prefix || (separator == prefix && separatorAtMost(middle, key, keyLength))) low = middle;
+            if (separatorAtMost(middle, key, keyLength)) low = middle;
             else
                 high = middle - 1;
         }
@@ -57,11 +54,11 @@ final class BlockIndex {
 
     private boolean separatorAtMost(int block, byte[] key, int keyLength) {
         long end = 2L * Long.BYTES * blocks + (long) Integer.BYTES * block;
-        int from = columns.get(INT, end - Integer.BYTES);
-        int length = columns.get(INT, end) - from;
+        int from = columns.getInt(end - Integer.BYTES);
+        int length = columns.getInt(end) - from;
         long start = (long) FIXED_BYTES_PER_BLOCK * blocks + from;
         for (int i = Long.BYTES; i < Math.min(length, keyLength); i++) {
-            int order = Byte.compareUnsigned(columns.get(ValueLayout.JAVA_BYTE, start + i), key[i]);
+            int order = Byte.compareUnsigned(columns.getByte(start + i), key[i]);
             if (order != 0) return order < 0;
         }
         return length <= keyLength;

@@ -26,7 +26,7 @@ final class CheckpointJournal {
                     || prefix > info.highestPrefix()) {
                 continue;
             }
-            Run run = new Run(checkpoint.resolve(info.file()), info, _ -> {}, () -> {});
+            Run run = Run.alone(checkpoint.resolve(info.file()), info);
             try {
                 Row page = run.cursor(key, BlockCache.NONE).next();
                 if (page != null && Arrays.equals(page.copyKey(), key)) return record(page, position);

@@ -2,7 +2,6 @@ package org.payledger.storage.lsm;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.foreign.MemorySegment;
 
 /** Says which keys a run cannot hold, from their {@linkplain Bytes#prefix prefixes} and hashes alone. Thread-safe. */
 interface Filter {
@@ -14,16 +13,16 @@ interface Filter {
     /** Collects a filter while a run is written. */
     interface Builder extends AutoCloseable {
         /** Keys come in ascending order. */
-        void add(long prefix, long hash);
+        void add(long prefix, long hash) throws IOException;
 
         /** Returns the number of bytes written. */
         long writeTo(OutputStream out) throws IOException;
 
         @Override
-        default void close() {}
+        void close() throws IOException;
     }
 
-    static Filter read(RunInfo run, MemorySegment bytes) {
+    static Filter read(RunInfo run, Region bytes) {
         return run.filterKind() == Kind.RIBBON
                 ? new RibbonFilter(bytes, run.file())
                 : new BloomFilter(bytes, run.filterKind() == Kind.DENSE_BLOOM);

@@ -30,6 +30,7 @@ final class Forest {
     private final LsmStorage storage;
     private final Workers workers;
     private final Upkeep upkeep;
+    private final Reload reload;
     private final Backlog backlog;
     private final UndoLog undo;
     private final BlockCache blocks;
@@ -42,6 +43,7 @@ final class Forest {
     private long residentBytes;
     private long untendedBytes;
     private long nextTendingMicros = Long.MIN_VALUE;
+    private long nextReloadMicros = Long.MIN_VALUE;
     private long seenChanges;
     private long nowMicros;
     private long nextExpiryMicros = Long.MIN_VALUE;
@@ -52,7 +54,7 @@ final class Forest {
     private boolean closed;
     private byte[] page = Bytes.NONE;
 
-    /** It blocks while it loads the resident tables. */
+    /** It blocks while it loads the resident tables, the filters and the indexes. */
     Forest(LsmStorage storage, Workers workers, Path home, StoreDirectory directory, Manifest manifest,
             List<Run> runs) {
         this.storage = storage;
@@ -66,6 +68,7 @@ final class Forest {
         TreeReader[] readers = new TreeReader[trees.length];
         List<Runnable> undone = new ArrayList<>();
         try {
+            storage.indexes.choose();
             for (int i = 0; i < trees.length; i++) {
                 Shape shape = Shape.ALL.get(i);
                 List<Run> own = runs.stream().filter(run -> run.info.tree().equals(shape.name())).toList();
@@ -80,12 +83,16 @@ final class Forest {
                 undone.add(readers[i]::close);
                 undone.add(active[i]::release);
             }
+            undone.add(() -> storage.addResidentBytes(-residentBytes));
+            countResidents();
+            storage.indexes.choose();
+            runs.forEach(Run::load);
             undone.clear();
         } finally {
             undone.forEach(Runnable::run);
         }
         reader = new LsmView(home, readers, new JournalTail(manifest.journalTail()), manifest.lastPosition());
-        countResidents();
+        reload = new Reload(List.of(trees), storage.indexes);
     }
 
     private Memtable newMemtable(boolean resident, long expectedKeys) {
@@ -172,6 +179,10 @@ final class Forest {
 
     /** This visits every table, which would cost a small entry more cache misses than its own rows do. */
     private void tend() {
+        if (nowMicros >= nextReloadMicros && reload.becomesDue()) {
+            nextReloadMicros = nowMicros + TENDING_INTERVAL_MICROS;
+            upkeep.merges.add(reload);
+        }
         untendedBytes = 0;
         nextTendingMicros = nowMicros + TENDING_INTERVAL_MICROS;
         undo.trim();
@@ -312,7 +323,6 @@ final class Forest {
 
     /** Any thread may ask. */
     boolean congested() {
-        if (storage.indexesAreFull()) return true;
         for (Tree tree : trees) {
             if (tree.backlogged()) return true;
         }
@@ -362,9 +372,10 @@ final class Forest {
 
     /** Any thread may ask; the sizes of the active memtables may then be a little stale. */
     StoreUsage usage() {
-        List<RunInfo> runs = Arrays.stream(trees).flatMap(tree -> tree.peek().infos().stream()).toList();
-        return new StoreUsage(runs.stream().mapToLong(RunInfo::fileBytes).sum(),
-                runs.stream().mapToLong(RunInfo::summaryBytes).sum(), residentBytes,
+        List<Run> runs = Arrays.stream(trees).flatMap(tree -> Arrays.stream(tree.peek().runs)).toList();
+        long paged = runs.stream().mapToLong(Run::pagedBytes).sum();
+        return new StoreUsage(runs.stream().mapToLong(run -> run.info.fileBytes()).sum(),
+                runs.stream().mapToLong(run -> run.info.trailerBytes()).sum() - paged, paged, residentBytes,
                 activeBytes + backlog.frozenBytes() + undo.bytes());
     }
 

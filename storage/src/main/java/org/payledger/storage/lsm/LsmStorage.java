@@ -13,20 +13,20 @@ import org.payledger.runtime.Loop;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.MemoryLimits;
 import org.payledger.storage.Storage;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The memory that a node's stores share. */
 public final class LsmStorage implements Storage {
-    private static final Logger LOG = LoggerFactory.getLogger(LsmStorage.class);
-
     /** However much else there is, the buffers keep one part in so many of their budget. */
     private static final int LEAST_BUFFER_SHARE = 8;
     private static final int RESIDENT_BYTES_PER_BUFFER_BYTE = 4;
     private static final int HISTORY_SHARE = 16;
+    /** Resident tables leave one part in so many to the filters and indexes that new requests read. */
+    private static final int LEAST_INDEX_SHARE = 4;
+    private static final int MIN_CACHED_PAGES = 64;
     private static final long MIN_BLOCK_CACHE_BYTES = 1 << 20;
 
     final ChunkPool chunks;
+    final IndexMemory indexes;
     final KeySort.Pool sorters = new KeySort.Pool();
     final AtomicInteger openStores = new AtomicInteger();
     /** See {@link Probe.Placing}. */
@@ -37,35 +37,22 @@ public final class LsmStorage implements Storage {
     private final long maxLastingBytes;
     private final RandomGenerator random;
     private final AtomicLong residentBytes = new AtomicLong();
-    private volatile long indexBytes;
 
-    public LsmStorage(long bufferBytes, RandomGenerator random) {
-        this(bufferBytes, Math.max(MemoryLimits.storeBytes() - bufferBytes / LEAST_BUFFER_SHARE,
+    public LsmStorage(long bufferBytes, long maxIndexBytes, RandomGenerator random) {
+        this(bufferBytes, maxIndexBytes, Math.max(MemoryLimits.storeBytes() - bufferBytes / LEAST_BUFFER_SHARE,
                 MemoryLimits.storeBytes() / 2), random);
     }
 
-    LsmStorage(long bufferBytes, long maxLastingBytes, RandomGenerator random) {
+    LsmStorage(long bufferBytes, long maxIndexBytes, long maxLastingBytes, RandomGenerator random) {
         if (bufferBytes <= 0) throw new IllegalArgumentException("a memory budget of " + bufferBytes + " bytes");
         this.bufferBytes = bufferBytes;
         this.maxLastingBytes = maxLastingBytes;
         this.random = random;
         chunks = new ChunkPool(bufferBytes / LEAST_BUFFER_SHARE);
+        long pageBytes = Math.min(Math.min(maxIndexBytes, maxLastingBytes) / 8, Runtime.getRuntime().maxMemory() / 32);
+        indexes = new IndexMemory(() -> Math.min(maxIndexBytes, Math.max(0, maxLastingBytes - residentBytes.get())),
+                Math.clamp(pageBytes / PageSums.PAGE_BYTES, MIN_CACHED_PAGES, Integer.MAX_VALUE));
         secret = random.nextLong() | 1;
-    }
-
-    /** Counts the filters and indexes of runs as they are opened and closed. */
-    synchronized void addIndexBytes(long change) {
-        boolean before = indexesAreFull();
-        indexBytes += change;
-        if (indexesAreFull() && !before) {
-            LOG.error("Filters and indexes have filled their {} MB, so the shards that this node holds refuse new "
-                    + "requests. Add nodes or memory.", maxLastingBytes >> 20);
-        }
-    }
-
-    @Override
-    public boolean indexesAreFull() {
-        return indexBytes > maxLastingBytes;
     }
 
     synchronized UUID newName() {
@@ -78,13 +65,14 @@ public final class LsmStorage implements Storage {
 
     /** Negative if resident tables must give way. */
     long spareResidentBytes() {
+        long indexBytes = Math.min(indexes.busyBytes(), maxLastingBytes / LEAST_INDEX_SHARE);
         return Math.min(RESIDENT_BYTES_PER_BUFFER_BYTE * bufferBytes, maxLastingBytes - indexBytes)
                 - residentBytes.get();
     }
 
-    /** Refunds and disputes pile up for ever, and old ones are seldom read, so they are resident only while they are few. */
+    /** Rows that pile up are resident only while they are few. */
     long maxResidentBytes(Shape shape) {
-        if (!shape.name().equals(Table.PAYMENT_PARTS.name())) return Long.MAX_VALUE;
+        if (!shape.pilesUp()) return Long.MAX_VALUE;
         return Math.max(Residents.SMALL_TABLE_BYTES, bufferBytes / HISTORY_SHARE / Math.max(1, openStores.get()));
     }
 
@@ -95,7 +83,7 @@ public final class LsmStorage implements Storage {
 
     /** A fifth of a store's share. Its {@link Backlog} may take three more, and its caches the last. */
     long maxActiveBytes() {
-        long spare = Math.max(0, maxLastingBytes - indexBytes - residentBytes.get());
+        long spare = Math.max(0, maxLastingBytes - indexes.heldBytes() - residentBytes.get());
         return Math.min(bufferBytes, bufferBytes / LEAST_BUFFER_SHARE + spare) / 5 / Math.max(1, openStores.get());
     }
 

@@ -40,6 +40,7 @@ final class Residents {
                 // Other stores may be loading too.
                 storage.addResidentBytes(table.bytes() - counted);
                 counted = table.bytes();
+                storage.indexes.choose();
                 if (storage.spareResidentBytes() < 0 || table.entries.crowded()) return null;
             }
             loaded = true;

@@ -2,8 +2,6 @@ package org.payledger.storage.lsm;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -25,22 +23,21 @@ import java.util.stream.LongStream;
  * </pre>
  */
 final class RibbonFilter implements Filter {
-    private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final int ATTEMPT_BITS = 8;
     private static final int ATTEMPT_MASK = (1 << ATTEMPT_BITS) - 1;
     /** These settle fifteen of sixteen misses, so the branch after them predicts well. */
     private static final int FIRST_BITS = 4;
 
-    private final MemorySegment words;
+    private final Region words;
     private final long salt;
     private final int bits;
     private final long[] lowestPrefixes;
     private final long[] places;
 
-    RibbonFilter(MemorySegment words, String file) {
+    RibbonFilter(Region words, String file) {
         this.words = words;
         salt = saltOf(file);
-        long end = words.byteSize() / Long.BYTES - 2;
+        long end = words.bytes() / Long.BYTES - 2;
         bits = (int) word(end);
         int partitions = (int) word(end + 1);
         long first = end - 2L * partitions - 1;
@@ -113,7 +110,7 @@ final class RibbonFilter implements Filter {
     }
 
     private long word(long index) {
-        return words.getAtIndex(WORD, index);
+        return words.getLong(index * Long.BYTES);
     }
 
     private static long saltOf(String file) {
@@ -145,12 +142,12 @@ final class RibbonFilter implements Filter {
         private static final int PARTITION_KEYS = 1 << 14;
         private static final int KEYS_PER_SPARE_SLOT = 16;
 
-        @SuppressWarnings("ArrayRecordComponent")
-        private record Partition(long lowestPrefix, int attempt, long[] words) {}
+        private record Partition(long lowestPrefix, int attempt, int groups) {}
 
         private final int bits;
         private final long salt;
         private final List<Partition> partitions = new ArrayList<>();
+        private final Spool solved;
         private long[] hashes = new long[2 * PARTITION_KEYS];
         private long[] terms = {};
         private int[] sides = {};
@@ -158,13 +155,14 @@ final class RibbonFilter implements Filter {
         private long lowestPrefix;
         private long lastPrefix;
 
-        Solver(int bits, String file) {
+        Solver(int bits, String file, Spool solved) {
+            this.solved = solved;
             this.bits = bits;
             salt = saltOf(file);
         }
 
         @Override
-        public void add(long prefix, long hash) {
+        public void add(long prefix, long hash) throws IOException {
             // The search ignores a prefix's lowest bit, so keys that differ only there must stay together.
             if (keys >= PARTITION_KEYS && prefix >> 1 != lastPrefix >> 1) solve();
             if (keys == 0) lowestPrefix = prefix;
@@ -174,13 +172,14 @@ final class RibbonFilter implements Filter {
         }
 
         /** Each attempt has other equations and more slots than the one before. */
-        private void solve() {
+        private void solve() throws IOException {
             int groups = (keys + keys / KEYS_PER_SPARE_SLOT) / Long.SIZE + 1;
             int attempt = 0;
             for (; !eliminate(groups, attempt); groups += 1 + groups / 256) {
                 if (++attempt > ATTEMPT_MASK) throw new IllegalStateException("no filter fits " + keys + " keys");
             }
-            partitions.add(new Partition(lowestPrefix, attempt, substitute(groups)));
+            partitions.add(new Partition(lowestPrefix, attempt, groups));
+            solved.add(bytesOf(substitute(groups)));
             keys = 0;
         }
 
@@ -239,20 +238,25 @@ final class RibbonFilter implements Filter {
                 Partition partition = partitions.get(i);
                 table[bits + i] = partition.lowestPrefix;
                 table[bits + count + i] = groups << ATTEMPT_BITS | partition.attempt;
-                groups += partition.words.length / bits;
-                write(partition.words, out);
+                groups += partition.groups;
             }
             table[table.length - 3] = groups << ATTEMPT_BITS;
             table[table.length - 2] = bits;
             table[table.length - 1] = count;
-            write(table, out);
+            solved.writeTo(out);
+            out.write(bytesOf(table));
             return (groups * bits + table.length) * Long.BYTES;
         }
 
-        private static void write(long[] words, OutputStream out) throws IOException {
+        private static byte[] bytesOf(long[] words) {
             ByteBuffer bytes = ByteBuffer.allocate(words.length * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
             bytes.asLongBuffer().put(words);
-            out.write(bytes.array());
+            return bytes.array();
+        }
+
+        @Override
+        public void close() throws IOException {
+            solved.close();
         }
     }
 }

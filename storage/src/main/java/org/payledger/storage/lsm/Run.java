@@ -1,47 +1,60 @@
 package org.payledger.storage.lsm;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
-/**
- * An open run. Its filter and index are checked once and then kept outside the heap, where damage to the file cannot
- * turn into a false "no such key". Thread-safe.
- */
+/** An open run. Its filter and index are {@link Region}s. Thread-safe. */
 final class Run extends Counted {
-    private static final int READ_BYTES = 1 << 20;
+    /** Enough for the columns of an index that is read in order. */
+    private static final int PAGES_WHEN_ALONE = 8;
 
     final RunInfo info;
     final RunFile file;
     final Filter filter;
     final BlockIndex index;
-    private final Arena arena = Arena.ofShared();
+    final Region filterRegion;
+    final Region indexRegion;
+    private final Outline outline;
     private final Consumer<Run> whenUnused;
 
-    /** @param whenMissing throws if a missing file is no damage */
-    Run(Path path, RunInfo info, Consumer<Run> whenUnused, Runnable whenMissing) throws IOException {
+    Run(RunFile file, RunInfo info, Outline outline, PageCache pages, Consumer<Run> whenUnused) {
         this.info = info;
+        this.file = file;
+        this.outline = outline;
         this.whenUnused = whenUnused;
-        file = new RunFile(path, !Segment.isSealed(info.file()), whenMissing);
+        filterRegion = new Region(file, info.blockBytes(), outline.filter, pages);
+        indexRegion = new Region(file, info.blockBytes() + info.filterBytes(), outline.index, pages);
+        filter = Filter.read(info, filterRegion);
+        index = new BlockIndex(indexRegion, info.blocks());
+    }
+
+    /** Opens a file, with its filter and index paged. It checks both, unless their outline is given. */
+    static Run open(RunFile file, RunInfo info, @Nullable Outline known, PageCache pages, Consumer<Run> whenUnused)
+            throws IOException {
         try {
-            MemorySegment summary = readSummary(path);
-            filter = Filter.read(info, summary.asSlice(0, info.filterBytes()));
-            index = new BlockIndex(summary.asSlice(info.filterBytes()), info.blocks());
+            file.requireSize(info.fileBytes());
+            return new Run(file, info, known != null ? known : Outline.scan(file, info), pages, whenUnused);
         } catch (IOException | RuntimeException e) {
-            close();
+            file.closeIdle();
             throw e;
         }
     }
 
+    /** Opens a file that belongs to no open store. The caller closes it. */
+    static Run alone(Path path, RunInfo info) throws IOException {
+        return open(new RunFile(path, true, () -> {}), info, null, newPages(), _ -> {});
+    }
+
+    static PageCache newPages() {
+        return new PageCache(PAGES_WHEN_ALONE);
+    }
+
     /** Tests every checksum in a file. */
     static void verify(Path path, RunInfo info) throws IOException {
-        Run run = new Run(path, info, _ -> {}, () -> {});
+        Run run = alone(path, info);
         try {
             BlockReader reader = new BlockReader(run, BlockCache.NONE);
             for (int block = 0; block < info.blocks(); block++)
@@ -51,32 +64,41 @@ final class Run extends Counted {
         }
     }
 
-    private MemorySegment readSummary(Path path) throws IOException {
-        if (Files.notExists(path)) throw file.damaged("the file is missing");
-        if (Files.size(path) != info.fileBytes()) {
-            throw file.damaged("it has " + Files.size(path) + " bytes, not " + info.fileBytes());
-        }
-        MemorySegment summary = arena.allocate(info.summaryBytes(), BloomFilter.LINE_BYTES);
-        CRC32C crc = new CRC32C();
-        for (long at = 0; at < summary.byteSize(); at += READ_BYTES) {
-            ByteBuffer part = summary.asSlice(at, Math.min(READ_BYTES, summary.byteSize() - at)).asByteBuffer();
-            file.read(info.blockBytes() + at, part);
-            crc.update(part.flip());
-        }
-        if ((int) crc.getValue() != info.summaryChecksum()) throw file.damaged("its index fails its checksum");
-        return summary;
+    /** Loads its filter and index, as far as they are to be held. That blocks. */
+    void load() {
+        filterRegion.load();
+        indexRegion.load();
+    }
+
+    /** Loads what is to be held, or saves the outline of what is not. Returns whether there was any such work. */
+    boolean settle() throws IOException {
+        if (filterRegion.awaitsLoading() || indexRegion.awaitsLoading()) load();
+        else if (pagedBytes() > 0 && outline.isWorthSaving()) outline.save(file.path);
+        else
+            return false;
+        return true;
+    }
+
+    /** How much of its filter and index is not in memory. */
+    long pagedBytes() {
+        return (filterRegion.isHeld() ? 0 : info.filterBytes()) + (indexRegion.isHeld() ? 0 : info.indexBytes());
+    }
+
+    boolean spans(long prefix) {
+        return prefix >= info.lowestPrefix() && prefix <= info.highestPrefix();
     }
 
     boolean mayHold(long prefix, long hash) {
-        return prefix >= info.lowestPrefix() && prefix <= info.highestPrefix() && filter.mayHold(prefix, hash);
+        return spans(prefix) && filter.mayHold(prefix, hash);
     }
 
-    /** See {@link Filter#mayHold(long[], long[], int, long[])}. */
+    /** See {@link Filter#mayHold(long[], long[], int, long[])}. A paged filter is not asked, so this does not wait for the disk. */
     long mayHold(long[] prefixes, long[] hashes, int count, long[] scratch) {
-        long held = filter.mayHold(prefixes, hashes, count, scratch);
+        long held = filterRegion.isHeld()
+                ? filter.mayHold(prefixes, hashes, count, scratch)
+                : Prefetch.firstBits(count);
         for (long left = held; left != 0; left &= left - 1) {
-            long prefix = prefixes[Long.numberOfTrailingZeros(left)];
-            if (prefix < info.lowestPrefix() || prefix > info.highestPrefix()) held ^= Long.lowestOneBit(left);
+            if (!spans(prefixes[Long.numberOfTrailingZeros(left)])) held ^= Long.lowestOneBit(left);
         }
         return held;
     }
@@ -98,7 +120,6 @@ final class Run extends Counted {
     }
 
     void close() throws IOException {
-        arena.close();
         file.closeIdle();
     }
 }

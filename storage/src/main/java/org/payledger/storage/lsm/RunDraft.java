@@ -46,6 +46,13 @@ final class RunDraft implements AutoCloseable {
         if (info == null) return null;
         Run run = directory.openNew(info, file);
         kept = true;
+        try {
+            directory.memory.choose();
+            run.load();
+        } catch (RuntimeException e) {
+            run.release();
+            throw e;
+        }
         return run;
     }
 

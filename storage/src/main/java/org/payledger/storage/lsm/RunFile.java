@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicReference;
@@ -17,7 +18,7 @@ import org.payledger.storage.files.UnreadableFile;
  * that collide open a channel of their own, since one that is interrupted would close a shared channel for all.
  */
 final class RunFile {
-    private final Path path;
+    final Path path;
     private final boolean staysOpen;
     private final Runnable whenMissing;
     private final AtomicReference<@Nullable FileChannel> idle = new AtomicReference<>();
@@ -33,13 +34,18 @@ final class RunFile {
         return new DamagedStore(path, problem);
     }
 
+    void requireSize(long bytes) throws IOException {
+        if (Files.notExists(path)) throw damaged("the file is missing");
+        if (Files.size(path) != bytes) throw damaged("it has " + Files.size(path) + " bytes, not " + bytes);
+    }
+
     void read(long offset, ByteBuffer into) {
         int length = into.remaining();
         try {
             FileChannel handle = idle.getAndSet(null);
             if (handle == null) handle = FileChannel.open(path);
             try {
-                readFully(handle, path, offset, into);
+                readFully(handle, offset, into);
             } finally {
                 if (!staysOpen || !handle.isOpen() || !idle.compareAndSet(null, handle)) handle.close();
             }
@@ -55,7 +61,7 @@ final class RunFile {
     }
 
     /** The buffer's position must be 0. */
-    static void readFully(FileChannel file, Path path, long offset, ByteBuffer into) throws IOException {
+    private void readFully(FileChannel file, long offset, ByteBuffer into) throws IOException {
         while (into.hasRemaining()) {
             if (UnreadableFile.read(file, path, into, offset + into.position()) < 0) throw new EOFException();
         }

@@ -4,15 +4,15 @@ import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /**
- * What the manifest says of a run. Its file is the blocks, then the filter, then the index.
+ * What the manifest says of a run. Its file is the blocks, then its <b>trailer</b>: the filter and the index.
  *
  * @param tree the name of its table, or of the journal
  * @param file its name, which fixes its contents in all stores
- * @param summaryChecksum the CRC-32C of the filter and the index
+ * @param trailerChecksum the CRC-32C of the filter and the index
  * @param newestMicros the ledger's time at or after its last write
  */
 record RunInfo(String tree, String file, long rows, int blocks, boolean compressed, long blockBytes, long filterBytes,
-        Filter.Kind filterKind, long indexBytes, int summaryChecksum, long lowestPrefix, long highestPrefix,
+        Filter.Kind filterKind, long indexBytes, int trailerChecksum, long lowestPrefix, long highestPrefix,
         long newestMicros) {
     static final String SUFFIX = ".run";
 
@@ -27,12 +27,12 @@ record RunInfo(String tree, String file, long rows, int blocks, boolean compress
         }
     }
 
-    long summaryBytes() {
+    long trailerBytes() {
         return filterBytes + indexBytes;
     }
 
     long fileBytes() {
-        return blockBytes + summaryBytes();
+        return blockBytes + trailerBytes();
     }
 
     int blockChecksum(int block, byte[] bytes, int offset, int length) {

@@ -1,5 +1,7 @@
 package org.payledger.storage.lsm;
 
+import java.nio.file.Path;
+
 /**
  * How one run is to be written.
  *
@@ -11,9 +13,10 @@ record RunLayout(int blockBytes, boolean compressed, Filter.Kind filterKind, int
                 bitsPerKey >= BloomFilter.DENSE_BITS_PER_KEY ? Filter.Kind.DENSE_BLOOM : Filter.Kind.BLOOM, bitsPerKey);
     }
 
-    Filter.Builder newFilter(long maxRows, String file) {
+    /** @param scratch a file that it may make, and then deletes */
+    Filter.Builder newFilter(long maxRows, String file, Path scratch) {
         return filterKind == Filter.Kind.RIBBON
-                ? new RibbonFilter.Solver(filterBits, file)
+                ? new RibbonFilter.Solver(filterBits, file, new Spool(scratch))
                 : new BloomFilter.Filler(maxRows, filterBits);
     }
 }

@@ -63,7 +63,7 @@ final class RunWriter implements AutoCloseable {
         file = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
         OutputStream plain = Channels.newOutputStream(file);
         out = new BufferedOutputStream(segment == null ? plain : new DigestOutputStream(plain, digest), BUFFER_BYTES);
-        filter = layout.newFilter(maxRows, name);
+        filter = layout.newFilter(maxRows, name, path.resolveSibling("filter-of-" + path.getFileName()));
         // The pieces of a journal segment are compressed again when it is sealed.
         int level = shape.use() == Shape.Use.LOG && segment == null ? QUICK_LEVEL : 1;
         compressor = layout.compressed() ? new ZstdCompressCtx().setLevel(level) : null;
@@ -166,21 +166,22 @@ final class RunWriter implements AutoCloseable {
     RunInfo finish(long newestMicros) throws IOException {
         if (rows == 0) return null;
         if (blockLength > 0) endBlock();
-        CheckedOutputStream summary = new CheckedOutputStream(out, new CRC32C());
-        long filterBytes = filter.writeTo(summary);
-        long indexBytes = index.writeTo(summary);
+        CheckedOutputStream trailer = new CheckedOutputStream(out, new CRC32C());
+        long filterBytes = filter.writeTo(trailer);
+        long indexBytes = index.writeTo(trailer);
         out.flush();
         file.force(true);
         return new RunInfo(shape.name(), segment == null ? name : segment.name(digest.digest()), rows, index.blocks(),
                 compressor != null, written, filterBytes,
-                layout.filterKind(), indexBytes, (int) summary.getChecksum().getValue(), lowestPrefix,
+                layout.filterKind(), indexBytes, (int) trailer.getChecksum().getValue(), lowestPrefix,
                 Bytes.prefix(lastKey, 0, lastKeyLength), newestMicros);
     }
 
     @Override
     public void close() throws IOException {
-        filter.close();
         if (compressor != null) compressor.close();
-        file.close();
+        try (file) {
+            filter.close();
+        }
     }
 }

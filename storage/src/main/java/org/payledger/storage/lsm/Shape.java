@@ -56,6 +56,23 @@ record Shape(String name, Use use, boolean expires) {
         return new Shape(table.name(), use, table.expires());
     }
 
+    static Shape named(String name) {
+        return ALL.stream().filter(shape -> shape.name.equals(name)).findFirst().orElseThrow();
+    }
+
+    /** Refunds and disputes pile up for ever, and old ones are seldom read. */
+    boolean pilesUp() {
+        return name.equals(Table.PAYMENT_PARTS.name());
+    }
+
+    IndexMemory.Need needOfFilters() {
+        return use == Use.RANDOM ? IndexMemory.Need.KEYS : needOfIndexes();
+    }
+
+    IndexMemory.Need needOfIndexes() {
+        return use == Use.REWRITTEN && !pilesUp() ? IndexMemory.Need.ROWS : IndexMemory.Need.HISTORY;
+    }
+
     /**
      * Young runs are made to be quick, and old ones to take little memory.
      *

@@ -26,6 +26,7 @@ final class StoreDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(StoreDirectory.class);
     private static final String MANIFEST = "manifest";
 
+    final IndexMemory memory;
     private final Path home;
     private final LsmStorage storage;
     private final Map<String, Run> open = new HashMap<>();
@@ -35,6 +36,7 @@ final class StoreDirectory {
     StoreDirectory(Path home, LsmStorage storage) {
         this.home = home;
         this.storage = storage;
+        memory = storage.indexes;
     }
 
     /** Reads the manifest, or writes the first one. */
@@ -49,10 +51,14 @@ final class StoreDirectory {
         listed.addAll(manifest.files());
         for (Path file : runFiles)
             deleteIfUnwanted(file.getFileName().toString());
+        for (Path file : Disk.list(home)) {
+            String name = file.getFileName().toString();
+            if (name.contains(Outline.SUFFIX) && !listed.contains(name.replace(Outline.SUFFIX, ""))) Files.delete(file);
+        }
         return manifest;
     }
 
-    /** Opens a manifest's runs, first linking in those that this directory lacks. The caller releases them. */
+    /** Opens a manifest's runs, which are paged until they are loaded, first linking in those that this directory lacks. The caller releases them. */
     List<Run> openAll(Manifest manifest, Path source) throws IOException {
         List<Run> runs = new ArrayList<>();
         try {
@@ -71,9 +77,13 @@ final class StoreDirectory {
         if (run != null) {
             run.retain();
         } else {
-            run = new Run(home.resolve(info.file()), info, this::discard, this::requireOpen);
+            Path path = pathOf(info);
+            run = Run.open(new RunFile(path, !Segment.isSealed(info.file()), this::requireOpen), info,
+                    Outline.saved(path, info), memory.pages, this::discard);
             open.put(info.file(), run);
-            storage.addIndexBytes(info.summaryBytes());
+            Shape shape = Shape.named(info.tree());
+            memory.claim(run.filterRegion, shape.needOfFilters(), info.newestMicros());
+            memory.claim(run.indexRegion, shape.needOfIndexes(), info.newestMicros());
         }
         return run;
     }
@@ -130,7 +140,8 @@ final class StoreDirectory {
     private synchronized void discard(Run run) {
         // A restore may have taken the run up again since its last user left.
         if (!run.unused() || !open.remove(run.info.file(), run)) return;
-        storage.addIndexBytes(-run.info.summaryBytes());
+        memory.remove(run.filterRegion);
+        memory.remove(run.indexRegion);
         try {
             run.close();
             deleteIfUnwanted(run.info.file());
@@ -142,6 +153,7 @@ final class StoreDirectory {
     private void deleteIfUnwanted(String file) throws IOException {
         if (closed || listed.contains(file) || open.containsKey(file)) return;
         Files.deleteIfExists(home.resolve(file));
+        Files.deleteIfExists(Outline.beside(home.resolve(file)));
     }
 
     /** The runs that the manifest on disk lists, and those in use. */

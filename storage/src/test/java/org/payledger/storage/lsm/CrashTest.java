@@ -43,7 +43,7 @@ class CrashTest {
         private long finished;
 
         Trial(long seed) {
-            node = new SimulatedStore(seed, 1 << 17);
+            node = new SimulatedStore(seed, 1 << 17, seed % 2 == 0 ? Long.MAX_VALUE : 256);
             node.machine.disk().reorderNames();
             random = new Random(seed);
         }

@@ -206,7 +206,7 @@ class DamageTest {
         for (RunInfo info : Manifest.read(home().resolve("manifest")).runs()) {
             Path file = home().resolve(info.file());
             byte[] intact = Files.readAllBytes(file);
-            Run run = new Run(file, info, _ -> {}, () -> {});
+            Run run = Run.alone(file, info);
             int end = (int) run.index.start(1) - Integer.BYTES;
             for (int trial = 0; trial < 300; trial++) {
                 byte[] fuzzed = intact.clone();

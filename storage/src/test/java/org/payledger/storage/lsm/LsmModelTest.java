@@ -28,14 +28,14 @@ class LsmModelTest {
 
     @Property
     void matchesTheModel(@ForAll @Size(min = 8, max = 24) List<Action> actions, @ForAll long seed,
-            @ForAll @IntRange(min = 17, max = 22) int memoryBits) {
+            @ForAll @IntRange(min = 17, max = 22) int memoryBits, @ForAll @IntRange(min = 6, max = 17) int indexBits) {
         Random random = new Random(seed);
         List<Saved> checkpoints = new ArrayList<>();
         List<CompletableFuture<Void>> background = new ArrayList<>();
         List<Runnable> closers = new ArrayList<>();
         Saved durable = new Saved(0, new Model());
         Model model = new Model();
-        SimulatedStore node = new SimulatedStore(seed, 1L << memoryBits);
+        SimulatedStore node = new SimulatedStore(seed, 1L << memoryBits, 1L << indexBits);
         LsmStore store = node.open("store");
         for (Action action : actions) {
             node.runFor(random.nextInt(100));

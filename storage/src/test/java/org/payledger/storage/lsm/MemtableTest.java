@@ -23,7 +23,7 @@ class MemtableTest {
     void scansOfAnyLengthSeeTheRowsOfTheirMark(@ForAll long seed, @ForAll @IntRange(max = 9) int sharedBytes,
             @ForAll @IntRange(min = 2, max = 256) int byteValues) {
         Random random = new Random(seed);
-        LsmStorage storage = new LsmStorage(1 << 20, random);
+        LsmStorage storage = new LsmStorage(1 << 20, Long.MAX_VALUE, random);
         UndoLog undo = new UndoLog(storage.chunks);
         Memtable memtable = new Memtable(storage, undo, seed % 2 == 0, 0, Memtable::recycle);
         Probe probe = new Probe(Probe.Placing.of(Shape.ALL.get(Table.ACCOUNTS.ordinal()), storage.secret));
@@ -51,7 +51,7 @@ class MemtableTest {
     /** A node with many shards has hundreds of this size, and no budget counts what they leave unused. */
     @Example
     void aMemtableTakesHugePagesOnlyBeyondAFewMegabytes() {
-        LsmStorage storage = new LsmStorage(1 << 20, new Random(1));
+        LsmStorage storage = new LsmStorage(1 << 20, Long.MAX_VALUE, new Random(1));
         ChunkPool.Chunk spare = storage.chunks.take(ChunkPool.LARGE_BYTES);
         storage.chunks.give(spare);
         Memtable memtable = new Memtable(storage, new UndoLog(storage.chunks), false, 0, Memtable::recycle);
@@ -72,7 +72,7 @@ class MemtableTest {
 
     @Example
     void anAddressOutsideItsChunkThrowsAndTouchesNothing() {
-        LsmStorage storage = new LsmStorage(1 << 20, new Random(1));
+        LsmStorage storage = new LsmStorage(1 << 20, Long.MAX_VALUE, new Random(1));
         Entries entries = new Entries(storage.chunks, new UndoLog(storage.chunks), 0);
         Probe key = new Probe(Probe.Placing.of(Shape.ALL.getFirst(), storage.secret)).set(new byte[4], 0, 4);
         byte[] ones = new byte[64];

@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -16,7 +15,6 @@ import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 import org.payledger.runtime.Loop;
-import org.payledger.storage.DurableStore;
 
 /** The loop that owns a store neither touches the disk nor waits for it. */
 class NeverBlocksTest {
@@ -124,21 +122,6 @@ class NeverBlocksTest {
             return store.find(Table.CLAIMS, key(1), Long.BYTES, new Slice());
         })).isTrue();
         assertThat(node.machine.disk().usesOnLoops()).isZero();
-    }
-
-    @Test
-    void newWorkIsRefusedWhileIndexesFillTheirMemory() {
-        try (DurableStore small = new LsmStorage(MEMORY_BYTES, 2_000, new Random(1)).open(node.path("small"))) {
-            small.advance(1, 0, 1);
-            for (int row = 0; row < 1_000; row++)
-                small.put(Table.CLAIMS, key(row), key(row));
-            assertThat(small.congested()).isFalse();
-            small.checkpoint(1, node.path("checkpoint")).join();
-            assertThat(small.congested()).isTrue();
-            small.advance(1L << 40, 1L << 39, 1);
-            small.advance(1L << 40, 1L << 39, 1);
-            assertThat(small.congested()).isFalse();
-        }
     }
 
     @Test

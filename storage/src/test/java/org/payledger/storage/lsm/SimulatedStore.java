@@ -19,10 +19,17 @@ final class SimulatedStore {
     final Machine machine;
 
     private final long memoryBytes;
-    private LsmStorage storage;
+    /** Applies from the next start. */
+    long indexBytes;
+    LsmStorage storage;
     private Loop loop;
 
     SimulatedStore(long seed, long memoryBytes) {
+        this(seed, memoryBytes, Long.MAX_VALUE);
+    }
+
+    SimulatedStore(long seed, long memoryBytes, long indexBytes) {
+        this.indexBytes = indexBytes;
         this.memoryBytes = memoryBytes;
         simulation = new Simulation(seed);
         machine = simulation.machine(0);
@@ -32,7 +39,7 @@ final class SimulatedStore {
     /** Starts a process, after the one before has ended. */
     void start() {
         loop = machine.start(1).loops().first();
-        storage = new LsmStorage(memoryBytes, simulation.scheduler().random().split());
+        storage = new LsmStorage(memoryBytes, indexBytes, simulation.scheduler().random().split());
     }
 
     Path path(String name) {

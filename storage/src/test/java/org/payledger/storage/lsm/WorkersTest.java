@@ -39,7 +39,8 @@ class WorkersTest {
 
     @Test
     void aStoreThatLetsGoOfAllItsTablesTakesOnlyAFewWorkers() {
-        DurableStore store = new LsmStorage(1 << 20, new Random(1)).open(machine.disk().root().resolve("store"), loop);
+        DurableStore store = new LsmStorage(1 << 20, Long.MAX_VALUE, new Random(1))
+                .open(machine.disk().root().resolve("store"), loop);
         for (Table table : Table.values())
             store.put(table, new byte[16], new byte[1]);
         CompletableFuture<Void> saved = store.checkpoint(1, machine.disk().root().resolve("first"));

@@ -92,7 +92,8 @@ final class NodeProcess {
                 Tuning.DEFAULT.electionTimeout(), plan.checkpointLogBytes(), plan.thrifty(),
                 Long.toString(machine.bootId()), loops.first().nanoTime());
         var environment = new Node.Environment(loops, process.network(), directory, maps, chart, consensus,
-                Storage.create(plan.storeMemoryBytes(), random), plan.rebuildAfter(), new CompositeMeterRegistry(),
+                Storage.create(plan.storeMemoryBytes(), plan.indexMemoryBytes(), random), plan.rebuildAfter(),
+                new CompositeMeterRegistry(),
                 () -> 0, () -> machine.turnDelay().toNanos(), FailedCharges.UNKNOWN);
         loops.first().execute(() -> {
             var made = new Node(environment);

@@ -85,6 +85,11 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
                 new Population(3, 2, 1, 1, 2), faults, 0, 0, 32, false);
     }
 
+    /** Half of the drawn plans leave room for the filters of only a few hundred keys, or fewer. */
+    long indexMemoryBytes() {
+        return Long.numberOfTrailingZeros(storeMemoryBytes) % 2 == 0 ? Long.MAX_VALUE : storeMemoryBytes >> 11;
+    }
+
     boolean isOfLosses() {
         return rounds == 0 && losesWrites();
     }

@@ -51,11 +51,6 @@ public final class ShardState {
         return current;
     }
 
-    /** See {@link Storage#indexesAreFull}. */
-    public boolean isOutOfMemory() {
-        return storage.indexesAreFull();
-    }
-
     /**
      * Makes the next restore open the store afresh, as a new process would. It reads no more of the files than that, since a
      * replica that no peer can rebuild has to go on beside its damage.

@@ -8,7 +8,7 @@ import org.payledger.ledger.shard.state.Stopwatch;
  * The last log entry that one replica knows of, and how much time it knows to have passed since that was written.
  *
  * @param dateMicros the leader's date in the entry
- * @param outOfMemory whether the replica's node has no memory for more keys, so that its leader should take none
+ * @param outOfMemory whether the replica's node has no memory for more keys, so that its leader should take none. Only release 0.5.0 says so
  * @param role null from release 0.5.0
  */
 public record Sighting(int shard, Stopwatch reading, long dateMicros, long ageMicros, boolean outOfMemory,
@@ -20,9 +20,5 @@ public record Sighting(int shard, Stopwatch reading, long dateMicros, long ageMi
 
     boolean isSecondHand() {
         return role == Role.FOLLOWER;
-    }
-
-    public Sighting whileOutOfMemory() {
-        return new Sighting(shard, reading, dateMicros, ageMicros, true, role);
     }
 }
