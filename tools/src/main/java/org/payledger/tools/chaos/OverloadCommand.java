@@ -43,6 +43,9 @@ final class OverloadCommand implements Callable<Integer> {
     @Option(names = "--pipeline", description = "The most requests in flight on one connection. Default: 16")
     private int pipeline = 16;
 
+    @Option(names = "--client", description = "Make one call of the Java client for each, which does retry.")
+    private boolean client;
+
     @Override
     public Integer call() throws InterruptedException {
         if (!cluster.given()) throw new CommandFailure("name a disposable cluster with --dir or --cluster");
@@ -51,22 +54,23 @@ final class OverloadCommand implements Callable<Integer> {
         if (connections < 1 || pipeline < 1) throw new CommandFailure("--connections and --pipeline must be positive");
         int threads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3);
         LoadSettings settings = LoadSettings.of(cluster.urls(), cluster.apiKey()).trusting(cluster.ca().orElse(null))
-                .withConnections(Math.ceilDiv(connections, threads), pipeline).withTimeout(Duration.ofSeconds(2));
+                .withConnections(Math.ceilDiv(connections, threads), pipeline).withTimeout(Duration.ofSeconds(3));
         PrintWriter out = spec.commandLine().getOut();
         long wrong = 0;
-        try (var flood = new Flood(settings, PEOPLE, threads)) {
+        try (var flood = new Flood(settings, client ? cluster.client() : null, PEOPLE, threads)) {
             if (!flood.openAccounts(PEOPLE, Duration.ofSeconds(30)))
                 throw new CommandFailure("could not open the accounts");
-            out.println(" offered  applied  p99 ms  refused  p99 ms  unanswered  wrong");
+            out.println(" offered  applied  p99 ms  refused  p99 ms  longest  unanswered  wrong");
             for (int second = 0; second < seconds * rates.size(); second++) {
                 int rate = rates.get(second / seconds);
                 flood.setRate(rate);
                 Thread.sleep(1000);
                 Flood.Tally tally = flood.tally();
                 wrong += tally.wrong();
-                out.printf(Locale.ROOT, "%8d %8d %7d %8d %7d %11d %6d%n", rate, tally.applied().getTotalCount(),
+                out.printf(Locale.ROOT, "%8d %8d %7d %8d %7d %8d %11d %6d%n", rate, tally.applied().getTotalCount(),
                         tally.applied().getValueAtPercentile(99) / 1000, tally.refused().getTotalCount(),
-                        tally.refused().getValueAtPercentile(99) / 1000, tally.unanswered(), tally.wrong());
+                        tally.refused().getValueAtPercentile(99) / 1000,
+                        Math.max(tally.applied().getMaxValue(), tally.refused().getMaxValue()) / 1000, tally.unanswered(), tally.wrong());
             }
         }
         return wrong == 0 ? 0 : 1;

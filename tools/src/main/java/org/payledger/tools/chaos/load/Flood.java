@@ -11,26 +11,40 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Gatherers;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
+import org.jspecify.annotations.Nullable;
+import org.payledger.client.LedgerClient;
+import org.payledger.client.Outcome;
+import org.payledger.client.model.NewPayment;
+import org.payledger.client.model.Problem;
 import org.payledger.tools.chaos.history.Operation.Pay;
 import org.payledger.tools.load.LoadClient;
 import org.payledger.tools.load.LoadSettings;
 import org.payledger.tools.load.Response;
 
-/** Offers payments at a rate that takes no notice of the answers, and sends each one once. It keeps only counts. */
+/**
+ * Offers payments at a rate that takes no notice of the answers. It sends each one once, or gives it to the Java client. It
+ * keeps only counts.
+ */
 public final class Flood implements AutoCloseable {
     /** The answers since the last tally, with their waits in microseconds. Wrong ones are neither 201 nor retryable. */
     public record Tally(Histogram applied, Histogram refused, long unanswered, long wrong) {}
 
     private final EventLoopGroup loops;
     private final List<LoadClient> clients = new ArrayList<>();
+    private final @Nullable LedgerClient ledger;
     private final Recorder applied = new Recorder(2);
     private final Recorder refused = new Recorder(2);
     private final LongAdder unanswered = new LongAdder();
     private final LongAdder wrong = new LongAdder();
     private volatile int perSecond;
 
-    /** Starts at a rate of zero. */
-    public Flood(LoadSettings settings, Population people, int threads) {
+    /**
+     * Starts at a rate of zero.
+     *
+     * @param ledger makes the payments, if it is given
+     */
+    public Flood(LoadSettings settings, @Nullable LedgerClient ledger, Population people, int threads) {
+        this.ledger = ledger;
         loops = LoadClient.newLoops(threads);
         for (int i = 0; i < threads; i++)
             clients.add(new LoadClient(loops.next(), settings));
@@ -62,15 +76,33 @@ public final class Flood implements AutoCloseable {
             long now = System.nanoTime();
             if (rate == 0) dueNanos[0] = now;
             for (; dueNanos[0] - now < 0; dueNanos[0] += 1_000_000_000L * clients.size() / rate) {
-                long due = dueNanos[0];
-                Pay pay = people.payment(random);
-                client.send(Requests.keyed(pay), response -> count(response, (System.nanoTime() - due) / 1000));
+                send(client, people.payment(random), dueNanos[0]);
             }
         }, 1, 1, MILLISECONDS);
     }
 
-    private void count(Response response, long waitedMicros) {
-        switch (response.status()) {
+    private void send(LoadClient client, Pay pay, long dueNanos) {
+        if (ledger == null) {
+            client.send(Requests.keyed(pay), response -> count(response.status(), dueNanos));
+        } else {
+            ledger.pay(pay.key(), new NewPayment(pay.customer(), pay.merchant(), pay.amount(), pay.fee(), pay.currency()))
+                    .thenAccept(outcome -> count(statusOf(outcome), dueNanos));
+        }
+    }
+
+    /** A call that the client itself turns away counts as refused. */
+    private static int statusOf(Outcome<?> outcome) {
+        return switch (outcome) {
+            case Outcome.Applied<?> _ -> 201;
+            case Outcome.Refused<?>(Problem problem) -> problem.status();
+            case Outcome.Unknown<?>(Problem problem) when problem.code().equals("overloaded") -> 429;
+            case Outcome.Unknown<?>(Problem problem) -> problem.status() == 0 ? Response.NO_ANSWER : problem.status();
+        };
+    }
+
+    private void count(int status, long dueNanos) {
+        long waitedMicros = (System.nanoTime() - dueNanos) / 1000;
+        switch (status) {
             case 201 -> applied.recordValue(waitedMicros);
             case 429, 503 -> refused.recordValue(waitedMicros);
             case Response.NO_ANSWER -> unanswered.increment();

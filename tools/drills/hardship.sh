@@ -1,0 +1,136 @@
+#!/usr/bin/env bash
+# Puts three one-core nodes through one hardship, and prints what their callers saw. Needs Linux, curl, and 6 ports from
+# PORT (default 7400). docs/testing.md has the results.
+#
+#   [CORES='0 1 2 3-15'] [PAYLEDGER=another/payledger] tools/drills/hardship.sh HARDSHIP
+#
+#   flood          five times the capacity, from callers that never back off
+#   client-flood   the same through the Java client
+#   partition      two nodes fall silent for 30 s, under the mix at RATE (default 25000)
+#   all-killed     all are killed under that load, and started at once
+#   start          the nodes are new, and later one restarts under a fifth of that load
+#
+# CORES names a core for each node, and then the load's. PAYLEDGER runs the nodes, and this checkout always makes the load.
+set -euo pipefail
+
+own=$(dirname "$0")/../../payledger
+payledger=${PAYLEDGER:-$own}
+port=${PORT:-7400}
+rate=${RATE:-25000}
+read -ra cores <<<"${CORES:-0 1 2 3-$(($(nproc) - 1))}"
+dir=$(mktemp -d)
+pids=()
+trap 'kill -9 "${pids[@]}" $(jobs -p) 2>/dev/null || true; wait 2>/dev/null; [[ -z ${KEEP:-} ]] || cp "$dir"/log-* "$KEEP"; rm -rf "$dir"' EXIT
+
+address() { echo "127.0.0.1:$((port + 2 * $1))"; }
+
+start() {
+  PAYLEDGER_JAVA_OPTS="-XX:ActiveProcessorCount=1 -Xms1g -Xmx1g ${NODE_OPTS:-}" \
+    taskset -c "${cores[$1]}" "$payledger" node --dir "$dir/node-$1" >>"$dir/log-$1" 2>&1 &
+  pids[$1]=$!
+  disown
+}
+
+await() { until curl -sf "http://$(address "$1")/health" >/dev/null; do kill -0 "${pids[$1]}" && sleep 0.1; done; }
+
+stop() {
+  for node; do kill -9 "${pids[node]}"; done
+  for node; do while kill -0 "${pids[node]}" 2>/dev/null; do sleep 0.02; done; done
+}
+
+# The argument is the nodes' tuning.
+found() {
+  "$payledger" init --dir "$dir" ${SHARDS:+--shards "$SHARDS"} "$(address 0)" "$(address 1)" "$(address 2)" >/dev/null
+  sed -i "1s/{/{\"tuning\": {$1},/" "$dir"/node-*/node.json
+  began=$EPOCHREALTIME
+  for node in 0 1 2; do start $node; done
+  for node in 0 1 2; do await $node; done
+}
+
+since() { awk "BEGIN { printf \"%.1f s\", $EPOCHREALTIME - $began }"; }
+
+flood() {
+  PAYLEDGER_JAVA_OPTS="-XX:+UseParallelGC -Xms4g -Xmn3g -XX:ActiveProcessorCount=$((3 * $(taskset -c "${cores[3]}" nproc)))
+    -Dio.netty.leakDetection.level=disabled" taskset -c "${cores[3]}" "$own" chaos overload --dir "$dir" "$@"
+}
+
+# The capacity is what a bounded number of requests in flight gets, once the nodes are warm.
+five_times() {
+  local capacity
+  found '"warm_up_seconds": 0'
+  if (($#)); then
+    capacity=$(taskset -c "${cores[3]}" "$own" bench --dir "$dir" --client --payments-alone --flat-out --customers 100000 \
+      --merchants 4000 --warm-up 25 --seconds 6 2>&1 | tr -d , | awk '$2 == "s" && $1 < 7 { sum += $3 } END { print int(sum / 6) }')
+  else
+    capacity=$(flood --connections 96 --seconds 7 20000 60000 150000 150000 150000 | tail -6 |
+      awk '{ sum += $2 } END { print int(sum / NR) }')
+  fi
+  flood "$@" --seconds 3 $((capacity / 8)) $((capacity / 2)) $((5 * capacity)) $((5 * capacity)) $((5 * capacity)) \
+    $((5 * capacity)) $((capacity / 2)) $((capacity / 2)) >"$dir/log-load"
+  awk -v capacity="$capacity" 'NR > 7 { lost += $7; if ($6 > longest) longest = $6 }
+    NR > 7 && NR <= 19 { served += $2; refused += $4; each = each " " int(100 * $2 / capacity) }
+    NR > 19 { after = after " " $3 }
+    END { printf "capacity %d; served %d%% (%s ); refused %d/s; unanswered %d; longest %d ms; then p99%s\n",
+      capacity, 100 * served / 12 / capacity, each, refused / 12, lost, longest, after }' "$dir/log-load"
+}
+
+seconds_measured() { grep -c '^[0-9]* s ' "$dir/log-load" || true; }
+
+# Starts the mix through the client for so many seconds, and returns in the third.
+load() {
+  taskset -c "${cores[3]}" "$own" bench --dir "$dir" --client --rate "$rate" --customers 100000 --in-flight 2000000 \
+    --warm-up "${WARM_UP:-30}" --seconds "$1" >"$dir/log-load" 2>&1 &
+  bench=$!
+  until (($(seconds_measured) >= 3)); do kill -0 "$bench" && sleep 0.02; done
+}
+
+# Prints when, after a second of the load, payments were first answered and last slow, and then each second's thousands.
+recovery() {
+  wait "$bench" || true
+  tr -d , <"$dir/log-load" | awk -v from="$1" '$2 == "s" && $1 > from {
+      if (!first && $3 > 0 && $8 > 500) first = $1 - from
+      if ($3 == 0 || $8 > 500) slow = $1 - from
+      each = each " " int($3 / 1000) }
+    END { print "first answers in second " first "; clear after " slow " s (" each " )" }'
+  tail -1 "$dir/log-load" | sed 's/.*: //'
+}
+
+case ${1:-} in
+flood) five_times ;;
+client-flood) five_times --client ;;
+partition)
+  found '"warm_up_seconds": 0'
+  load $((33 + ${AFTER:-50}))
+  kill -STOP "${pids[1]}" "${pids[2]}"
+  sleep 30
+  kill -CONT "${pids[1]}" "${pids[2]}"
+  recovery 33
+  ;;
+all-killed)
+  found '"warm_up_seconds": 0'
+  load $((3 + ${AFTER:-50}))
+  stop 0 1 2
+  for node in 0 1 2; do start $node; done
+  recovery 3
+  ;;
+start)
+  found ''
+  echo "new nodes healthy after $(since)"
+  rate=$((rate / 5))
+  WARM_UP=0 load $((3 + ${AFTER:-75}))
+  sleep 12
+  stop 0
+  began=$EPOCHREALTIME
+  start 0
+  await 0
+  echo "a restarted node healthy after $(since), in second $(seconds_measured)"
+  wait "$bench" || true
+  tr -d , <"$dir/log-load" | awk '$2 == "s" { printf " %d", $8 } END { print " ms: p99 of each second" }'
+  echo "failures to warm up: $(cat "$dir"/log-? | grep -c 'Could not warm up')"
+  ;;
+*)
+  echo "usage: $0 flood|client-flood|partition|all-killed|start" >&2
+  exit 2
+  ;;
+esac
+echo "elections: $(cat "$dir"/log-? | grep -c 'is LEADING')"
