@@ -13,8 +13,11 @@
       <withFormattedMessage>true</withFormattedMessage>
     </encoder>
   </appender>
+  <appender name="queue" class="org.payledger.tools.cluster.LogQueue">
+    <appender-ref ref="json"/>
+  </appender>
   <logger name="org.payledger" level="${payledger.log.level:-info}"/>
   <root level="warn">
-    <appender-ref ref="json"/>
+    <appender-ref ref="queue"/>
   </root>
 </configuration>

@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.net.BindException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.payledger.runtime.LowPriority;
 import org.payledger.server.cluster.HeapRoom;
 import org.payledger.server.cluster.Maps;
@@ -28,6 +29,7 @@ public final class NodeCommand implements Callable<Integer> {
     /** The parent holds the node's standard input, which therefore ends when the parent does, even by SIGKILL. */
     @Option(names = "--child", hidden = true)
     private boolean child;
+    private volatile @Nullable Server running;
     private volatile boolean orphaned;
     private volatile boolean givenUp;
 
@@ -42,11 +44,15 @@ public final class NodeCommand implements Callable<Integer> {
         LowPriority.lowerOptimizingCompiler();
         if (!child) HeapToucher.start();
         directory.sync();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            if (running != null) stop(running, directory);
+            LogQueue.flush();
+        }, "stop"));
         try {
             if (directory.isNew()) requireRoom(directory);
             // Whoever starts a cluster on one machine wants it at once.
             Server node = Server.start(directory, child ? WarmUp.NONE : new Rehearsal(directory));
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, directory), "stop"));
+            running = node;
             node.unsupported().thenAccept(reason -> new Thread(() -> giveUp(reason), "give-up").start());
         } catch (BindException e) {
             throw new CommandFailure(
