@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.gateway.calls.ShardPort;
 import org.payledger.ledger.gateway.calls.ShardPort.Access;
 import org.payledger.ledger.gateway.calls.Unavailable;
+import java.util.stream.Stream;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.host.log.Caller;
@@ -30,6 +31,8 @@ final class FrameSender {
     private static final long OUTAGE_DEADLINE_NANOS = MILLISECONDS.toNanos(300);
     /** What may wait for such a shard. The rest is refused at once, since its callers' retries could fill any room. */
     private static final int OUTAGE_BYTES = 2 << 10;
+    /** What may wait for all shards that {@linkplain Lag lag}, if they all did. It is about one batch of payments. */
+    private static final int LAGGING_BYTES = 64 << 10;
     /** Unanswered bytes for one shard. New work gets half. */
     private static final int ROUTE_BYTES = 32 << 20;
 
@@ -68,6 +71,7 @@ final class FrameSender {
     private final class Route {
         private final int shard;
         private final SequencedSet<Delivery> waiting = new LinkedHashSet<>();
+        private final Lag[] lags = Stream.of(Access.values()).map(_ -> new Lag()).toArray(Lag[]::new);
         private int bytes;
         private long answeredNanos = loop.nanoTime();
         private long outageUntilNanos = answeredNanos;
@@ -89,7 +93,12 @@ final class FrameSender {
                 loop.execute(() -> delivery.reply.completeExceptionally(overloaded()));
                 return;
             }
+            if (hasItsShare(delivery)) {
+                loop.execute(() -> delivery.reply.completeExceptionally(slow()));
+                return;
+            }
             waiting.add(delivery);
+            lagOf(delivery).sent(size, delivery.sinceNanos);
             bytes += size;
             watched.add(this);
             if (!watching) loop.schedule(WATCH_NANOS, FrameSender.this::watch);
@@ -100,6 +109,18 @@ final class FrameSender {
             } else if (waiting.size() == 1) {
                 leaders.search(shard);
             }
+        }
+
+        /** If every shard lags, none is to blame, and callers wait for room as they do under any overload. */
+        private boolean hasItsShare(Delivery delivery) {
+            Lag lag = lagOf(delivery);
+            return lag.lags(delivery.sinceNanos)
+                    && lag.bytes() >= Math.max(OUTAGE_BYTES, LAGGING_BYTES / routes.size())
+                    && routes.values().stream().anyMatch(other -> other.lagOf(delivery).isPrompt(delivery.sinceNanos));
+        }
+
+        Lag lagOf(Delivery delivery) {
+            return lags[delivery.request.access().ordinal()];
         }
 
         void redirect() {
@@ -132,8 +153,10 @@ final class FrameSender {
 
         boolean remove(Delivery delivery) {
             boolean removed = waiting.remove(delivery);
-            if (removed) bytes -= delivery.request.frame().size();
-            return removed;
+            if (!removed) return false;
+            bytes -= delivery.request.frame().size();
+            lagOf(delivery).ended(delivery.request.frame().size(), loop.nanoTime());
+            return true;
         }
 
         boolean isOut(long now) {
@@ -142,6 +165,10 @@ final class FrameSender {
 
         Unavailable unanswered() {
             return new Unavailable("shard " + shard + " has no leader that answers", false);
+        }
+
+        Unavailable slow() {
+            return new Unavailable("shard " + shard + " answers slowly, and has enough waiting", true);
         }
 
         Unavailable overloaded() {
@@ -172,7 +199,9 @@ final class FrameSender {
                     loop.execute(() -> {
                         route.answered();
                         // A later copy may yet run, and would do work that the gateway's next step then found done.
-                        if (attempt == attempts && route.remove(Delivery.this)) reply.complete(replies);
+                        if (attempt != attempts || !route.remove(Delivery.this)) return;
+                        route.lagOf(Delivery.this).answered(sinceNanos);
+                        reply.complete(replies);
                     });
                 }
 

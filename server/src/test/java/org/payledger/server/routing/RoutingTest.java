@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -36,6 +38,7 @@ final class RoutingTest {
     private final List<SimulatedProcess> processes = new ArrayList<>();
     private final List<ShardPort> ports = new ArrayList<>();
     private Duration leaderDelay = ofMillis(2);
+    private final Map<Integer, Duration> delays = new HashMap<>();
     private boolean overloaded;
     private int submitted;
 
@@ -144,6 +147,37 @@ final class RoutingTest {
         assertThatThrownBy(() -> await(many.get(), ofMillis(10))).isInstanceOf(Unavailable.class);
         simulation.scheduler().runFor(ofMillis(300));
         assertThat(await(many.get(), ofMillis(100))).containsExactly(2);
+    }
+
+    @Test
+    void aShardThatIsSlowBesideAPromptOneIsGivenLittleWorkUntilItIsPromptAgain() {
+        delays.put(0, ofMillis(1500));
+        assertThat(refusalsOfShard0(ofMillis(950))).isZero();
+        refusalsOfShard0(ofSeconds(2));
+        assertThat(refusalsOfShard0(ofSeconds(3))).as("of 300").isBetween(260, 295);
+        delays.clear();
+        refusalsOfShard0(ofSeconds(2));
+        assertThat(refusalsOfShard0(ofSeconds(1))).isZero();
+    }
+
+    @Test
+    void shardsThatAreAllSlowAreGivenAllTheirWork() {
+        leaderDelay = ofMillis(900);
+        assertThat(refusalsOfShard0(ofSeconds(5))).isZero();
+    }
+
+    /** Sends shards 0 and 1 a frame of 4 KB every 10 ms. */
+    private int refusalsOfShard0(Duration time) {
+        Loop loop = processes.get(50).loops().first();
+        List<CompletableFuture<byte[]>> frames = new ArrayList<>();
+        for (int i = 0; i < time.toMillis() / 10; i++) {
+            loop.execute(() -> {
+                frames.add(ports.get(50).send(0, Access.START, new byte[4096]));
+                ports.get(50).send(1, Access.START, new byte[4096]);
+            });
+            simulation.scheduler().runFor(ofMillis(10));
+        }
+        return (int) frames.stream().filter(CompletableFuture::isCompletedExceptionally).count();
     }
 
     @ParameterizedTest
@@ -274,7 +308,7 @@ final class RoutingTest {
                 return;
             }
             submitted++;
-            loop.schedule(leaderDelay.toNanos(), () -> caller.reply(new byte[]{(byte) node}));
+            loop.schedule(delays.getOrDefault(request.shard(), leaderDelay).toNanos(), () -> caller.reply(new byte[]{(byte) node}));
         }
 
         @Override
