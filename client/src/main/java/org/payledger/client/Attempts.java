@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class Attempts {
     static final int MOST_IN_PACKET = 400;
     private static final int IDS_IN_PACKET = 1000;
+    /**
+     * No more is written while the node has yet to reach so much. A backlog then waits here, where it costs the node no
+     * memory and no refusals, and any node can be given it.
+     */
+    private static final int MOST_UNREACHED_BYTES = 1 << 20;
 
     /**
      * An attempt that has left the table.
@@ -49,6 +54,7 @@ final class Attempts {
         final ArrayList<@Nullable Errand> errands = new ArrayList<>();
         final BitSet superseded = new BitSet(0);
         int left;
+        int bytes;
         boolean written;
         long writtenNanos;
         /** When the node was first known to have read it. */
@@ -71,6 +77,7 @@ final class Attempts {
     private Packet lastAnswered = new Packet(0);
     private long lastNumber;
     private long lastReached;
+    private int unreachedBytes;
     private volatile int packed;
     private volatile int packedBytes;
     private volatile long busySinceNanos = System.nanoTime();
@@ -109,6 +116,10 @@ final class Attempts {
         return !unwritten.isEmpty() || arrivals.get() != null;
     }
 
+    synchronized boolean mayWrite() {
+        return unreachedBytes < MOST_UNREACHED_BYTES;
+    }
+
     synchronized boolean hasFullPacket() {
         return unwritten.size() > 1 || arriving() >= MOST_IN_PACKET;
     }
@@ -116,7 +127,7 @@ final class Attempts {
     /** Takes the next packet to write, if there is one and no more bytes than these are unanswered. */
     synchronized @Nullable Lines nextPacket(long nowNanos, int mostBytes) {
         pack();
-        Packet packet = packedBytes > mostBytes ? null : unwritten.poll();
+        Packet packet = packedBytes > mostBytes || !mayWrite() ? null : unwritten.poll();
         if (packet == null) return null;
         packet.written = true;
         packet.writtenNanos = nowNanos;
@@ -124,9 +135,12 @@ final class Attempts {
             Errand errand = packet.errands.get(i);
             if (errand != null && (packet.superseded.get(i) || errand.call.hasEnded())) remove(packet, i, errand);
         }
-        if (packet.left == 0) packets.remove(packet.number);
-        else
+        if (packet.left == 0) {
+            packets.remove(packet.number);
+        } else {
             unreached.add(packet);
+            unreachedBytes += packet.bytes;
+        }
         return new Lines(packet.number * IDS_IN_PACKET, packet.errands.toArray(new Errand[0]), unwritten.isEmpty());
     }
 
@@ -147,8 +161,10 @@ final class Attempts {
     private void reach(long number) {
         lastReached = number;
         long nowNanos = System.nanoTime();
-        while (!unreached.isEmpty() && unreached.getFirst().number <= number)
+        while (!unreached.isEmpty() && unreached.getFirst().number <= number) {
+            unreachedBytes -= unreached.getFirst().bytes;
             unreached.removeFirst().reachedNanos = nowNanos;
+        }
     }
 
     /** Removes every attempt. */
@@ -249,6 +265,7 @@ final class Attempts {
             packet.errands.add(errand);
             packet.left++;
             packet.watched = false;
+            packet.bytes += errand.size;
             bytes += errand.size;
         }
         count(calls, bytes);

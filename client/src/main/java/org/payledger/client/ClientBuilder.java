@@ -68,7 +68,7 @@ public final class ClientBuilder {
 
     /**
      * How many writes may be pending, and likewise notifications and look-ups. Further ones are unsent, and unknown at once.
-     * The default is 100,000.
+     * The default is 100,000. While calls keep coming beyond it, only as many may be pending as end in a second, or 5,000.
      */
     public ClientBuilder maxPending(int maxPending) {
         if (maxPending < 1) throw new IllegalArgumentException("maxPending must be at least 1");

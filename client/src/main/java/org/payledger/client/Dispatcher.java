@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Notification;
@@ -26,16 +25,12 @@ final class Dispatcher {
     private final Transport transport;
     private final Map<String, String> bearer;
     private final @Nullable WebhookSigner signer;
-    private final int maxPending;
     private final Streams streams;
     private final Batcher writes;
     private final Batcher notifications;
-    private final AtomicInteger pendingWrites = new AtomicInteger();
-    private final AtomicInteger pendingNotifications = new AtomicInteger();
-    private final AtomicInteger pendingLookUps = new AtomicInteger();
-    private final Runnable endLookUp = pendingLookUps::decrementAndGet;
-    private final Runnable endWrite = pendingWrites::decrementAndGet;
-    private final Runnable endNotification = pendingNotifications::decrementAndGet;
+    private final Pending pendingWrites;
+    private final Pending pendingNotifications;
+    private final Pending pendingLookUps;
     private final Deque<LookUp> waitingReads = new ArrayDeque<>();
     private int singleReads;
 
@@ -43,7 +38,9 @@ final class Dispatcher {
             int maxPending) {
         this.transport = transport;
         this.signer = signer;
-        this.maxPending = maxPending;
+        pendingWrites = new Pending("writes", maxPending, transport.surroundings()::nanoTime);
+        pendingNotifications = new Pending("notifications", maxPending, transport.surroundings()::nanoTime);
+        pendingLookUps = new Pending("look-ups", maxPending, transport.surroundings()::nanoTime);
         bearer = Map.of("Authorization", authorization);
         streams = new Streams(transport, transport.nodes().urls(), authorization);
         writes = new Batcher(transport, "/v1/batch", "requests", body -> Map.of("Authorization", authorization),
@@ -63,8 +60,8 @@ final class Dispatcher {
     <T> CompletableFuture<Outcome<T>> write(String path, @Nullable String key, Object body, IntSupplier target,
             Duration timeout, Shape<T> shape, Runnable whenResent) {
         JsonText item = Bodies.item(new JsonText(USUAL_WRITE_BYTES), path, key, body);
-        if (!admit(pendingWrites)) return overloaded("writes");
-        Call<T> call = new Call<>(transport, timeout, shape, endWrite);
+        if (!pendingWrites.admit()) return overloaded(pendingWrites);
+        Call<T> call = new Call<>(transport, timeout, shape, pendingWrites.end);
         new Write(call, target, whenResent, item, shape.equals(Shape.ID)).send();
         return call.outcome();
     }
@@ -72,34 +69,28 @@ final class Dispatcher {
     <T> CompletableFuture<Outcome<T>> report(Notification notification, Duration timeout, Shape<T> shape) {
         if (signer == null) throw new IllegalStateException("build the client with a webhook secret");
         JsonText item = Bodies.write(new JsonText(USUAL_NOTIFICATION_BYTES), notification);
-        if (!admit(pendingNotifications)) return overloaded("notifications");
-        Call<T> call = new Call<>(transport, timeout, shape, endNotification);
+        if (!pendingNotifications.admit()) return overloaded(pendingNotifications);
+        Call<T> call = new Call<>(transport, timeout, shape, pendingNotifications.end);
         new Report(call, notification, item).send();
         return call.outcome();
     }
 
     /** Reads one thing that has an id. The path is escaped as for a URL, and so needs no escaping in JSON. */
     <T> Call<T> lookUp(String path, IntSupplier target, Duration timeout, Shape<T> shape) {
-        boolean admitted = admit(pendingLookUps);
-        Call<T> call = new Call<>(transport, timeout, shape, admitted ? endLookUp : () -> {});
+        boolean admitted = pendingLookUps.admit();
+        Call<T> call = new Call<>(transport, timeout, shape, admitted ? pendingLookUps.end : () -> {});
         if (admitted) new LookUp(call, target, path).send();
         else
-            call.giveUp(tooMany("look-ups"));
+            call.giveUp(tooMany(pendingLookUps));
         return call;
     }
 
-    private boolean admit(AtomicInteger pending) {
-        if (pending.incrementAndGet() <= maxPending) return true;
-        pending.decrementAndGet();
-        return false;
-    }
-
-    private <T> CompletableFuture<Outcome<T>> overloaded(String calls) {
+    private static <T> CompletableFuture<Outcome<T>> overloaded(Pending calls) {
         return CompletableFuture.completedFuture(new Outcome.Unknown<>(tooMany(calls)));
     }
 
-    private Problem tooMany(String calls) {
-        return new Problem(0, "overloaded", "this client already has " + maxPending + " " + calls + " pending");
+    private static Problem tooMany(Pending calls) {
+        return new Problem(0, "overloaded", calls.refusal());
     }
 
     private static String newMessageId() {

@@ -206,6 +206,8 @@ final class Stream {
             long waitNanos = nextPacketNanos - System.nanoTime();
             if (waitNanos > 0 && !attempts.hasFullPacket()) {
                 LockSupport.parkNanos(waitNanos);
+            } else if (!attempts.mayWrite()) {
+                LockSupport.parkNanos(LONGEST_CALLBACKS_NANOS);
             } else if (attempts.hasUnwritten()) {
                 writing.lock();
                 try {

@@ -13,7 +13,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -126,9 +128,32 @@ class BoundsTest {
                 .containsExactly(passedOver.errands()[0]);
     }
 
+    @Test
+    void aBacklogIsWrittenOnlyAsFastAsItsNodeReachesIt() {
+        Duration attemptTimeout = Duration.ofMinutes(1);
+        var transport = new Transport(List.of(node.url()), new RealSurroundings(false, null, attemptTimeout),
+                attemptTimeout);
+        var attempts = new Attempts();
+        for (int i = 0; i < 20 * Attempts.MOST_IN_PACKET; i++)
+            addCall(transport, attempts, 1000);
+        Supplier<List<Attempts.Lines>> writeAll = () -> Stream
+                .generate(() -> attempts.nextPacket(System.nanoTime(), Integer.MAX_VALUE)).takeWhile(Objects::nonNull)
+                .toList();
+
+        List<Attempts.Lines> first = writeAll.get();
+        assertThat(first).hasSize(3);
+        attempts.take(first.get(1).firstId());
+        assertThat(writeAll.get()).hasSize(2);
+    }
+
     private static Attempts.Lines writeOneCall(Transport transport, Attempts attempts) {
+        addCall(transport, attempts, 1);
+        return Objects.requireNonNull(attempts.nextPacket(System.nanoTime(), Integer.MAX_VALUE));
+    }
+
+    private static void addCall(Transport transport, Attempts attempts, int bytes) {
         var call = new Call<>(transport, Duration.ofMinutes(1), Shape.ID, () -> {});
-        attempts.add(new Errand(new Streams(transport, transport.nodes().urls(), ""), call, 1, () -> {}) {
+        attempts.add(new Errand(new Streams(transport, transport.nodes().urls(), ""), call, bytes, () -> {}) {
             @Override
             void writeFields(JsonText line) {}
 
@@ -140,7 +165,6 @@ class BoundsTest {
             @Override
             void sendWithoutStream() {}
         });
-        return Objects.requireNonNull(attempts.nextPacket(System.nanoTime(), Integer.MAX_VALUE));
     }
 
     @Test
