@@ -228,3 +228,11 @@ So the expected failure `aRivalOfAnOlderReleasesSurvivorKeepsTheEntriesWhoseClai
 | If some clock jumped by days, `Aftermath` lets a debit of more than is available get the 503 of a hold in doubt, where it demanded 402 | That debit needs the hold's funds, and a stop looks like a jump. It must still never be paid, and a debit of what is available must be |
 | After a loss, a list of an account's rows may find no account, and is then given up | The opening may be lost. Every opening is sent again, and the final lists must all be read |
 | The operator erases a returning replica that an obeyed order took for gone | The runbook lets no lost node return with old data. [The seeds' entry](seeds-of-0.6.0.md) says what happens otherwise |
+
+## 0.6.0: floods
+
+| Test | Change | Why |
+|---|---|---|
+| `AdmissionTest.answersAllOfALargeFloodWithinThreeSeconds` | It was an expected failure. The same flood now comes on 1, 100 or 2,000 connections, and one that is cut off costs a refusal. It also demands the peak, a bound on the time spent refusing, and that no request waits 3 s | Its 270,000 separate refusals took 6.75 s of the 6 s allowed, so nothing could pass. No line is that long: a connection has one request in it |
+| `spendsASixthOfItsTimeOnRefusalsHoweverIdleItIs` is `spendsAQuarter…` | It demands a quarter, and ends before any request is cut off | The rule has changed |
+| `answersEveryConnectionWithinThreeSecondsThoughEachAsksAgainAtOnce` | The longest wait is at least 1.5 s, where it was at least 2. It is still at most 3 | A quarter refuses sooner than a sixth |

@@ -11,15 +11,15 @@ import java.util.function.LongSupplier;
 
 /**
  * The admission rule, for one lane of one event loop: <b>a request starts when the lane has room, and is refused after
- * waiting two seconds for that, or 300 ms if its caller floods the lane.</b>
+ * waiting two seconds for that, or 100 ms if its caller floods the lane.</b>
  *
  * <p>Room is counted in bytes of {@link Exchange#cost}. It is a fixed amount or, for writes, what the lane has finished
  * in the last 300 ms if that is more, so that a slow disk or a distant peer does not starve it. Callers take turns.
  *
  * <p>A caller floods the lane once its line has stayed long for 750 ms of the lane's work, or has many requests within a
  * second of a refusal. Its newest requests then go first, since their senders are surely still there. A burst or a
- * failover ends before that, so refusals do not add retries to them. Waiting costs nothing, so it also slows a flood to a
- * rate at which refusing is cheap. Nothing here remembers an overload for more than a second.
+ * failover ends before that, so refusals do not add retries to them. A flood that there is no time even to refuse
+ * is cut off. Nothing here remembers an overload for more than a second.
  */
 final class Admission {
     /** A request in line. */
@@ -31,11 +31,17 @@ final class Admission {
         void start();
 
         void refuse();
+
+        /** Refuses it, and with it all that its connection has behind it, at about the cost of one refusal. */
+        default void cutOff() {
+            refuse();
+        }
     }
 
     private static final long WAIT_NANOS = MILLISECONDS.toNanos(2000);
     private static final long FLOOD_AFTER_NANOS = MILLISECONDS.toNanos(750);
-    private static final long FLOOD_WAIT_NANOS = MILLISECONDS.toNanos(300);
+    private static final long FLOOD_WAIT_NANOS = MILLISECONDS.toNanos(100);
+    private static final long CUT_OFF_NANOS = MILLISECONDS.toNanos(2500);
     /** Refusals may empty a line for a moment. Without this, it would then grow for a second again. */
     private static final long WARY_NANOS = MILLISECONDS.toNanos(1000);
     private static final long STALL_NANOS = MILLISECONDS.toNanos(200);
@@ -45,30 +51,16 @@ final class Admission {
     /** Longer than a large cluster's round trip, so that the room can grow there. More would slow recovery. */
     private static final double HORIZON_NANOS = (double) MILLISECONDS.toNanos(300);
     /**
-     * A lane of writes may spend one part in this many of the time on refusals, so retries cannot keep a node below four
-     * fifths of its peak. Any other gets a quarter of that, unless it is {@link #late}. Refusals get no spare time, since
+     * A lane of writes may spend one part in this many of the time on refusals, so retries cannot keep a node below three
+     * quarters of its peak. Any other gets a quarter of that, unless it is {@link #late}. Refusals get no spare time, since
      * the compiler and the store's workers need it to make the node fast again.
      */
-    private static final int REFUSING_SHARE = 6;
+    private static final int REFUSING_SHARE = 4;
     private static final long MOST_REFUSING_NANOS = MILLISECONDS.toNanos(10);
     /** What a lane finishes within the horizon when it serves a few dozen small requests a second. */
     private static final int BUSY_BYTES = 16 << 10;
     /** A caller's turn ends once it has started this cost, on one connection or on many. */
     static final int TURN_BYTES = 64 << 10;
-
-    private record Ticket(Waiter waiter, long sinceNanos) {}
-
-    /** The requests of one caller, oldest first. */
-    private static final class Line {
-        final Object caller;
-        final ArrayDeque<Ticket> tickets = new ArrayDeque<>();
-        /** When it last was short, in {@link #servingNanos}. */
-        long shortNanos;
-
-        Line(Object caller) {
-            this.caller = caller;
-        }
-    }
 
     private final Lane lane;
     private final long leastRoom;
@@ -111,6 +103,11 @@ final class Admission {
 
     /** Puts a request in line behind those of an equal {@code caller}. */
     void join(Object caller, Waiter waiter) {
+        join(caller, waiter, 0);
+    }
+
+    /** @param waitedNanos how long it has been behind others on its connection */
+    void join(Object caller, Waiter waiter, long waitedNanos) {
         Line line = lines.get(caller);
         if (line == null) {
             if (turns.isEmpty()) startedInTurn = 0;
@@ -119,7 +116,7 @@ final class Admission {
             turns.add(line);
         }
         if (!isLong(line)) line.shortNanos = servingNanos;
-        line.tickets.add(new Ticket(waiter, nowNanos));
+        line.add(waiter, nowNanos - waitedNanos);
     }
 
     boolean hasWaiters() {
@@ -180,9 +177,9 @@ final class Admission {
         long begun = stopwatch.getAsLong();
         while (!turns.isEmpty() && hasRoom()) {
             Line line = turns.element();
-            Ticket next = floods(line) ? line.tickets.removeLast() : line.tickets.removeFirst();
-            if (next.waiter.isWaiting()) next.waiter.start();
-            if (line.tickets.isEmpty() || startedInTurn >= TURN_BYTES) endTurn();
+            Waiter next = floods(line) ? line.takeLast() : line.takeFirst();
+            if (next.isWaiting()) next.start();
+            if (line.isEmpty() || startedInTurn >= TURN_BYTES) endTurn();
             if (stopwatch.getAsLong() - begun > lane.sliceNanos) return !turns.isEmpty() && hasRoom();
         }
         return false;
@@ -190,19 +187,18 @@ final class Admission {
 
     /** Refuses those that have waited too long, as far as its share of the time allows. */
     void refuseSome() {
-        if (refusingNanos <= 0) return;
         late = false;
         if (turns.isEmpty()) return;
         for (Line line : List.copyOf(turns)) {
-            while (refusingNanos > 0 && !line.tickets.isEmpty()
-                    && waited(line) >= (floods(line) ? FLOOD_WAIT_NANOS : WAIT_NANOS)) {
+            while (refusingNanos > 0 && !line.isEmpty() && waited(line) >= patience(line)) {
                 waryUntilNanos = nowNanos + WARY_NANOS;
                 long begun = stopwatch.getAsLong();
-                Waiter stale = line.tickets.removeFirst().waiter;
+                Waiter stale = line.takeOldest();
                 if (stale.isWaiting()) stale.refuse();
                 refusingNanos -= stopwatch.getAsLong() - begun;
             }
-            if (line.tickets.isEmpty()) {
+            cutOffStale(line);
+            if (line.isEmpty()) {
                 lines.remove(line.caller);
                 turns.remove(line);
             } else {
@@ -211,23 +207,37 @@ final class Admission {
         }
     }
 
+    private void cutOffStale(Line line) {
+        if (line.isEmpty() || waited(line) < CUT_OFF_NANOS) return;
+        long begun = stopwatch.getAsLong();
+        do {
+            Waiter stale = line.takeOldest();
+            if (stale.isWaiting()) stale.cutOff();
+        } while (!line.isEmpty() && waited(line) >= CUT_OFF_NANOS
+                && stopwatch.getAsLong() - begun < lane.sliceNanos);
+    }
+
     private boolean isLong(Line line) {
-        return line.tickets.size() > LONG_LINE && waited(line) > LONG_WAIT_NANOS;
+        return line.size() > LONG_LINE && waited(line) > LONG_WAIT_NANOS;
     }
 
     private boolean floods(Line line) {
-        return line.tickets.size() > LONG_LINE
+        return line.size() > LONG_LINE
                 && (nowNanos < waryUntilNanos || servingNanos - line.shortNanos >= FLOOD_AFTER_NANOS);
     }
 
+    private long patience(Line line) {
+        return floods(line) ? FLOOD_WAIT_NANOS : WAIT_NANOS;
+    }
+
     private long waited(Line line) {
-        return nowNanos - line.tickets.getFirst().sinceNanos;
+        return nowNanos - line.oldestNanos();
     }
 
     private void endTurn() {
         Line line = turns.remove();
         startedInTurn = 0;
-        if (line.tickets.isEmpty()) {
+        if (line.isEmpty()) {
             lines.remove(line.caller);
         } else {
             turns.add(line);

@@ -22,6 +22,15 @@ final class Connection implements Transport.Receiver {
     /** One turn of one connection ends after this many parts or requests at most. */
     static final int TURN_STEPS = 32;
     private static final int LINGER_SECONDS = 2;
+    /** A caller that takes longer over one write has itself held up what it sent meanwhile. */
+    private static final long UNREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long STREAMS_DOUBT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /**
+     * A search for a key that could not tell. It stands for the requests that had arrived by then, and for a stream's next
+     * calls, since theirs would run one after another.
+     */
+    private record Doubt(String key, Problem problem, long untilNanos) {}
 
     /** A caller's connections that pipeline deeply wait apart from its others, which often belong to other programs. */
     private record Backlog(Object caller) {}
@@ -39,10 +48,13 @@ final class Connection implements Transport.Receiver {
     private int lastReadBytes = Exchange.FIRST_READ_BYTES;
     private long heldBytes;
     private long holdingSinceNanos;
+    private long drainedNanos;
+    private @Nullable Doubt doubt;
 
     Connection(Transport transport, Loop loop, Router router) {
         this.transport = transport;
         this.loop = loop;
+        drainedNanos = loop.nowNanos();
         outbox = new Outbox(transport, this);
         intake = new Intake(this, outbox, router);
     }
@@ -161,13 +173,31 @@ final class Connection implements Transport.Receiver {
         settle();
     }
 
+    /** Refuses the request that was in line. If there are many behind it, the connection ends without them. */
+    void cutOff(Exchange first) {
+        if (first.isAside || !intake.isFarBehind()) {
+            takeTurn(first, false);
+            return;
+        }
+        intake.abandon();
+        first.keepAlive = false;
+        answer(first, BUSY);
+        send();
+        settle();
+    }
+
     private void lineUp(Exchange exchange) {
         if (exchange.seeksKey()) return;
         Admission lane = loop.admission(exchange.lane);
         // A stream's payments must not wait behind its reads. Those that wait behind payments slow their sender instead.
         if (!exchange.lane.grows && (!lane.hasRoom() || intake.hasSetAside()) && intake.setAside(exchange))
             proceedSoon();
-        loop.lineUp(exchange.lane, intake.hasBacklog() ? new Backlog(exchange.caller) : exchange.caller, exchange);
+        // Pages are paced, so a caller that asks for many at once means to wait. So does one that left answers unread.
+        long waitedNanos = exchange.lane.hasPages()
+                ? 0
+                : Math.min(loop.nowNanos() - intake.arrivedNanos(), loop.nowNanos() - drainedNanos);
+        loop.lineUp(exchange.lane, intake.hasBacklog() ? new Backlog(exchange.caller) : exchange.caller, exchange,
+                waitedNanos);
     }
 
     /** Whether it may take on another request. A stream's calls are bounded by their lanes' room alone. */
@@ -192,15 +222,27 @@ final class Connection implements Transport.Receiver {
             recognize();
             return;
         }
+        String key = credential.key();
+        if (doubt != null && doubt.key.equals(key) && intake.arrivedNanos() - doubt.untilNanos < 0
+                && !Guard.isForOperators(exchange.endpoint.route())) {
+            throw doubt.problem;
+        }
         CompletableFuture<?> search = guard.lookFor(credential, exchange, loop.eventLoop());
         exchange.keySearches++;
         search.whenComplete((_, failure) -> {
             exchange.keySearches--;
             if (failure == null) recognize();
-            if (failure != null && !exchange.answered) answer(exchange, Problem.of(failure).response());
+            else
+                refuseKey(exchange, key, Problem.of(failure));
             if (exchange.awaitsContinue) proceedSoon();
             if (isWaiting(exchange)) lineUp(exchange);
         });
+    }
+
+    private void refuseKey(Exchange exchange, String key, Problem problem) {
+        if (problem.retryable())
+            doubt = new Doubt(key, problem, loop.readClock() + (exchange.isCall ? STREAMS_DOUBT_NANOS : 0));
+        if (!exchange.answered) answer(exchange, problem.response());
     }
 
     private void recognize() {
@@ -333,6 +375,7 @@ final class Connection implements Transport.Receiver {
 
     @Override
     public void drained() {
+        if (loop.readClock() - outbox.wroteNanos() > UNREAD_NANOS) drainedNanos = loop.nowNanos();
         outbox.drained();
         proceedSoon();
     }

@@ -174,6 +174,11 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
         connection.takeTurn(this, false);
     }
 
+    @Override
+    public void cutOff() {
+        connection.cutOff(this);
+    }
+
     /** Takes its handler's answer, on any thread. */
     @Override
     public void accept(Response answer, @Nullable Throwable failure) {

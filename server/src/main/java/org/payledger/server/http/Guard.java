@@ -86,6 +86,11 @@ final class Guard {
         }, loop);
     }
 
+    /** Whether a search for the route may succeed where one for another has failed. */
+    static boolean isForOperators(Route route) {
+        return route.path().equals(STATUS) || route.path().equals(REVOCATION);
+    }
+
     private Credential judge(byte[] header, String key) {
         long generation = authenticator.generation();
         return new Credential(header, key, authenticator.permissionOf(key), generation);

@@ -17,6 +17,7 @@ final class Intake implements RequestReader.Sink {
     private final Outbox outbox;
     private final Router router;
     private final RequestReader reader = new RequestReader();
+    private final Arrivals arrivals = new Arrivals();
     private @Nullable CallReader stream;
     /** The request whose body is arriving. If it has been refused already, the body is thrown away. */
     private @Nullable Exchange receiving;
@@ -46,7 +47,16 @@ final class Intake implements RequestReader.Sink {
 
     void add(ByteBuffer bytes) {
         if (everRequested && !reader.isMidRequest()) starvedNanos = connection.loop.nowNanos();
-        reader.add(bytes);
+        arrivals.add(bytes, connection.loop.nowNanos(), reader, starved);
+    }
+
+    /** When the request that was last parsed had arrived. */
+    long arrivedNanos() {
+        return arrivals.fedNanos();
+    }
+
+    private int unparsedBytes() {
+        return reader.unparsedBytes() + arrivals.heldBytes();
     }
 
     void turnAway(Problem reason) {
@@ -113,13 +123,32 @@ final class Intake implements RequestReader.Sink {
 
     /** Whether many requests are pipelined behind the one that waits. */
     boolean hasBacklog() {
-        return stream == null && reader.unparsedBytes() > UNPARSED_BYTES / 4;
+        return stream == null && unparsedBytes() > UNPARSED_BYTES / 4;
+    }
+
+    boolean isFarBehind() {
+        return unparsedBytes() + (stream == null ? 0 : stream.unparsedBytes()) > UNPARSED_BYTES;
+    }
+
+    /** Begins no more requests, not even those that have arrived. */
+    void abandon() {
+        discard();
+        lastRequestSeen = true;
+        unread = true;
     }
 
     /** Behind a request that waits, the rest are left to gather in the kernel, so that one read takes them all. */
     boolean wantsBytes() {
-        if (waiting != null && stream == null) return reader.unparsedBytes() == 0;
-        return reader.unparsedBytes() < (receiving == null && stream == null ? 1 : 8) * UNPARSED_BYTES;
+        if (stream != null) {
+            boolean readsAhead = !outbox.isBlocked() && connection.loop.occupancy().hasPlenty();
+            return unparsedBytes() < (readsAhead ? Arrivals.AHEAD_BYTES : 8 * UNPARSED_BYTES);
+        }
+        if (waiting != null && unparsedBytes() > 0) {
+            arrivals.paused(connection.loop.nowNanos());
+            return false;
+        }
+        arrivals.resumed(connection.loop.nowNanos());
+        return unparsedBytes() < (receiving == null ? 1 : 8) * UNPARSED_BYTES;
     }
 
     boolean isStarved() {
@@ -132,7 +161,7 @@ final class Intake implements RequestReader.Sink {
     }
 
     boolean hasReadAll() {
-        return receiving == null && reader.unparsedBytes() == 0 && !unread;
+        return receiving == null && unparsedBytes() == 0 && !unread;
     }
 
     /** Whether the caller has taken too long over a head or a body. */
@@ -151,7 +180,7 @@ final class Intake implements RequestReader.Sink {
 
     long heldBytes() {
         Exchange upload = unstarted();
-        return asideBytes + reader.heldBytes() + (stream == null ? 0 : stream.heldBytes())
+        return asideBytes + reader.heldBytes() + arrivals.heldBytes() + (stream == null ? 0 : stream.heldBytes())
                 + (upload == null ? 0 : upload.unstartedBytes());
     }
 
@@ -159,6 +188,7 @@ final class Intake implements RequestReader.Sink {
     void discard() {
         receiving = null;
         reader.discard();
+        arrivals.discard();
     }
 
     void close() {
@@ -178,6 +208,7 @@ final class Intake implements RequestReader.Sink {
                 return null;
             }
             if (!(receiving != null ? receive(receiving) : stream != null ? nextCall(stream) : nextRequest())) {
+                if (arrivals.feed(reader)) continue;
                 if (!starved) starvedNanos = connection.loop.nowNanos();
                 starved = true;
                 return null;
@@ -281,10 +312,8 @@ final class Intake implements RequestReader.Sink {
 
     /** Nothing can be read after a request whose end is unknown. */
     private void giveUp(Exchange exchange, Problem problem) {
-        discard();
+        abandon();
         exchange.keepAlive = false;
-        lastRequestSeen = true;
-        unread = true;
         if (!exchange.answered) connection.answer(exchange, problem.response());
     }
 

@@ -136,10 +136,10 @@ final class Loop {
     }
 
     /** Puts a request in line. If none was waiting, the lanes' time has stood still since the last turn. */
-    void lineUp(Lane lane, Object caller, Admission.Waiter waiter) {
+    void lineUp(Lane lane, Object caller, Admission.Waiter waiter, long waitedNanos) {
         if (!anyWaited) keepTime();
         anyWaited = true;
-        admission(lane).join(caller, waiter);
+        admission(lane).join(caller, waiter, waitedNanos);
         wake();
     }
 

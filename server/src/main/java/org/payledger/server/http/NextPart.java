@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** The next part of a long answer. It waits for room as a page does, and its caller's API key must still be good. */
 record NextPart(Exchange exchange, Response.Rest rest) implements Admission.Waiter {
     void lineUp() {
-        exchange.connection.loop.lineUp(exchange.lane, exchange.caller, this);
+        exchange.connection.loop.lineUp(exchange.lane, exchange.caller, this, 0);
     }
 
     @Override

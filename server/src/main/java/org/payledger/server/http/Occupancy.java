@@ -70,6 +70,11 @@ final class Occupancy {
         return heldBytes;
     }
 
+    /** Whether there is memory to spare, for what is only useful. */
+    boolean hasPlenty() {
+        return heldBytes < memoryBytes / 4;
+    }
+
     /** Counts a change in what a connection holds, and returns whether {@link #freeMemory} is due. */
     boolean hold(long bytes) {
         heldBytes += bytes;

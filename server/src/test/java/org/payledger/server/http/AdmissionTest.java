@@ -7,11 +7,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.testkit.KnownIssue;
 
 /** The rule against a model of a ledger, in steps of a millisecond. */
 class AdmissionTest {
@@ -57,6 +58,47 @@ class AdmissionTest {
         }
     }
 
+    /** A connection, whose first request alone is in line. Cutting it off costs as much as a refusal. */
+    private final class Pipeline implements Admission.Waiter {
+        final ArrayDeque<Integer> arrivals = new ArrayDeque<>();
+
+        void add() {
+            arrivals.add(millis);
+            if (arrivals.size() == 1) admission.join("a", this);
+        }
+
+        @Override
+        public boolean isWaiting() {
+            return true;
+        }
+
+        @Override
+        public void start() {
+            admission.started(COST);
+            underWay.add(new Started("a", arrivals.element(), millis));
+            end(1);
+        }
+
+        @Override
+        public void refuse() {
+            refused++;
+            end(1);
+        }
+
+        @Override
+        public void cutOff() {
+            refused++;
+            end(arrivals.size());
+        }
+
+        private void end(int requests) {
+            longestWaitMillis = Math.max(longestWaitMillis, millis - arrivals.element());
+            for (int i = 0; i < requests; i++)
+                arrivals.remove();
+            if (!arrivals.isEmpty()) admission.join("a", this, MILLISECONDS.toNanos(millis - arrivals.element()));
+        }
+    }
+
     /** The ledger finishes at most {@link #PEAK} requests a millisecond, none sooner than its latency. */
     private void run(int duration, int latencyMillis, Runnable eachMillisecond) {
         finished.clear();
@@ -91,23 +133,29 @@ class AdmissionTest {
     }
 
     @Test
-    void spendsASixthOfItsTimeOnRefusalsHoweverIdleItIs() {
+    void spendsAQuarterOfItsTimeOnRefusalsHoweverIdleItIs() {
         long refusalNanos = 25_000;
         admission = new Admission(Lane.WRITES, ROOM, ROOM, () -> refused * refusalNanos);
-        run(3000, 5, () -> offer("a", 10 * PEAK));
+        run(1400, 5, () -> offer("a", 10 * PEAK));
         run(1000, 5, () -> offer("a", 10 * PEAK));
-        assertThat(refused * refusalNanos).isBetween(MILLISECONDS.toNanos(161), MILLISECONDS.toNanos(171));
+        assertThat(refused * refusalNanos).isBetween(MILLISECONDS.toNanos(245), MILLISECONDS.toNanos(255));
         assertThat(finished).hasSize(1000 * PEAK);
     }
 
-    /** Refusing all of it would leave no time to serve. */
-    @Test
-    @KnownIssue(symptom = "requests that still wait.* false but was true")
-    void answersAllOfALargeFloodWithinThreeSeconds() {
+    /** Refusing all of it one by one would take over six seconds, and leave no time to serve. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100, 2000})
+    void answersAllOfALargeFloodWithinThreeSeconds(int connections) {
         admission = new Admission(Lane.WRITES, ROOM, ROOM, () -> refused * 25_000L);
-        run(3000, 5, () -> offer("a", 10 * PEAK));
+        List<Pipeline> pipelines = Stream.generate(Pipeline::new).limit(connections).toList();
+        run(3000, 5, () -> IntStream.range(0, 10 * PEAK)
+                .forEach(i -> pipelines.get((10 * PEAK * millis + i) % connections).add()));
+        assertThat(finished).hasSizeGreaterThan(2990 * PEAK);
+        assertThat(refused * 25_000L).isLessThan(MILLISECONDS.toNanos(900));
         run(3000, 5, () -> {});
         assertThat(admission.hasWaiters()).as("requests that still wait").isFalse();
+        assertThat(pipelines).allMatch(pipeline -> pipeline.arrivals.isEmpty());
+        assertThat(longestWaitMillis).isLessThan(3000);
     }
 
     /** A connection has one request in line, so this is the longest line that connections can make. */
@@ -122,7 +170,7 @@ class AdmissionTest {
             offer("a", answered - replaced.getAndSet(answered));
             if (millis == 10_000) longestWaitMillis = 0;
         });
-        assertThat(longestWaitMillis).isBetween(2000, 3000);
+        assertThat(longestWaitMillis).isBetween(1500, 3000);
     }
 
     @Test

@@ -57,6 +57,8 @@ abstract class ServerFixture {
                 .get("/wait", Permission.PUBLIC, this::hold)
                 .get("/health", Permission.PUBLIC, this::hold)
                 .post("/slow", Permission.WRITE, this::hold)
+                .post("/v1/slow", Permission.WRITE, this::hold)
+                .stream("/v1/stream", Permission.READ)
                 .list("/page", this::hold);
         try {
             servers.add(new HttpServer(

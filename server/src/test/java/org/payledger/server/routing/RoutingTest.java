@@ -308,7 +308,8 @@ final class RoutingTest {
                 return;
             }
             submitted++;
-            loop.schedule(delays.getOrDefault(request.shard(), leaderDelay).toNanos(), () -> caller.reply(new byte[]{(byte) node}));
+            loop.schedule(delays.getOrDefault(request.shard(), leaderDelay).toNanos(),
+                    () -> caller.reply(new byte[]{(byte) node}));
         }
 
         @Override

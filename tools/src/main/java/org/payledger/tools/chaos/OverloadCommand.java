@@ -70,7 +70,8 @@ final class OverloadCommand implements Callable<Integer> {
                 out.printf(Locale.ROOT, "%8d %8d %7d %8d %7d %8d %11d %6d%n", rate, tally.applied().getTotalCount(),
                         tally.applied().getValueAtPercentile(99) / 1000, tally.refused().getTotalCount(),
                         tally.refused().getValueAtPercentile(99) / 1000,
-                        Math.max(tally.applied().getMaxValue(), tally.refused().getMaxValue()) / 1000, tally.unanswered(), tally.wrong());
+                        Math.max(tally.applied().getMaxValue(), tally.refused().getMaxValue()) / 1000,
+                        tally.unanswered(), tally.wrong());
             }
         }
         return wrong == 0 ? 0 : 1;

@@ -85,7 +85,8 @@ public final class Flood implements AutoCloseable {
         if (ledger == null) {
             client.send(Requests.keyed(pay), response -> count(response.status(), dueNanos));
         } else {
-            ledger.pay(pay.key(), new NewPayment(pay.customer(), pay.merchant(), pay.amount(), pay.fee(), pay.currency()))
+            ledger.pay(pay.key(),
+                    new NewPayment(pay.customer(), pay.merchant(), pay.amount(), pay.fee(), pay.currency()))
                     .thenAccept(outcome -> count(statusOf(outcome), dueNanos));
         }
     }

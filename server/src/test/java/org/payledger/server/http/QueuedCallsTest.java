@@ -1,0 +1,101 @@
+package org.payledger.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Requests that are behind others on their connection wait together. One after another, each test would take minutes. */
+@Timeout(30)
+class QueuedCallsTest extends ServerFixture implements Authenticator {
+    private static final int CALLS = 1000;
+    private static final String CALL = "{\"id\":1,\"path\":\"/v1/slow\"}\n";
+    private static final String REQUEST = new String(Wire.request("POST", "/v1/slow", new byte[0], ADMIN), ISO_8859_1);
+    private static final Limits ROOM_FOR_ONE = new Limits(100, 64 << 20, 1, Duration.ofSeconds(10),
+            Duration.ofSeconds(30), Duration.ofMinutes(5));
+
+    private final AtomicInteger searches = new AtomicInteger();
+    private volatile boolean current = true;
+
+    @Override
+    public Permission permissionOf(String key) {
+        return Permission.ADMIN;
+    }
+
+    @Override
+    public boolean isCurrent() {
+        return current;
+    }
+
+    @Override
+    public CompletableFuture<?> lookFor(String key) {
+        searches.incrementAndGet();
+        return CompletableFuture.runAsync(() -> {
+            throw Problem.unavailable("no shard answers");
+        }, CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS));
+    }
+
+    private Wire openStream(Limits limits) throws IOException {
+        Wire wire = connect(start(limits, loops, this))
+                .send("POST /v1/stream HTTP/1.1\r\nHost: t\r\nTransfer-Encoding: chunked\r\n" + ADMIN + "\r\n\r\n");
+        assertThat(wire.readHead().status()).isEqualTo(200);
+        return wire;
+    }
+
+    private static void call(Wire stream, int times) {
+        stream.send(Integer.toHexString(times * CALL.length()) + "\r\n" + CALL.repeat(times) + "\r\n");
+    }
+
+    private static Stream<String> answers(Wire stream, int most) {
+        return Stream.generate(stream::readChunk).takeWhile(chunk -> !chunk.isEmpty()).flatMap(String::lines)
+                .limit(most);
+    }
+
+    @Test
+    void aStreamThroughANodeThatCannotConfirmItsKeyIsRefusedUntilItCan() throws IOException, InterruptedException {
+        Wire stream = openStream(Limits.DEFAULT);
+        current = false;
+        call(stream, CALLS);
+        assertThat(answers(stream, CALLS)).hasSize(CALLS).allMatch(line -> line.contains("\"status\":503"));
+        current = true;
+        call(stream, 1);
+        waiting.take().complete(Response.of(200, "done"));
+        assertThat(stream.readChunk()).contains("\"status\":200");
+    }
+
+    @Test
+    void aPipelineSharesAFailedSearchForItsKeyAndALaterRequestHasItsOwn() {
+        current = false;
+        Wire wire = connect(start(Limits.DEFAULT, loops, this)).send(REQUEST.repeat(CALLS));
+        assertThat(Stream.generate(wire::read).limit(CALLS)).allMatch(answer -> answer.status() == 503);
+        int before = searches.get();
+        assertThat(Stream.generate(() -> wire.send(REQUEST).read()).limit(2))
+                .allMatch(answer -> answer.status() == 503);
+        assertThat(searches).hasValueGreaterThan(before);
+    }
+
+    @Test
+    void theCallsOfAStreamThatFindNoRoomAreRefusedTogether() throws IOException, InterruptedException {
+        Wire stream = openStream(ROOM_FOR_ONE);
+        call(stream, 1);
+        requests.take();
+        call(stream, CALLS);
+        assertThat(answers(stream, CALLS)).hasSize(CALLS).allMatch(line -> line.contains("\"status\":429"));
+    }
+
+    @Test
+    void theRequestsOfAPipelineThatFindNoRoomAreRefusedTogether() throws InterruptedException {
+        HttpServer server = start(ROOM_FOR_ONE, loops, this);
+        connect(server).send(REQUEST);
+        requests.take();
+        Wire wire = connect(server).send(REQUEST.repeat(CALLS));
+        assertThat(Stream.generate(wire::read).limit(CALLS)).allMatch(answer -> answer.status() == 429);
+    }
+}
