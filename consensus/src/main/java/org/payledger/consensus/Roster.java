@@ -23,6 +23,9 @@ public interface Roster {
      */
     CompletableFuture<?> confirmPeers();
 
+    /** The version that the cluster has agreed on, as far as this node knows. It only rises. */
+    int clusterVersion();
+
     /** The latest cluster version that this node's release can serve. */
     int newestVersion();
 

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A replica that takes a leader's entries, or waits for one. It acknowledges only what it has synced. */
 final class Follower implements Role {
-    /** A replica that is not a voter may hold the only log that can win, so it stands too, but well after the voters. */
+    /** A replica that is not an active voter may hold the only log that can win, so it stands too, but well after those. */
     private static final int NON_VOTER_TIMEOUTS = 4;
 
     final int leader;
@@ -76,7 +76,7 @@ final class Follower implements Role {
     @Override
     public long deadline() {
         if (log.members().voters().isEmpty() && leader == Raft.NOBODY) return Long.MAX_VALUE;
-        if (!log.members().voters().contains(raft.self)) return heardAt + NON_VOTER_TIMEOUTS * raft.timing.timeout();
+        if (!log.members().isActive(raft.self)) return heardAt + NON_VOTER_TIMEOUTS * raft.timing.timeout();
         return heardAt + jitter + (isLeaderDown() ? raft.timing.overdue() : patience);
     }
 
@@ -93,7 +93,7 @@ final class Follower implements Role {
         long match = Math.min(verified, log.synced());
         // An answer that would be followed by another when a write ends waits for that one.
         if (match <= acknowledged && !ticked && !(prompt && match == verified)) return;
-        raft.send(leader, new Message.Ack(raft.term(), round, raft.voice(), match, raft.applied));
+        raft.send(leader, new Message.Ack(raft.term(), round, raft.voice(), match, raft.applied, raft.overheard()));
         acknowledged = match;
         owesAnswer = false;
         prompt = false;

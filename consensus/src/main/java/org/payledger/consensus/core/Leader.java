@@ -28,6 +28,7 @@ public final class Leader implements Role {
     private final Map<Integer, Progress> followers = new TreeMap<>();
     private final ReadRounds rounds = new ReadRounds();
     private final Thrift thrift;
+    private final Attendance attendance;
     private final long firstIndex;
     private final long electedAt;
     private long commit;
@@ -44,6 +45,7 @@ public final class Leader implements Role {
         electedAt = raft.now;
         bytesAtTick = log.endBytes();
         thrift = new Thrift(raft, followers.values());
+        attendance = new Attendance(raft, this);
         List<Long> nonces = new ArrayList<>();
         if (raft.trust() != Trust.SURE) nonces.add(raft.voice().nonce());
         for (int node : log.members().all()) {
@@ -71,9 +73,9 @@ public final class Leader implements Role {
         return commit;
     }
 
-    /** Whether it takes entries: it is a sure voter, has committed in its term, and is not handing over. */
+    /** Whether it takes entries: it is sure and active, has committed in its term, and is not handing over. */
     public boolean isServing() {
-        return log.commit() >= firstIndex && heir == Raft.NOBODY && raft.trust() == Trust.SURE && isVoter(raft.self);
+        return log.commit() >= firstIndex && heir == Raft.NOBODY && raft.trust() == Trust.SURE && isActive(raft.self);
     }
 
     public Position propose(byte[] data) {
@@ -116,6 +118,7 @@ public final class Leader implements Role {
 
     public void changeMembers(Membership next) {
         check(mayChangeMembers(), "one change of members at a time", log.membersIndex(), log.commit());
+        check(next.hasActiveMajority(), "most voters stay active", next.benched().size(), next.voters().size());
         List<Integer> nodes = next.all();
         followers.keySet().retainAll(nodes);
         for (int node : nodes) {
@@ -125,10 +128,10 @@ public final class Leader implements Role {
         thrift.review(false);
     }
 
-    /** Whether some members have a quorum of sure voters that answer, without one node's help. */
+    /** Whether some members have a quorum of sure and active voters that answer, without one node's help. */
     public boolean hasQuorumWithout(Membership members, int absent) {
-        return Quorum.isReached(members,
-                node -> node != absent && (node == raft.self || isCaughtUp(node)) ? Trust.SURE : null);
+        return Quorum.isReached(members, node -> node != absent && members.isActive(node)
+                && (node == raft.self || isCaughtUp(node)) ? Trust.SURE : null);
     }
 
     /** Whether a follower could discard its files now. */
@@ -165,9 +168,9 @@ public final class Leader implements Role {
         return indexes;
     }
 
-    /** Stops taking entries, and tells a voter to stand once it has them all. Returns false if it is not fit to. */
+    /** Stops taking entries, and tells an active voter to stand once it has them all. Returns false if it is not fit to. */
     public boolean handOver(int node) {
-        if (heir != Raft.NOBODY || !isVoter(node) || !isCaughtUp(node)) return false;
+        if (heir != Raft.NOBODY || !isActive(node) || !isCaughtUp(node)) return false;
         heir = node;
         heirTold = false;
         handOverBy = raft.now + 2 * raft.timing.timeout();
@@ -194,6 +197,7 @@ public final class Leader implements Role {
             return;
         }
         follower.acknowledged(ack);
+        attendance.overheard(from, ack.overheard());
         if (Boolean.logicalOr(advanceCommit(), confirmRound())) thrift.promote(follower);
     }
 
@@ -222,9 +226,11 @@ public final class Leader implements Role {
         ticked = true;
         heirTold = false;
         if (heir != Raft.NOBODY && raft.now >= handOverBy) heir = Raft.NOBODY;
-        if (!isVoter(raft.self) && log.commit() >= firstIndex) handOver();
+        if (!isActive(raft.self) && log.commit() >= firstIndex) handOver();
         if (raft.applied < firstIndex && raft.now - electedAt > REPLAY_TIMEOUTS * raft.timing.timeout())
             handOverToOneThatHasReplayed();
+        Membership moved = attendance.next();
+        if (moved != null) changeMembers(moved);
         thrift.review(mayChangeMembers());
         paceLaggards();
         noteHoldings();
@@ -346,8 +352,8 @@ public final class Leader implements Role {
         });
     }
 
-    private boolean isVoter(int node) {
-        return log.members().voters().contains(node);
+    private boolean isActive(int node) {
+        return log.members().isActive(node);
     }
 
     private Position append(Entry.Kind kind, byte[] data) {

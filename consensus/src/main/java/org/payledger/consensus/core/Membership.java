@@ -3,25 +3,44 @@ package org.payledger.consensus.core;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Decoder;
+import org.payledger.codec.Since;
 
 /**
  * The nodes of a group, each list in rising order.
  *
  * @param learners are sent the log, on their way into the voters or out of them
+ * @param absent null while every voter is active
  */
-public record Membership(List<Integer> voters, List<Integer> learners) {
-    public static final Membership NONE = new Membership(List.of(), List.of());
+public record Membership(List<Integer> voters, List<Integer> learners,
+        @Since(Membership.VERSION_OF_STANDING) @Nullable Absent absent) {
+    /**
+     * The voters that are not active.
+     *
+     * @param benched includes those that are away
+     */
+    public record Absent(List<Integer> benched, List<Integer> away) {
+        public Absent {
+            benched = List.copyOf(new TreeSet<>(benched));
+            away = List.copyOf(new TreeSet<>(away));
+        }
+    }
+
+    /** The cluster version from which voters may be benched. */
+    static final int VERSION_OF_STANDING = 6;
+    public static final Membership NONE = of(List.of());
     private static final Codec<Membership> CODEC = Codec.of(Membership.class);
 
     public Membership {
         voters = List.copyOf(new TreeSet<>(voters));
         learners = List.copyOf(new TreeSet<>(learners));
+        if (absent != null && absent.benched.isEmpty()) absent = null;
     }
 
     public static Membership of(List<Integer> voters) {
-        return new Membership(voters, List.of());
+        return new Membership(voters, List.of(), null);
     }
 
     static Membership decode(byte[] bytes) {
@@ -36,19 +55,54 @@ public record Membership(List<Integer> voters, List<Integer> learners) {
         return Stream.concat(voters.stream(), learners.stream()).sorted().toList();
     }
 
+    /** The voters that are benched or away. */
+    public List<Integer> benched() {
+        return absent == null ? List.of() : absent.benched;
+    }
+
+    public List<Integer> away() {
+        return absent == null ? List.of() : absent.away;
+    }
+
+    public boolean isActive(int node) {
+        return voters.contains(node) && !benched().contains(node);
+    }
+
+    /** Whether the active voters could be a quorum by themselves. No change may end that. */
+    boolean hasActiveMajority() {
+        return voters.size() - benched().size() > voters.size() / 2;
+    }
+
+    Standing standingOf(int voter) {
+        return away().contains(voter) ? Standing.AWAY : benched().contains(voter) ? Standing.BENCHED : Standing.ACTIVE;
+    }
+
+    /** One step of a voter towards a standing. */
+    Membership moving(int voter, Standing goal) {
+        Standing present = standingOf(voter);
+        if (!voters.contains(voter) || present == goal) return this;
+        return new Membership(voters, learners,
+                absentWith(voter, present == Standing.BENCHED ? goal : Standing.BENCHED));
+    }
+
     /** One step towards making a node a voter. It is a learner first. */
     public Membership adding(int node) {
         if (voters.contains(node)) return this;
         return learners.contains(node)
-                ? new Membership(and(voters, node), except(learners, node))
-                : new Membership(voters, and(learners, node));
+                ? new Membership(and(voters, node), except(learners, node), absent)
+                : new Membership(voters, and(learners, node), absent);
     }
 
     /** One step towards removing a node. A voter becomes a learner first, for the reason that {@link Quorum} gives. */
     public Membership removing(int node) {
         return voters.contains(node)
-                ? new Membership(except(voters, node), and(learners, node))
-                : new Membership(voters, except(learners, node));
+                ? new Membership(except(voters, node), and(learners, node), absentWith(node, Standing.ACTIVE))
+                : new Membership(voters, except(learners, node), absent);
+    }
+
+    private Absent absentWith(int node, Standing standing) {
+        return new Absent(standing == Standing.ACTIVE ? except(benched(), node) : and(benched(), node),
+                standing == Standing.AWAY ? and(away(), node) : except(away(), node));
     }
 
     private static List<Integer> and(List<Integer> nodes, int node) {

@@ -35,12 +35,17 @@ public sealed interface Message {
         }
     }
 
-    /** Says that a follower has synced the leader's log up to an index, and how far it has applied it. */
+    /**
+     * Says that a follower has synced the leader's log up to an index, and how far it has applied it.
+     *
+     * @param overheard the other voters that it has lately heard from
+     */
     @Tag(2)
     record Ack(long term, long round, Voice voice, long match,
-            @Since(value = 5, ignorable = true) @Nullable Long applied) implements Message {
+            @Since(value = 5, ignorable = true) @Nullable Long applied,
+            @Since(value = 6, ignorable = true) @Nullable List<Integer> overheard) implements Message {
         public Ack(long term, long round, Voice voice, long match) {
-            this(term, round, voice, match, null);
+            this(term, round, voice, match, null, null);
         }
     }
 

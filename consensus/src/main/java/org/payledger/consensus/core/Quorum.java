@@ -8,8 +8,12 @@ final class Quorum {
     private Quorum() {}
 
     /**
-     * A quorum is more than half of the voters, each of them sure. So that a power loss can end, all the voters
-     * together are one too, if more than half are undamaged: one of those then holds whatever a majority did.
+     * A quorum is more than half of the voters, each of them active and sure. For each voter that is away, one of them
+     * need not be sure, since that voter has had no part in any quorum that the unsure one may have forgotten.
+     *
+     * <p>
+     * So that a power loss can end, all the voters together are a quorum too, whatever their standing, if more than half are
+     * undamaged: one of those then holds whatever a majority did.
      *
      * <p>
      * An even number of voters needs its learners as well. A learner is a voter just before or after, and may then have
@@ -21,15 +25,18 @@ final class Quorum {
         int voters = members.voters().size();
         int answered = 0;
         int undamaged = 0;
+        int active = 0;
         int sure = 0;
         for (int voter : members.voters()) {
             Trust trust = answer.apply(voter);
             if (trust == null) continue;
             answered++;
             if (trust != Trust.DAMAGED) undamaged++;
+            if (members.benched().contains(voter)) continue;
+            active++;
             if (trust == Trust.SURE) sure++;
         }
-        if (sure > voters / 2) return true;
+        if (active > voters / 2 && sure + members.away().size() > voters / 2) return true;
         if (answered < voters || undamaged <= voters / 2) return false;
         return voters % 2 == 1 || members.learners().stream().allMatch(learner -> answer.apply(learner) != null);
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ public final class Raft {
      * @param isDown whether a node is known to refuse connections
      */
     public record Settings(int self, Timing timing, boolean thrifty, boolean replicated, RandomGenerator random,
-            IntPredicate isDown) {}
+            IntPredicate isDown, IntSupplier clusterVersion) {}
 
     final int self;
     final Timing timing;
@@ -51,6 +52,7 @@ public final class Raft {
     private @Nullable HardState writingState;
     private boolean writeWanted;
     private long soleVoterTrustedUntil;
+    private long lastOverheardAt;
 
     /** Starts as a follower, at time 0. */
     public Raft(Settings settings, HardState state, RaftLog log, boolean sure) {
@@ -58,6 +60,7 @@ public final class Raft {
         this.log = log;
         self = settings.self();
         timing = settings.timing();
+        lastOverheardAt = -timing.solitude();
         lineage = state.lineage();
         syncedState = state;
         // A checkpoint can be ahead of the log, and of the term that was synced with it.
@@ -112,7 +115,18 @@ public final class Raft {
 
     /** Whether a node has been heard from lately. */
     public boolean hears(int node) {
-        return now - heardAt.getOrDefault(node, -timing.solitude()) < timing.solitude();
+        return hasHeardWithin(node, timing.solitude());
+    }
+
+    boolean hasHeardWithin(int node, long nanos) {
+        return now - heardAt.getOrDefault(node, -nanos) < nanos;
+    }
+
+    /** The other voters that a follower hears from, as it does when they stand because they miss the leader. Null if none. */
+    @Nullable
+    List<Integer> overheard() {
+        if (now - lastOverheardAt >= timing.solitude()) return null;
+        return log.members().voters().stream().filter(node -> node != self && node != leader() && hears(node)).toList();
     }
 
     /** Whether an election may need {@link #trustSoleVoter}. */
@@ -153,6 +167,7 @@ public final class Raft {
      */
     public void step(int from, Message message) {
         heardAt.put(from, now);
+        if (message instanceof Message.VoteRequest) lastOverheardAt = now;
         holdings.learn(message.holdings());
         if (message.holdings() != null && trust() == Trust.SURE && holdings.of(self) > log.last().index()) doubt();
         if (message instanceof Message.VoteRequest request && !request.binding()) {

@@ -1,7 +1,6 @@
 package org.payledger.consensus.core;
 
 import java.util.Collection;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -27,12 +26,12 @@ final class Thrift {
 
     /** Chooses the spares, keeping the present ones where it can. */
     void review(boolean membersAreSettled) {
-        List<Integer> voters = raft.log.members().voters();
+        Membership members = raft.log.members();
         boolean saves = raft.settings.thrifty() && membersAreSettled && raft.trust() == Trust.SURE;
-        int needed = voters.size() / 2;
+        int needed = members.voters().size() / 2;
 
         for (Progress follower : followers) {
-            boolean fit = saves && voters.contains(follower.node) && follower.isSure()
+            boolean fit = saves && members.isActive(follower.node) && follower.isSure()
                     && follower.wasHeardWithin(raft.timing.timeout());
             follower.spare = fit && (follower.spare || needed-- <= 0);
         }

@@ -5,7 +5,8 @@
  *
  * <p>
  * It departs from Raft in one way: a disk may forget. A replica is <em>sure</em> only while it knows that it has kept
- * every promise, and {@link org.payledger.consensus.core.Quorum} says whose answers count. The invariants are:
+ * every promise, and {@link org.payledger.consensus.core.Quorum} says whose answers count. A voter that stays
+ * silent changes its {@link org.payledger.consensus.core.Standing}, so that the others outlast a reboot. The invariants are:
  * <ul>
  * <li><em>Single leader</em>: a term has at most one leader, who is elected at most once.
  * <li><em>Log matching</em>: logs that share a position share every entry up to it.

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.core.Leader;
 import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Membership;
 import org.payledger.consensus.core.Message;
 import org.payledger.consensus.core.Raft;
 import org.payledger.consensus.core.Trust;
@@ -88,7 +89,8 @@ final class Repair {
     }
 
     private List<Integer> heirs(Run<?> run) {
-        return run.raft.log().members().voters().stream().filter(node -> node != site.self()).toList();
+        Membership members = run.raft.log().members();
+        return members.voters().stream().filter(node -> node != site.self() && members.isActive(node)).toList();
     }
 
     /** Has a replica that stopped in doubt rebuilt, or else go on with its files. */

@@ -71,7 +71,7 @@ final class Run<A> {
         RaftLog log = files.toRaftLog(() -> Math.min(cacheBytes, machine.logCacheBytes()));
         raft = new Raft(new Raft.Settings(site.self(), site.timing(), site.options().thrifty(),
                 site.roster().replicas() > 1, loop.random(),
-                site.network()::isDown), disk.state(), log, sure);
+                site.network()::isDown, site.roster()::clusterVersion), disk.state(), log, sure);
         writer = new LogWriter(site, jobs, raft, disk);
         applier = new Applier<>(loop, jobs, log, disk, machine, this::deferWork);
         tail = new Tail(jobs, log, disk, applier, machine);

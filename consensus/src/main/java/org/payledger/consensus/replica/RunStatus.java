@@ -1,10 +1,12 @@
 package org.payledger.consensus.replica;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.core.Leader;
+import org.payledger.consensus.core.Membership;
 import org.payledger.consensus.core.Raft;
 import org.payledger.consensus.core.Trust;
 
@@ -36,27 +38,45 @@ final class RunStatus {
             caughtUpAt = now;
             targetIndex = Math.max(applied, raft.leaderCommit());
         }
-        List<Integer> voters = raft.log().membersAt(applied).voters();
+        Membership members = raft.log().membersAt(applied);
+        Membership latest = raft.log().members();
         Leader leader = raft.leadership();
         ReplicaStatus.Phase phase;
         if (!stalled && leader != null && leader.isServing() && !raft.isMarkedDamaged()
                 && applied >= leader.firstIndex()) {
             phase = ReplicaStatus.Phase.LEADING;
         } else if (raft.trust() != Trust.SURE || raft.isMarkedDamaged()
-                || !raft.log().members().voters().contains(self)) {
+                || !latest.voters().contains(self)) {
             phase = ReplicaStatus.Phase.REJOINING;
-        } else if (stalled || raft.leader() == Raft.NOBODY || !voters.contains(self) || now - caughtUpAt >= LAG_NANOS) {
+        } else if (stalled || raft.leader() == Raft.NOBODY || !members.isActive(self) || !latest.isActive(self)
+                || now - caughtUpAt >= LAG_NANOS) {
             phase = ReplicaStatus.Phase.CATCHING_UP;
         } else {
             phase = ReplicaStatus.Phase.FOLLOWING;
         }
-        if (last != null && last.phase() == phase && phase != ReplicaStatus.Phase.REJOINING
-                && last.appliedIndex() == applied && last.leader() == raft.leader()) {
+        String problem = phase == ReplicaStatus.Phase.REJOINING
+                ? whyRejoining()
+                : phase == ReplicaStatus.Phase.CATCHING_UP ? problemOfStanding(latest) : null;
+        // A voter is shown as benched from the moment that it may be, and until it certainly is not.
+        Membership standing = latest.benched().size() > members.benched().size() ? latest : members;
+        if (last != null && last.phase() == phase && last.appliedIndex() == applied && last.leader() == raft.leader()
+                && Objects.equals(last.problem(), problem) && last.benched().equals(standing.benched())) {
             return last;
         }
-        last = new ReplicaStatus(phase, raft.leader(), voters, applied, forcedQuorums,
-                phase == ReplicaStatus.Phase.REJOINING ? whyRejoining() : null);
+        last = new ReplicaStatus(phase, raft.leader(), members.voters(), applied, forcedQuorums, problem,
+                standing.benched(), standing.away());
         return last;
+    }
+
+    private @Nullable String problemOfStanding(Membership members) {
+        if (members.benched().isEmpty()) return null;
+        if (raft.leader() != Raft.NOBODY)
+            return members.isActive(self) ? null : "it is benched, and counts for no majority until it has caught up";
+        List<Integer> awaited = raft.silent().stream().filter(members::isActive).toList();
+        return awaited.isEmpty()
+                ? null
+                : "it waits to hear from nodes " + awaited + ", since nodes " + members.benched()
+                        + " were benched while they were out of reach, and count for no majority";
     }
 
     private String whyRejoining() {

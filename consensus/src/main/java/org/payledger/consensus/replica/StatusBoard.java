@@ -50,7 +50,7 @@ final class StatusBoard {
     /** Shows a replica that is not running. */
     void show(ReplicaStatus.Phase phase, @Nullable String problem) {
         show(new ReplicaStatus(phase, ReplicaStatus.NO_LEADER, status.members(), status.appliedIndex(),
-                status.forcedQuorums(), problem));
+                status.forcedQuorums(), problem, status.benched(), status.away()));
     }
 
     void show(ReplicaStatus shown) {
@@ -61,6 +61,8 @@ final class StatusBoard {
         if (next.phase() == ReplicaStatus.Phase.REJOINING && !Objects.equals(next.problem(), before.problem())) {
             LOG.info("The replica of group {} is not serving: {}", group, next.problem());
         }
+        if (next.phase() == ReplicaStatus.Phase.LEADING && !next.benched().equals(before.benched()))
+            LOG.warn("The benched voters of group {}, which count for no majority, are now {}", group, next.benched());
         if (next.phase() == before.phase() && next.leader() == before.leader()
                 && next.members().equals(before.members())) {
             return;
@@ -76,6 +78,6 @@ final class StatusBoard {
         String problems = Stream.of(shown.problem(), order.refusal(), runs ? damage.problem() : null, loss)
                 .filter(Objects::nonNull).collect(Collectors.joining("; "));
         return new ReplicaStatus(shown.phase(), shown.leader(), shown.members(), shown.appliedIndex(),
-                shown.forcedQuorums(), problems);
+                shown.forcedQuorums(), problems, shown.benched(), shown.away());
     }
 }

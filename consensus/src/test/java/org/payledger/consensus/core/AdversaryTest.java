@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Drives bare cores by a scheduler that no real network resembles: it splits the group at will, holds messages for any
- * time, repeats them, and puts a minority of disks back. Run more with {@code -Dseeds=N -Dseed=FIRST}.
+ * time, repeats them, benches any voter, and puts a minority of disks back. Run more with {@code -Dseeds=N -Dseed=FIRST}.
  */
 class AdversaryTest {
     private static final int STEPS = 150;
@@ -43,6 +43,7 @@ class AdversaryTest {
         private final int voters;
         private final int nodes;
         private final boolean changesMembers;
+        private final boolean benches;
         private final List<Bench.Letter> held = new ArrayList<>();
         private final Map<Integer, List<Bench.Image>> copies = new TreeMap<>();
         private final Set<Integer> forgetful = new TreeSet<>();
@@ -53,6 +54,9 @@ class AdversaryTest {
             changesMembers = random.nextInt(3) == 0;
             nodes = changesMembers ? voters + 1 : voters;
             group = new Bench(seed, voters, nodes, random.nextBoolean());
+            benches = random.nextBoolean();
+            // The leaders' own choice would bring a voter back as soon as it is heard.
+            if (random.nextBoolean()) group.clusterVersion = Membership.VERSION_OF_STANDING - 1;
         }
 
         long play() {
@@ -91,12 +95,13 @@ class AdversaryTest {
             }
             int node = leaders[random.nextInt(leaders.length)];
             int other = random.nextInt(nodes);
-            switch (group.serves(node) ? random.nextInt(6) : 0) {
+            switch (group.serves(node) ? random.nextInt(benches ? 12 : 6) : 0) {
                 case 0 -> group.tick(node, 1);
                 case 1, 2 -> group.propose(node);
                 case 3 -> group.read(node);
                 case 4 -> group.act(node, leader -> change(leader, node, other));
-                default -> group.act(node, leader -> leader.handOver(other));
+                case 5 -> group.act(node, leader -> leader.handOver(other));
+                default -> group.act(node, leader -> move(leader, node, other));
             }
             exchange(node);
         }
@@ -104,9 +109,17 @@ class AdversaryTest {
         private void change(Leader leader, int self, int other) {
             Membership members = group.raft(self).log.members();
             Membership next = random.nextBoolean() ? members.adding(other) : members.removing(other);
-            if (changesMembers && other != self && leader.mayChangeMembers() && next.voters().size() >= voters - 1) {
+            if (changesMembers && other != self && leader.mayChangeMembers() && next.voters().size() >= voters - 1
+                    && next.hasActiveMajority()) {
                 leader.changeMembers(next);
             }
+        }
+
+        private void move(Leader leader, int self, int other) {
+            Membership members = group.raft(self).log.members();
+            int voter = members.benched().isEmpty() || random.nextInt(3) == 0 ? other : members.benched().getFirst();
+            Membership next = members.moving(voter, random.nextInt(3) == 0 ? Standing.ACTIVE : Standing.AWAY);
+            if (voter != self && leader.mayChangeMembers() && next.hasActiveMajority()) leader.changeMembers(next);
         }
 
         private void forget(int node, List<Bench.Image> own) {

@@ -25,7 +25,7 @@ final class Bench {
 
     private record Read(Leader leader, long round, long index, long committedBefore) {}
 
-    private static final Timing TIMING = new Timing(1_000_000);
+    private static final Timing TIMING = new Timing(1_000_000, 50_000_000);
     static final Image EMPTY = new Image(new HardState(Lineage.FIRST, 0, HardState.NO_BALLOT, true), 0, List.of());
 
     /** The messages that have been sent and not delivered. */
@@ -33,6 +33,7 @@ final class Bench {
     final Invariants invariants = new Invariants();
     final Image founded;
     int readsServed;
+    int clusterVersion = Membership.VERSION_OF_STANDING;
 
     private final SplittableRandom random;
     private final boolean thrifty;
@@ -76,7 +77,10 @@ final class Bench {
         var log = new RaftLog(Position.START, Membership.NONE, disk.entries.stream().map(Entry::summary).toList(),
                 disk.commit, () -> Long.MAX_VALUE);
         rafts.put(node,
-                new Raft(new Raft.Settings(node, TIMING, thrifty, false, random.split(), _ -> false), disk.state, log,
+                new Raft(
+                        new Raft.Settings(node, TIMING, thrifty, false, random.split(), _ -> false,
+                                () -> clusterVersion),
+                        disk.state, log,
                         sure));
         flush(node);
     }

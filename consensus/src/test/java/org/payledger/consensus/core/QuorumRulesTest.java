@@ -305,7 +305,7 @@ class QuorumRulesTest {
     }
 
     /** A group whose first node has been elected by the others that are named, and has committed with them. */
-    private static Bench ledBy(int voters, int... nodes) {
+    static Bench ledBy(int voters, int... nodes) {
         Bench group = new Bench(1, voters, voters, false);
         assertThat(group.elect(nodes)).isTrue();
         group.talk(nodes);

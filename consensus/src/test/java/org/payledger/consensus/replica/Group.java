@@ -88,6 +88,11 @@ final class Group {
         }
 
         @Override
+        public int clusterVersion() {
+            return unfinalized ? 5 : 6;
+        }
+
+        @Override
         public int newestVersion() {
             return outdated.contains(node) ? 5 : 6;
         }
@@ -131,6 +136,7 @@ final class Group {
     double unruliness;
     long checkpointLogBytes = 1 << 20;
     boolean thrifty;
+    Duration benchAfter = ConsensusOptions.BENCH_AFTER;
     /** Off for stories that no protocol survives. */
     boolean checks = true;
     int bulkRequests;
@@ -208,7 +214,7 @@ final class Group {
         Machine machine = machine(node);
         SimulatedProcess process = machine.start(1 + node % 2);
         Loop loop = process.loops().ofShard(NUMBER);
-        var options = new ConsensusOptions(data(node), machine.memory().root().resolve("witness"), TIMEOUT,
+        var options = new ConsensusOptions(data(node), machine.memory().root().resolve("witness"), TIMEOUT, benchAfter,
                 checkpointLogBytes, thrifty, Long.toString(machine.bootId()), loop.nanoTime());
         return Consensus.start(options, new UnrulyNetwork(process.network(), loop, this),
                 process.loops(), new RosterOf(node));

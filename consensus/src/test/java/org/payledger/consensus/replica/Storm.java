@@ -53,6 +53,7 @@ final class Storm {
         random = group.random.split();
         group.thrifty = random.nextBoolean();
         group.checkpointLogBytes = 32L << (10 + random.nextInt(5));
+        if (random.nextBoolean()) group.benchAfter = Duration.ofMillis(random.nextInt(1, 1_000));
     }
 
     /** Returns a hash of all that happened. */

@@ -41,6 +41,11 @@ record MapRoster(Maps maps, NodeDirectory directory, Supplier<ClusterContext> cl
     }
 
     @Override
+    public int clusterVersion() {
+        return maps.clusterVersion();
+    }
+
+    @Override
     public int newestVersion() {
         return ClusterVersions.THIS_RELEASE.newest();
     }

@@ -219,7 +219,8 @@ public final class Node {
         return hosts.all().stream().map(host -> {
             ReplicaStatus status = host.replica().status();
             return new NodeReport.Replica(host.number(), status.phase(), status.appliedIndex(),
-                    host.usage().diskBytes(), host.problem(), status.members(), status.forcedQuorums());
+                    host.usage().diskBytes(), host.problem(), status.members(), status.forcedQuorums(),
+                    status.benched());
         }).toList();
     }
 

@@ -191,6 +191,7 @@ public final class Server implements AutoCloseable {
         sockets.listen(config.peerListen().resolve(), network);
         if (maps.awaitsVersion()) FullStop.askPeers(maps, sockets, network);
         var consensus = new ConsensusOptions(directory.consensus(), directory.witness(config), tuning.electionTimeout(),
+                ConsensusOptions.BENCH_AFTER,
                 tuning.checkpointLogBytes(), tuning.thrifty(), ThisMachine.bootId(), ThisMachine.startedAtNanos());
         return new Node.Environment(loops.loops(), network, directory, maps, chart, consensus,
                 Storage.create(tuning.storeMemoryBytes(), tuning.indexMemoryBytes(), new SecureRandom()),

@@ -137,6 +137,10 @@ final class Invariants {
     private void changed(NodeProcess node, ShardHost host, ReplicaStatus before, ReplicaStatus status) {
         Supplier<String> what = () -> "node " + node.id + " shard " + host.number() + " " + status;
         if (cluster.plan.losesWrites()) cluster.lineages.changed(node, host, before, status);
+        if (!status.away().isEmpty()) diary.reached.add(Rare.VOTER_AWAY);
+        if (!status.away().isEmpty() && before.phase() == Phase.REJOINING && status.phase() != Phase.REJOINING
+                && status.leader() != ReplicaStatus.NO_LEADER && status.isActive(node.id))
+            diary.reached.add(Rare.REJOINED_BESIDE_A_VOTER_AWAY);
         if (status.phase() != before.phase() || !Objects.equals(status.problem(), before.problem())) {
             diary.note(what.get());
             judgeProblem(node, status, what);

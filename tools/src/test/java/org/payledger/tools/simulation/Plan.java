@@ -1,10 +1,12 @@
 package org.payledger.tools.simulation;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import org.payledger.consensus.ConsensusOptions;
 import org.payledger.tools.chaos.load.Population;
 
 /**
@@ -88,6 +90,11 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
     /** Half of the drawn plans leave room for the filters of only a few hundred keys, or fewer. */
     long indexMemoryBytes() {
         return Long.numberOfTrailingZeros(storeMemoryBytes) % 2 == 0 ? Long.MAX_VALUE : storeMemoryBytes >> 11;
+    }
+
+    /** The seeds that give a node up within seconds bench its replicas before that. */
+    Duration benchAfter() {
+        return Collections.min(List.of(ConsensusOptions.BENCH_AFTER, rebuildAfter.dividedBy(16)));
     }
 
     boolean isOfLosses() {

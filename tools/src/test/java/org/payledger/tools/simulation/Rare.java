@@ -24,7 +24,7 @@ import org.payledger.tools.chaos.history.Views.Transaction;
 enum Rare {
     // Only whole nodes reach these. A few seeds reach the first four.
     HALT, REJOINING, MEMBERS_CHANGED, STATES_COMPARED, TWO_LEADERS, DAMAGE_FOUND, NODE_GIVEN_UP, NODE_REMOVED,
-    QUORUM_FORCED, NOT_ADMITTED, AUDITED, BACKUP_RESTORED,
+    QUORUM_FORCED, VOTER_AWAY, REJOINED_BESIDE_A_VOTER_AWAY, NOT_ADMITTED, AUDITED, BACKUP_RESTORED,
     // Both kinds of run reach these, and a few seeds the first six.
     LOAN, REPAYMENT, REFUSAL_FOR_FUNDS, PARKED_FACT, KEY_REUSED, REPLAY_OF_AN_UNKNOWN, EXPIRED_HOLD,
     LOAN_DURING_A_DEBIT,

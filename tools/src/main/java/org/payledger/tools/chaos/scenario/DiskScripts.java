@@ -76,6 +76,36 @@ record DiskScripts(Stage stage, Testbed bed) {
         stage.start(List.of(2));
     }
 
+    /** Once one of three has long been dead, neither a long pause nor a reboot of another may stop the shards for good. */
+    void rebootBesideDeadNode() throws IOException, InterruptedException, TimeoutException {
+        List<Integer> left = List.of(0, 1);
+        stage.kill(List.of(2));
+        stage.offer(left, Stage.AGEING);
+        stage.step("pause 0");
+        bed.setPaused(0, true);
+        Thread.sleep(5500);
+        bed.setPaused(0, false);
+        stage.pay(left);
+        stage.kill(List.of(1));
+        bed.reboot(1);
+        stage.start(left);
+        stage.pay(left);
+        stage.start(List.of(2));
+    }
+
+    /**
+     * Node 2 is cut off until it is benched, and is reached again only after node 1 has died. If the two that run went on, node 0
+     * could forget that and go on with node 1. So they must wait.
+     */
+    void benchedNodeReturns() throws IOException, InterruptedException, TimeoutException {
+        stage.isolate(List.of(2));
+        stage.offer(List.of(0, 1), Stage.AGEING);
+        stage.kill(List.of(1));
+        stage.heal();
+        stage.tempt(List.of(0, 2));
+        stage.start(List.of(1));
+    }
+
     /** The only two disks that hold some payments are swapped during a reboot, and swapped back. Neither may be wiped. */
     void swapped() throws IOException, InterruptedException, TimeoutException {
         List<Integer> pair = List.of(0, 1);

@@ -11,6 +11,8 @@ public enum Scenario {
     RESTORED_MACHINE_CLOCK_BEHIND,
     OLD_DISK_AT_POWER_LOSS,
     RESTART_BESIDE_DEAD_NODE,
+    REBOOT_BESIDE_DEAD_NODE,
+    BENCHED_NODE_RETURNS,
     SWAPPED_DISKS,
     CLONED_DISK,
     TWO_EMPTY_DISKS,
@@ -56,6 +58,8 @@ public enum Scenario {
             case RESTORED_MACHINE_CLOCK_BEHIND -> disks.restoredMachines(true);
             case OLD_DISK_AT_POWER_LOSS -> disks.oldAtPowerLoss();
             case RESTART_BESIDE_DEAD_NODE -> disks.restartBesideDeadNode();
+            case REBOOT_BESIDE_DEAD_NODE -> disks.rebootBesideDeadNode();
+            case BENCHED_NODE_RETURNS -> disks.benchedNodeReturns();
             case SWAPPED_DISKS -> disks.swapped();
             case CLONED_DISK -> disks.cloned();
             case TWO_EMPTY_DISKS -> disks.twoEmpty();
