@@ -44,10 +44,11 @@ public record Milestones(int shard, boolean isCopy, Recovery recovery, List<Forc
      * @param unsure its handovers of that time which it does not know to be committed
      * @param hasUnsureMove whether it has such an arrival, which a deposed leader may have logged without all its pages, or such a
      *        handover of release 0.3.0, which noted none
+     * @param committedMicros a time that a copy is known to have reached, or 0 from a leader
      */
     public record Older(boolean areAllHeld, @Nullable Long oldLossMicros, int forcedQuorums, long forcedMicros,
             List<Fence> fences,
-            List<Move> unsure, boolean hasUnsureMove) {}
+            List<Move> unsure, boolean hasUnsureMove, long committedMicros) {}
 
     /** What a fence tells of the {@link Doubt} that it was put up for. Other shards may have dropped one that has expired. */
     public record Fence(int shard, int forcedQuorums, long after, @Nullable Long id, boolean hasExpired) {}
@@ -90,7 +91,8 @@ public record Milestones(int shard, boolean isCopy, Recovery recovery, List<Forc
                         .toList(),
                 handovers, moves, isEnding,
                 new Older(committed.older.areAllHeld || wasJudged, older.oldLossMicros, older.forcedQuorums,
-                        older.forcedMicros, older.fences, unsure, hasUnsureMove));
+                        older.forcedMicros, older.fences, unsure, hasUnsureMove,
+ Math.max(committed.recovery.soundMicros, committed.older.forcedMicros)));
     }
 
     /** The move whose slots it has handed over, and which it has yet to end. */

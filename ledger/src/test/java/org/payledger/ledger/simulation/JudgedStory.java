@@ -118,6 +118,7 @@ final class JudgedStory extends LossStory {
                 world.await(gateway.moveSlots(first, first + SLOTS_PER_MOVE, random.nextInt(shards)));
             }
         }
+        if (version == RuleVersion.V0_3) survivors.tickPastOldMoves();
         if (version == RuleVersion.V0_5) bustle(random.nextInt(40));
         world.follow(RuleVersion.LATEST);
         if (random.nextBoolean()) lose();

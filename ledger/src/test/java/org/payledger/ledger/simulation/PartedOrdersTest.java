@@ -93,6 +93,23 @@ final class PartedOrdersTest extends ForcedLedger {
         applied(key, deposit);
     }
 
+    @Test
+    void aCopyIsDeclinedAtOnceIfTheOtherShardsNextCopyHoldsAMoveThatItLacks() {
+        open(RuleVersion.LATEST);
+        int told = second.entries();
+        move(SlotMap.slotOf(bob.id()), SURVIVOR);
+        loser.goBackTo(surviving);
+        SimulatedShard.Copy later = second.copy(second.entries());
+        second.goBackTo(told);
+        var order = new SimulatedOrder(world, Map.of(LOSER, surviving, SURVIVOR, told));
+        order.hear(LOSER);
+
+        later.takeOver();
+        order.replace(SURVIVOR, later.committed);
+        assertThat(order.hear(LOSER)).isInstanceOfSatisfying(Inquest.Decline.class,
+                decline -> assertThat(decline.reason()).contains("lacks the handover"));
+    }
+
     private void assertStranded() {
         assertUnavailable(gateway.account(shop));
         assertThat(world.await(gateway.cases(true, null, 10)).toString()).contains("STRANDED_SLOTS",

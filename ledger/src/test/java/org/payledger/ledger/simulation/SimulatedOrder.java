@@ -80,6 +80,13 @@ final class SimulatedOrder {
         throw new AssertionError("the orders come to no end: " + findings);
     }
 
+    /** The shard's copy is lost, and another with the present log gets an order. */
+    void replace(int shard, int committedEntries) {
+        committed.put(shard, committedEntries);
+        orders.remove(shard);
+        examine(shard);
+    }
+
     /** Has one copy hear the other shards once. */
     Inquest.Finding hear(int shard) {
         List<Integer> led = IntStream.range(0, world.shards.size()).filter(other -> !inquests.containsKey(other))

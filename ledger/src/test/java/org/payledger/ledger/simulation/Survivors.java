@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.simulation.SimulatedShard.Copy;
 
@@ -37,6 +38,7 @@ final class Survivors {
     private final Consumer<String> tally;
     private final List<Stray> strays = new ArrayList<>();
     private final Map<Integer, Integer> entriesAfterLastLoss = new TreeMap<>();
+    private final Map<Integer, Integer> entriesAfterOldMoves = new TreeMap<>();
     private int losses;
 
     /** @param tally hears what came of the first order after each loss */
@@ -50,6 +52,14 @@ final class Survivors {
     /** The copy may turn up after any later loss. */
     void keep(int shard, Copy copy) {
         strays.add(new Stray(shard, copy, losses));
+    }
+
+    /** A copy must be known to be later than the moves of 0.3.0. Real shards tick every second. */
+    void tickPastOldMoves() {
+        for (int shard = 0; shard < world.shards.size(); shard++) {
+            world.send(shard, new Command.Tick());
+            entriesAfterOldMoves.put(shard, world.shards.get(shard).entries());
+        }
     }
 
     void forgetAll() {
@@ -72,6 +82,7 @@ final class Survivors {
             refusal = order(candidates, meanwhile);
         }
         losses++;
+        losers.forEach(entriesAfterOldMoves::remove);
         IntStream.range(0, world.shards.size())
                 .forEach(shard -> entriesAfterLastLoss.put(shard, world.shards.get(shard).entries()));
     }
@@ -91,7 +102,7 @@ final class Survivors {
         copies.add(new Stray(number, shard.copy(shard.entries()), losses));
         strays.addAll(copies);
         // A milestone with no name counts only if it is known to be committed.
-        int unnamed = shard.lastMilestone(RuleVersion.V0_5);
+        int unnamed = Math.max(shard.lastMilestone(RuleVersion.V0_5), entriesAfterOldMoves.getOrDefault(number, 0));
         List<Candidate> candidates = new ArrayList<>();
         for (Stray stray : copies) {
             int known = Math.max(stray.equals(copies.getLast()) ? unnamed : shard.restoredEntries(),

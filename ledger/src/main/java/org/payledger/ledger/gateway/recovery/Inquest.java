@@ -140,7 +140,8 @@ public final class Inquest {
         /** A shard may have come to answer through another copy since the cut, so the tail may be cut further. */
         CompletableFuture<Finding> judgeKept() {
             List<Integer> uncut = shardsOf(copy -> copy.kept() == null);
-            if (!uncut.isEmpty()) return completedFuture(waitFor(uncut));
+            // A copy that took another's place may be waiting for this one to decline.
+            if (!uncut.isEmpty()) return judge(Candidacy::whole, _ -> completedFuture(waitFor(uncut)));
             Milestones judged = candidacy.kept();
             return judge(copy -> Objects.requireNonNull(copy.kept()), verdict -> cut(verdict).thenCompose(
                     kept -> Objects.equals(judged, candidacy.kept())

@@ -68,6 +68,15 @@ final class Lacks {
                         .map(range -> rememberedBy(other,
                                 arrival(new Move(range.from(), range.to(), other.shard(), shard, 0)))
                                 + otherSuspects(range.from(), all, histories))))
+                .findFirst().or(() -> laterArrival(all));
+    }
+
+    /** An old arrival names neither its slots nor its source. So it may be of any slot that an earlier copy owns. */
+    private Optional<String> laterArrival(List<Milestones> all) {
+        return all.stream()
+                .filter(other -> other.shard() != shard && !owned.isEmpty()
+                        && OldMoves.latestArrival(other.moves()) > own.older().committedMicros())
+                .map(other -> rememberedBy(other, "proof that it made no handover in a later move of slots"))
                 .findFirst();
     }
 

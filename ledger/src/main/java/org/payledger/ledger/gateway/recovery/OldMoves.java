@@ -102,7 +102,7 @@ final class OldMoves {
         return move.target() < histories.size() && histories.get(move.target()).oldArrivals().contains(move.started());
     }
 
-    private static long latestArrival(MoveHistory history) {
+    static long latestArrival(MoveHistory history) {
         return history.oldArrivals().isEmpty() ? 0 : history.oldArrivals().getLast();
     }
 

@@ -82,7 +82,7 @@ public final class Fences {
                 state.everyClaimBefore,
                 all.map(fence -> new Milestones.Fence(fence.doubt.shard(), fence.doubt.forcedQuorums(),
                         fence.doubt.after(), fence.doubt.id(), keys.forgotten(fence.until))).toList(),
-                List.of(), false);
+                List.of(), false, 0);
     }
 
     /** Gives a password to the fences that were put up before there were any. */

@@ -1,0 +1,40 @@
+package org.payledger.ledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.shard.state.RuleVersion;
+
+/** Release 0.3.0 kept only the time of each arrival, so a copy must be later than all of them. */
+final class OldMovesTest extends ForcedLedger {
+    private final SimulatedShard survivor = world.shards.get(SURVIVOR);
+
+    @Test
+    void copiesThatBothLackTheMovesThroughAThirdShardAreDeclined() {
+        open(RuleVersion.V0_3);
+        int unmoved = survivor.entries();
+        int slot = SlotMap.slotOf(shop);
+        OldMover.move(world, slot, slot + 1, THIRD);
+        OldMover.move(world, slot, slot + 1, SURVIVOR);
+        loser.goBackTo(surviving);
+        survivor.goBackTo(unmoved);
+        assertThat(world.order(Map.of(LOSER, surviving, SURVIVOR, unmoved)).orElseThrow())
+                .contains("a later move of slots, which shard " + THIRD + " remembers");
+    }
+
+    @Test
+    void aCopyThatIsLaterThanEveryOldArrivalIsObeyed() {
+        open(RuleVersion.V0_3);
+        int slot = SlotMap.slotOf(shop);
+        OldMover.move(world, slot, slot + 1, THIRD);
+        world.send(SURVIVOR, new Command.Tick());
+        upgrade();
+        assertThat(world.order(Map.of(SURVIVOR, survivor.entries() - 1))).isEmpty();
+        mend();
+        applied(key, payment);
+        assertThat(balance(shop)).isEqualTo(100);
+    }
+}
