@@ -219,6 +219,8 @@ In the ledger's tests, every loss at version 6 now goes through a judged order.
 `Survivors` demanded that a forced copy keep every entry that had ever been committed. It now demands those that the shard still had, which is the same for every copy but one that an earlier forced quorum had overruled.
 So the expected failure `aRivalOfAnOlderReleasesSurvivorKeepsTheEntriesWhoseClaimsWereLost` is now `aRivalOfAnOlderReleasesSurvivorKeepsAllThatTheShardStillHad`, with both seeds and every check of money. [The argument](milestones.md#the-long-run) is with the seeds.
 
+After the moves of 0.3.0, `JudgedStory` now ticks every shard, as real shards do each second, and `Survivors` demands obedience only of a copy that knows that tick to be committed. [The rule](bugs/old-moves-through-a-third-shard.md) declines an earlier one. No check of money changed.
+
 `JudgedStory` places holds only in seeds whose clocks are within 0.1 s, since a clock that goes back during a stop makes a hold wait. It lets an older mending repeat its lost moves before the next loss.
 
 ## 0.6.0: the seeds of losses

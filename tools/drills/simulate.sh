@@ -19,16 +19,18 @@ java=("${JAVA_HOME:+$JAVA_HOME/bin/}java" -XX:ActiveProcessorCount=1 -XX:+UseSer
 cores=${CORES:-$(getconf _NPROCESSORS_ONLN)}
 chunk=$((($2 + cores - 1) / cores))
 chunk=$((chunk > 2500 ? 2500 : chunk < 20 ? 20 : chunk))
+exec 3>&1
 for ((at = 0; at < $2; at += chunk)); do
   left=$(($2 - at))
   # A count of 1 would print the seed's log, so a lone last seed joins the chunk before it.
   ((left > chunk + 1)) || chunk=$left
   echo "$(($1 + at * step)) $chunk ${MOST_FAILURES:-20}"
-done | xargs -n 3 -P "$cores" "${java[@]}" org.payledger.tools.simulation.Seeds | awk '
+done | xargs -n 3 -P "$cores" "${java[@]}" org.payledger.tools.simulation.Seeds | while IFS= read -r line; do
+  # Failures go round awk, which may read nothing until its buffer is full.
+  if [[ $line == *" seeds passed and "* ]]; then echo "$line"; else echo "$line" >&3; fi
+done | awk '
   # Adds up the counts that each JVM ends with.
-  !/^[0-9]+ seeds passed and/ { print; fflush(); next }
   {
-    print $1, "seeds passed and", $5, "failed"; fflush()
     passed += $1; failed += $5; ofOrders = 0
     for (i = 6; i <= NF; i++) {
       if ($i == "Orders") ofOrders = 1

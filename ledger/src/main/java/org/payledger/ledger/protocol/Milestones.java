@@ -92,7 +92,7 @@ public record Milestones(int shard, boolean isCopy, Recovery recovery, List<Forc
                 handovers, moves, isEnding,
                 new Older(committed.older.areAllHeld || wasJudged, older.oldLossMicros, older.forcedQuorums,
                         older.forcedMicros, older.fences, unsure, hasUnsureMove,
- Math.max(committed.recovery.soundMicros, committed.older.forcedMicros)));
+                        Math.max(committed.recovery.soundMicros, committed.older.forcedMicros)));
     }
 
     /** The move whose slots it has handed over, and which it has yet to end. */
