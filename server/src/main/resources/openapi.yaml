@@ -795,11 +795,104 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/ClusterMap'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/cluster/can-stop:
+    get:
+      operationId: checkStop
+      summary: Say whether some nodes can stop together while every shard serves on
+      description: Give either `nodes` or `zone`. It reserves nothing, so ask again for each stop.
+      parameters:
+        - {name: nodes, in: query, schema: {type: string, examples: ['0,3']}}
+        - {name: zone, in: query, schema: {type: string}}
+      responses:
+        '200':
+          description: The verdict, whether or not it is safe.
+          content: {application/json: {schema: {$ref: '#/components/schemas/StopCheck'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/cluster/tokens:
+    post:
+      operationId: createJoinToken
+      summary: Make a token that admits one node (admin)
+      description: '`payledger cluster token` also writes its file, with a certificate.'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                life_seconds: {type: integer, minimum: 1, maximum: 7776000, default: 86400}
+      responses:
+        '200':
+          description: The token, which is not shown again.
+          content:
+            application/json:
+              schema:
+                type: object
+                title: JoinToken
+                required: [id, token, seal, expires_at]
+                properties:
+                  id: {type: string}
+                  token: {type: string}
+                  seal: {type: string, description: A key for AES that the cluster gives to the node that it admits.}
+                  expires_at: {type: string, format: date-time}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/cluster/tokens/{id}:
+    delete:
+      operationId: revokeJoinToken
+      summary: Keep a token from being used (admin)
+      parameters:
+        - $ref: '#/components/parameters/id'
+      responses:
+        '200':
+          description: It admits no node from now on.
+          content:
+            application/json:
+              schema: {type: object, title: RevokedToken, required: [id], properties: {id: {type: string}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/cluster/join:
+    post:
+      operationId: joinCluster
+      summary: Add the node that holds a token, for `payledger node --join`
+      description: >-
+        It is 401 for another cluster's token, and 422 `cluster_change_refused` for one that has expired, been revoked or
+        been used. Until the node has started, the same request gets the same number.
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [token, attempt, url, peer, oldest_version, newest_version]
+              additionalProperties: false
+              properties:
+                token: {type: string}
+                attempt: {type: string, minLength: 32, description: A secret that the node chooses and keeps for its retries.}
+                url: {type: string}
+                peer: {type: string}
+                zone: {type: string, maxLength: 64}
+                takes_replicas: {type: boolean, default: true}
+                oldest_version: {type: integer, description: The oldest cluster version that the node supports.}
+                newest_version: {type: integer}
+      responses:
+        '200':
+          description: The node's number, with the cluster's map, settings and secrets. Those may change between releases.
+          content:
+            application/json:
+              schema:
+                type: object
+                title: Welcome
+                required: [node]
+                additionalProperties: true
+                properties:
+                  node: {type: integer}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/cluster/shards:
     post:
       operationId: setShardCount
       summary: Raise the number of shards, and start to move slots to the new ones (admin)
-      description: A lower count is 422 `cluster_change_refused`.
+      description: A lower count is 422 `cluster_change_refused`. While a shard is new, it removes dead nodes that hold nothing.
       requestBody:
         required: true
         content:
@@ -817,8 +910,8 @@ paths:
       operationId: finalizeUpgrade
       summary: Raise the cluster's version by one, which switches its rules and formats on for good (admin)
       description: >-
-        It is 422 `cluster_change_refused` unless every node that is not removed answers and supports the version. A
-        version that has been reached changes nothing.
+        It is 422 `cluster_change_refused` unless every node answers and supports the version, apart from dead ones whose
+        replicas have been rebuilt. A version that has been reached changes nothing.
       requestBody:
         required: true
         content:
@@ -1146,6 +1239,13 @@ components:
         replayed: {type: boolean}
         body: {type: object, additionalProperties: true}
     NodeIds: {type: array, items: {type: integer}}
+    StopCheck:
+      type: object
+      required: [safe, nodes, reasons]
+      properties:
+        safe: {type: boolean}
+        nodes: {$ref: '#/components/schemas/NodeIds'}
+        reasons: {type: array, description: A sentence for each shard that might stop., items: {type: string}}
     Status:
       type: object
       required: [version, cluster_version, node, map_version, settled, nodes, shards, traffic, problems]
@@ -1185,6 +1285,7 @@ components:
               leader: {type: [integer, 'null']}
               replicas: {$ref: '#/components/schemas/NodeIds'}
               caught_up: {$ref: '#/components/schemas/NodeIds'}
+              dependable: {$ref: '#/components/schemas/NodeIds', description: Those that count when another is to stop.}
               goal: {$ref: '#/components/schemas/NodeIds'}
               slots: {type: integer}
         audit:

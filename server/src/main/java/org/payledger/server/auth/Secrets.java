@@ -1,6 +1,7 @@
 package org.payledger.server.auth;
 
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -11,6 +12,8 @@ public final class Secrets {
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final String API_KEY_PREFIX = "plk_";
     private static final int API_KEY_BYTES = 24;
+    private static final String JOIN_TOKEN_PREFIX = "plj_";
+    private static final int JOIN_TOKEN_TAIL_BYTES = 12;
 
     private Secrets() {}
 
@@ -23,8 +26,25 @@ public final class Secrets {
                 && text.chars().skip(API_KEY_PREFIX.length()).allMatch(HexFormat::isHexDigit);
     }
 
-    public static String newPeerSecret() {
+    public static String newSecret() {
         return HexFormat.of().formatHex(random(32));
+    }
+
+    /** A token with which a node joins. Its tail lets any node turn a made-up one away without asking a shard. */
+    public static String newJoinToken(String peerSecret) {
+        return signedJoinToken(peerSecret, JOIN_TOKEN_PREFIX + HexFormat.of().formatHex(random(API_KEY_BYTES)));
+    }
+
+    /** Whether a holder of the cluster's secret made a token. It may still have expired, or been used. */
+    public static boolean isJoinTokenOf(String peerSecret, String token) {
+        int head = JOIN_TOKEN_PREFIX.length() + 2 * API_KEY_BYTES;
+        return token.length() > head && MessageDigest.isEqual(token.getBytes(StandardCharsets.UTF_8),
+                signedJoinToken(peerSecret, token.substring(0, head)).getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static String signedJoinToken(String peerSecret, String head) {
+        return head + HexFormat.of().formatHex(new Hmac(peerSecret.getBytes(StandardCharsets.UTF_8)).of("join token ",
+                head.getBytes(StandardCharsets.UTF_8)), 0, JOIN_TOKEN_TAIL_BYTES);
     }
 
     public static String newWebhookSecret() {

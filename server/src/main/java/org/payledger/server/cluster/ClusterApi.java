@@ -3,10 +3,12 @@ package org.payledger.server.cluster;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.ShardStatus;
@@ -18,6 +20,7 @@ import org.payledger.server.http.Fields;
 import org.payledger.server.http.Lane;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
+import org.payledger.server.http.Query;
 import org.payledger.server.http.Request;
 import org.payledger.server.http.Response;
 import org.payledger.server.http.Routes;
@@ -45,6 +48,7 @@ public final class ClusterApi {
             request.query(Authenticator.VOUCHER);
             return status().thenApply(status -> Response.of(200, status));
         });
+        routes.get("/v1/cluster/can-stop", Permission.READ, _ -> Lane.OPERATIONS, this::canStop);
         routes.get("/v1/cluster", Permission.ADMIN, request -> {
             request.query();
             return change(map -> map);
@@ -94,20 +98,49 @@ public final class ClusterApi {
                         .thenApply(_ -> Optional.empty()), Function.identity());
     }
 
+    private CompletableFuture<Response> canStop(Request request) {
+        Query query = request.query("nodes", "zone");
+        String nodes = query.get("nodes");
+        String zone = Objects.requireNonNullElse(query.get("zone"), "");
+        List<Integer> named = nodes == null
+                ? List.of()
+                : Stream.of(nodes.split(",", -1)).map(id -> Query.integer("nodes", id, 0, Integer.MAX_VALUE)).toList();
+        return status().thenApply(status -> {
+            try {
+                return Response.of(200, StopCheck.of(status.nodes(), status.shards(), named, zone));
+            } catch (IllegalArgumentException e) {
+                throw Problem.invalid(String.valueOf(e.getMessage()));
+            }
+        });
+    }
+
     private CompletableFuture<Response> add(Request request) {
         Fields body = request.fields("url", "peer", "zone", "replaces");
-        String url = body.string("url");
+        String url = urlIn(body);
+        Address peer = peerIn(body);
+        String zone = zoneIn(body);
+        Integer replaces = body.has("replaces") ? (int) body.integer("replaces", 0, Integer.MAX_VALUE) : null;
+        return change(map -> map.adding(url, peer, zone, replaces));
+    }
+
+    static String urlIn(Fields body) {
         parse(body, "url", text -> {
             if (!text.matches("https?://.*"))
                 throw new IllegalArgumentException("it must start with http:// or https://");
             return Address.parse(text.substring(text.indexOf("//") + 2));
         });
-        Address peer = parse(body, "peer", Address::parse);
+        return body.string("url");
+    }
+
+    static Address peerIn(Fields body) {
+        return parse(body, "peer", Address::parse);
+    }
+
+    static String zoneIn(Fields body) {
         String zone = body.has("zone") ? body.string("zone") : "";
         if (zone.length() > MAX_ZONE_LENGTH)
             throw body.invalid("zone", "may have at most " + MAX_ZONE_LENGTH + " characters");
-        Integer replaces = body.has("replaces") ? (int) body.integer("replaces", 0, Integer.MAX_VALUE) : null;
-        return change(map -> map.adding(url, peer, zone, replaces));
+        return zone;
     }
 
     private CompletableFuture<Response> drain(Request request) {
@@ -125,9 +158,13 @@ public final class ClusterApi {
             try {
                 return change.apply(map);
             } catch (IllegalArgumentException e) {
-                throw new Problem(422, "cluster_change_refused", String.valueOf(e.getMessage()));
+                throw refusal(String.valueOf(e.getMessage()));
             }
         }).thenApply(map -> new Response(200, Response.JSON, ConfigFiles.MAPPER.writeValueAsBytes(map)));
+    }
+
+    static Problem refusal(String reason) {
+        return new Problem(422, "cluster_change_refused", reason);
     }
 
     private static Address parse(Fields body, String name, Function<String, Address> parser) {

@@ -97,6 +97,16 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         return members.stream().filter(member -> member.state() != State.REMOVED).toList();
     }
 
+    /** Whether a node is dead, and all its replicas have been rebuilt elsewhere. Nothing waits for such a node. */
+    public boolean isVacated(Member node) {
+        return node.state() == State.DEAD && !involves(node.id());
+    }
+
+    /** Whether a node holds some shard, or is going to. */
+    boolean involves(int node) {
+        return placements.stream().anyMatch(shard -> shard.goal().contains(node) || shard.holders().contains(node));
+    }
+
     /** The nodes that run a replica of a shard; none if this map is too old to know the shard. */
     public List<Integer> holdersOf(int shard) {
         return shard < placements.size() ? placements.get(shard).holders() : List.of();
@@ -163,6 +173,11 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         return shards == next.shards() ? next : new SlotMap(next.version(), shards, next.ranges());
     }
 
+    /** Whether a new shard waits for a vacated node, which {@link #withShards} would remove. */
+    public boolean awaitsVacated() {
+        return isNew(placements.size() - 1) && members.stream().anyMatch(this::isVacated);
+    }
+
     public boolean areSlotsEven() {
         return moving == null && slotsToMove() == 0;
     }
@@ -179,18 +194,36 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
     /** Adds a node, which takes the next number and is given shards once it starts. Until then a repeat does nothing. */
     public ClusterMap adding(String url, Address peer, String zone, @Nullable Integer replaces) {
         var added = new Member(members.size(), url, peer, zone, State.JOINING, Member.NO_CELL, replaces);
-        require(!added.http().equals(peer), "a node needs one port for clients and another for its peers");
-        require(!url.startsWith("https")
-                || added.addresses().stream().noneMatch(address -> address.host().endsWith(".")),
-                "no certificate can name a host that ends with a dot, as in " + url + ": leave the dot out");
         for (Member other : present()) {
             if (other.equals(new Member(other.id(), url, peer, zone, State.JOINING, Member.NO_CELL, replaces)))
                 return this;
-            for (Address address : added.addresses())
-                require(!other.listensAt(address), "node " + other.id() + " already has the address " + address);
         }
         require(replaces == null || member(replaces).state() != State.REMOVED,
                 "node " + replaces + " has been removed");
+        return appending(added, List.of());
+    }
+
+    /** Adds a node that has a token. It may have the address of a node that is silent, as a machine's replacement often does. */
+    ClusterMap admitting(String url, Address peer, String zone, Member.Admission admission, List<Integer> silent) {
+        var added = new Member(members.size(), url, peer, zone, State.JOINING, Member.NO_CELL, null, admission);
+        require(peer.isLoopback() == members.getFirst().peer().isLoopback(),
+                "a cluster's nodes are all on loopback, or none is");
+        require(!zone.isEmpty() || present().stream().anyMatch(other -> other.zone().isEmpty()),
+                "every node has a zone, so give the new one's");
+        return appending(added, silent);
+    }
+
+    private ClusterMap appending(Member added, List<Integer> gone) {
+        require(!added.http().equals(added.peer()), "a node needs one port for clients and another for its peers");
+        require(!added.url().startsWith("https")
+                || added.addresses().stream().noneMatch(address -> address.host().endsWith(".")),
+                "no certificate can name a host that ends with a dot, as in " + added.url() + ": leave the dot out");
+        for (Member other : present()) {
+            for (Address address : added.addresses()) {
+                require(!other.listensAt(address) || gone.contains(other.id()),
+                        "node " + other.id() + " already has the address " + address);
+            }
+        }
         var next = new ArrayList<>(members);
         next.add(added);
         return with(next, placements);
@@ -213,13 +246,19 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
 
     /** Whether some node listens where this one does. */
     boolean hasAddressOf(Member node) {
-        return present().stream().anyMatch(other -> node.addresses().stream().anyMatch(other::listensAt));
+        return present().stream().anyMatch(node::sharesAddressWith);
+    }
+
+    /** Whether a node's address has gone to one that joined later, which answers there in its place. */
+    public boolean isSuperseded(Member node) {
+        return present().stream().anyMatch(other -> other.id() > node.id() && other.admission() != null
+                && other.sharesAddressWith(node));
     }
 
     /** Gives shards to a node that has started, unless it is leaving. */
     ClusterMap started(int node) {
         Member member = member(node);
-        if (member.state() == State.DEAD) return Planner.plan(with(member.with(State.ACTIVE)));
+        if (member.state() == State.DEAD) return Succession.returned(this, member);
         if (member.state() != State.JOINING) return this;
         return Planner.plan(relieving(member.with(State.ACTIVE), member.replaces()));
     }
@@ -233,14 +272,17 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
     }
 
     /**
-     * Takes a silent node's shards from it, unless half of its zone is dead already. The rest of a zone must take what
+     * Takes a silent node's shards from it, unless half of its zone is dead already, and not replaced. The rest of a zone must take what
      * its dead held, and an outage of the zone would heap every shard on its last few nodes.
      */
     ClusterMap dead(int node) {
         Member silent = member(node);
-        List<State> zone = members.stream().filter(other -> other.zone().equals(silent.zone())).map(Member::state)
-                .filter(state -> state == State.ACTIVE || state == State.DEAD).toList();
-        boolean room = Collections.frequency(zone, State.DEAD) < Math.max(1, zone.size() / 2);
+        List<State> zone = members.stream().filter(other -> other.zone().equals(silent.zone()) && other.takesReplicas())
+                .filter(other -> other.state() == State.ACTIVE
+                        || (other.state() == State.DEAD && !Succession.hasHeir(this, other.id())))
+                .map(Member::state).toList();
+        boolean room = !silent.takesReplicas()
+                || Collections.frequency(zone, State.DEAD) < Math.max(1, zone.size() / 2);
         return silent.state() == State.ACTIVE && room ? Planner.plan(with(silent.with(State.DEAD))) : this;
     }
 
@@ -248,30 +290,37 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         Member member = member(node);
         if (member.state() == State.DRAINING || member.state() == State.REMOVED) return this;
         var next = with(member.with(State.DRAINING));
-        require(next.active().size() >= replicas, "draining node " + node + " would leave fewer than " + replicas
-                + " active nodes: add one first");
+        require(!member.takesReplicas() || next.active().size() >= replicas,
+                "draining node " + node + " would leave fewer than " + replicas
+                        + " active nodes: add one first");
         return Planner.plan(next);
     }
 
-    /** Raises the number of shards. The new ones are founded and given slots in the background. */
+    /**
+     * Raises the number of shards. The new ones are founded and given slots in the background. They would wait for each
+     * {@linkplain #isVacated vacated} node, so those are removed, as they are by a repeat while some shard is still new.
+     */
     public ClusterMap withShards(int count) {
         require(count >= placements.size(),
                 "there are already " + placements.size() + " shards, and none can be removed");
         require(count == placements.size() || format == FORMAT,
                 "shards cannot be added during an upgrade: run `payledger cluster finalize` first");
         require(count <= MAX_SHARDS, "there can be at most " + MAX_SHARDS + " shards");
-        require(active().size() >= replicas, "new shards need " + replicas + " active nodes");
+        require(count == placements.size() || active().size() >= replicas,
+                "new shards need " + replicas + " active nodes");
         int most = Math.max(placements.size(), active().size() * MAX_REPLICAS_PER_NODE / replicas);
         require(count <= most,
                 "a node may be given " + MAX_REPLICAS_PER_NODE + " replicas, so these nodes can hold at most "
                         + most + " shards: add nodes first");
         var next = new ArrayList<>(placements);
         next.addAll(Collections.nCopies(count - placements.size(), UNFOUNDED));
-        return Planner.plan(with(members, next));
+        return Planner.plan(with(members.stream()
+                .map(node -> isNew(count - 1) && isVacated(node) ? node.with(State.DRAINING) : node).toList(), next));
     }
 
+    /** The nodes that can be given replicas. */
     List<Member> active() {
-        return members.stream().filter(member -> member.state() == State.ACTIVE).toList();
+        return members.stream().filter(member -> member.state() == State.ACTIVE && member.takesReplicas()).toList();
     }
 
     ClusterMap with(int shard, Placement placement) {
@@ -315,11 +364,16 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
                 : new ClusterMap(format, cluster, least, replicas, rules, genesis, slots, moving, members, placements);
     }
 
+    /** How often shard 0 had been forced when this map was written. */
+    long forcedQuorums() {
+        return version / VERSIONS_PER_FORCED_QUORUM;
+    }
+
     static long leastVersionAfter(int forcedQuorums) {
         return forcedQuorums * VERSIONS_PER_FORCED_QUORUM;
     }
 
-    private ClusterMap with(Member member) {
+    ClusterMap with(Member member) {
         var next = new ArrayList<>(members);
         next.set(member.id(), member);
         return with(next, placements);

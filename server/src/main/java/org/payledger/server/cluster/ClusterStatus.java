@@ -37,8 +37,12 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
     public record Node(int id, String url, String zone, String state, String membership, @Nullable String version,
             @Nullable ClusterVersions supports, long paymentsPerSecond, long diskBytes) {}
 
-    /** @param caughtUp those of the replicas that lead or follow */
+    /**
+     * @param caughtUp those of the replicas that lead or follow
+     * @param dependable those of them that count in the leader's majorities, have no problem, and are on nodes that serve
+     */
     public record Shard(int id, @Nullable Integer leader, List<Integer> replicas, List<Integer> caughtUp,
+            List<Integer> dependable,
             List<Integer> goal, int slots) {}
 
     /** The rate is the whole cluster's. Each latency is that of the node where it is highest. */
@@ -48,12 +52,12 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
     public record Audit(double lagSeconds, List<String> findings) {}
 
     /** @param statuses null while some shard cannot be read */
-    static ClusterStatus of(ClusterMap map, NodeReport own, long clockMicros, List<NodeReport> reports,
+    public static ClusterStatus of(ClusterMap map, NodeReport own, long clockMicros, List<NodeReport> reports,
             @Nullable List<ShardStatus> statuses) {
         Map<Integer, NodeReport> byNode = reports.stream().collect(toMap(NodeReport::node, report -> report));
         List<String> problems = new ArrayList<>();
         List<Node> nodes = map.present().stream()
-                .map(member -> node(member, byNode.get(member.id()), clockMicros, problems)).toList();
+                .map(member -> node(map, member, byNode.get(member.id()), clockMicros, problems)).toList();
         int[] slots = SlotMove.counts(map.slots(), map.placements().size());
         List<Shard> shards = IntStream.range(0, slots.length)
                 .mapToObj(shard -> shard(shard, map, slots[shard], byNode, problems)).toList();
@@ -89,11 +93,14 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
                         + ", so dropped events are not made up for while one of them leads shard 0.");
     }
 
-    private static Node node(Member member, @Nullable NodeReport report, long clockMicros, List<String> problems) {
+    private static Node node(ClusterMap map, Member member, @Nullable NodeReport report, long clockMicros,
+            List<String> problems) {
         String membership = member.state().name().toLowerCase(Locale.ROOT);
         if (report == null) {
-            problems.add("Node " + member.id()
-                    + (member.state() == Member.State.JOINING ? " has not started yet." : " does not answer."));
+            if (!map.isVacated(member)) {
+                problems.add("Node " + member.id()
+                        + (member.state() == Member.State.JOINING ? " has not started yet." : " does not answer."));
+            }
             return new Node(member.id(), member.url(), member.zone(), "down", membership, null, null, 0, 0);
         }
         long ahead = report.clockMicros() - clockMicros;
@@ -130,13 +137,46 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
             else if (replica.map(NodeReport.Replica::problem).isEmpty() && placement.members().contains(holder))
                 behind.add(holder);
         }
-        if (leader == null && !placement.members().isEmpty()) problems.add("Shard " + id + " has no leader.");
+        if (leader == null && !placement.members().isEmpty()) {
+            problems.add("Shard " + id + " has no leader.");
+            remedy(id, placement.holders(), reports).ifPresent(problems::add);
+        }
         if (leader != null && !behind.isEmpty())
             problems.add("Shard " + id + " has not caught up on the nodes " + behind + ".");
         if (slots > 0 && placement.members().size() < map.replicas()) {
             problems.add("Shard " + id + " has only " + placement.members().size() + " of its " + map.replicas()
                     + " replicas.");
         }
-        return new Shard(id, leader, placement.holders(), caughtUp, placement.goal(), slots);
+        return new Shard(id, leader, placement.holders(), caughtUp,
+                dependable(id, leader, placement.holders(), reports), placement.goal(), slots);
+    }
+
+    /** What ends the wait of a shard that has no leader, if some of its nodes are silent. */
+    private static Optional<String> remedy(int shard, List<Integer> holders, Map<Integer, NodeReport> reports) {
+        List<Integer> silent = holders.stream().filter(node -> !reports.containsKey(node)).sorted().toList();
+        List<Integer> running = holders.stream().filter(reports::containsKey).sorted().toList();
+        if (silent.isEmpty()) return Optional.empty();
+        return Optional.of("Shard " + shard + " waits for the nodes " + silent
+                + ", and no new node can take their place until it has a leader. Start them, at the same address and on an"
+                + " empty disk if theirs is lost. If that cannot be done, or the shard still waits, "
+                + (running.isEmpty()
+                        ? "restore a backup."
+                        : "run `payledger cluster force-quorum` on one of the nodes " + running
+                                + ", which can lose payments."));
+    }
+
+    /** There are none while the map lacks one of the leader's voters, since the size of a majority is then not known. */
+    private static List<Integer> dependable(int shard, @Nullable Integer leader, List<Integer> holders,
+            Map<Integer, NodeReport> reports) {
+        NodeReport.Replica leading = Optional.ofNullable(leader).map(reports::get)
+                .flatMap(report -> report.replicaOf(shard)).orElse(null);
+        List<Integer> voters = leading == null ? null : leading.voters();
+        if (voters == null || !holders.containsAll(voters)) return List.of();
+        List<Integer> benched = Optional.ofNullable(leading).map(NodeReport.Replica::benched).orElse(List.of());
+        return voters.stream().filter(voter -> !benched.contains(voter))
+                .filter(voter -> Optional.ofNullable(reports.get(voter)).filter(NodeReport::ready)
+                        .flatMap(report -> report.replicaOf(shard))
+                        .filter(replica -> replica.isCaughtUp() && replica.problem() == null).isPresent())
+                .toList();
     }
 }

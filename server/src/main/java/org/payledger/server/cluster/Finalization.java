@@ -29,7 +29,7 @@ public final class Finalization {
         int next = map.clusterVersion() + 1;
         long ready = reports.stream().filter(report -> report.supports().includes(next)).count();
         if (ready == 0 || map.clusterVersion() < ClusterVersions.THIS_RELEASE.oldest()) return List.of();
-        return List.of((ready < map.present().size()
+        return List.of((!obstacles(next, map, reports).isEmpty()
                 ? "Once every node supports the next version, run"
                 : "Every node supports the next version, so run")
                 + " `payledger cluster finalize`. Until then the rules of version " + next
@@ -64,13 +64,17 @@ public final class Finalization {
                 : node.register().change(map -> map.atClusterVersion(Math.max(version, map.clusterVersion())));
     }
 
-    /** A phrase for each node that is not known to support a version. */
+    /**
+     * A phrase for each node that is not known to support a version. A vacated node that is silent has no vote. If it returns with
+     * an earlier release, it is not heard, and stops.
+     */
     private static List<String> obstacles(int version, ClusterMap map, List<NodeReport> reports) {
         Map<Integer, ClusterVersions> supported = reports.stream()
                 .collect(toMap(NodeReport::node, NodeReport::supports));
         List<String> obstacles = new ArrayList<>();
         for (Member member : map.present()) {
             ClusterVersions range = supported.get(member.id());
+            if (range == null && map.isVacated(member)) continue;
             if (range == null) obstacles.add("node " + member.id() + " does not answer");
             else if (!range.includes(version)) obstacles.add("node " + member.id() + " supports " + range);
         }

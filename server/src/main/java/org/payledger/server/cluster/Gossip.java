@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
@@ -61,6 +62,7 @@ public final class Gossip {
     private volatile List<Integer> witnesses = List.of();
     private volatile long heardNanos;
     private volatile Sightings sightings = Sightings.NONE;
+    private volatile @Nullable Census census;
     private List<Integer> distant = List.of();
     private long mapVersion;
     private long ticks;
@@ -85,6 +87,7 @@ public final class Gossip {
 
     /** Starts to ping and to answer. The register is for taking back a node whose addition a forced quorum has lost. */
     public void start(Supplier<List<Integer>> fitToLead, Census census, MapRegister register) {
+        this.census = census;
         Supplier<byte[]> pong = () -> Codec.of(Pong.class)
                 .encode(new Pong(clock.ownMicros(), maps.current().version(), maps.statedVersion(),
                         fitToLead.get(), warmth.isWarm(), slowness.nanos(), sightings.own(), clock.jumpMicros()));
@@ -173,6 +176,17 @@ public final class Gossip {
     CompletableFuture<Optional<NodeReport>> askReport(int node) {
         return new Question.Survey(List.of(node)).ask(network, node, TIMEOUT_MILLIS, Reports.class)
                 .thenApply(answer -> answer.reports().stream().findAny()).exceptionally(_ -> Optional.empty());
+    }
+
+    /** Those of some nodes that answer neither of two surveys, since a node that is busy may miss one. Never fails. */
+    CompletableFuture<List<Integer>> silentAmong(List<Integer> nodes) {
+        return missing(nodes).thenCompose(this::missing);
+    }
+
+    private CompletableFuture<List<Integer>> missing(List<Integer> nodes) {
+        if (nodes.isEmpty()) return CompletableFuture.completedFuture(nodes);
+        return Objects.requireNonNull(census).survey(nodes).thenApply(reports -> nodes.stream()
+                .filter(node -> reports.stream().noneMatch(report -> report.node() == node)).toList());
     }
 
     /** Whether a neighbour has just started, and would serve more slowly than this node. */

@@ -204,7 +204,15 @@ public final class NodeReconciler {
         if (state != Member.State.JOINING && state != Member.State.DEAD) return completedFuture(true);
         if (!listening || (state == Member.State.JOINING && (!listed || !leftovers.by(map).isEmpty())))
             return completedFuture(false);
-        return node.register().change(latest -> latest.started(node.self())).thenApply(_ -> true);
+        if (map.member(node.self()).admission() == null) return announceStart(List.of());
+        return node.register().latest()
+                .thenCompose(latest -> node.gossip()
+                        .silentAmong(Succession.candidates(latest, node.self()).stream().map(Member::id).toList()))
+                .thenCompose(this::announceStart);
+    }
+
+    private CompletableFuture<Boolean> announceStart(List<Integer> silent) {
+        return node.register().change(latest -> Succession.started(latest, node.self(), silent)).thenApply(_ -> true);
     }
 
     private CompletableFuture<?> save() {

@@ -56,7 +56,8 @@ public final class RollCall {
         return nodes.isEmpty()
                 ? List.of()
                 : List.of("The new shards wait until the nodes " + nodes
-                        + " have recorded them. Start, replace or drain those nodes.");
+                        + " have recorded them. Start, replace or drain those nodes, or run `payledger cluster wait`,"
+                        + " which removes them once their replicas have been rebuilt.");
     }
 
     /** Asks the nodes once, if some shard waits for that. */
@@ -111,9 +112,9 @@ public final class RollCall {
                         : map.isFounded(shard) && !isKnown(map, shard));
     }
 
-    /** A node that has yet to start holds nothing. One that is being drained is given up once shard 0 has left it. */
+    /** A node that has yet to start, or only takes callers, holds nothing. One that is being drained is given up once shard 0 has left it. */
     private static List<Integer> needed(ClusterMap map) {
-        return map.present().stream().filter(member -> member.state() != Member.State.JOINING)
+        return map.present().stream().filter(member -> member.state() != Member.State.JOINING && member.takesReplicas())
                 .filter(member -> member.state() != Member.State.DRAINING || map.holdersOf(0).contains(member.id()))
                 .map(Member::id).toList();
     }
@@ -121,7 +122,8 @@ public final class RollCall {
     /** Whether a roll that is called after this map may leave a node out, with no further word from an operator. */
     public static boolean mayPassBy(ClusterMap map, int node) {
         Member.State state = map.member(node).state();
-        return (state != Member.State.ACTIVE && state != Member.State.DEAD) || map.members().stream()
+        return (state != Member.State.ACTIVE && state != Member.State.DEAD) || !map.member(node).takesReplicas() || map
+                .members().stream()
                 .anyMatch(other -> other.state() == Member.State.JOINING && Objects.equals(other.replaces(), node));
     }
 

@@ -43,6 +43,11 @@ public record NodeDirectory(Path root) {
         return root.resolve("pid");
     }
 
+    /** The secret by which the cluster knows this node's retries. It exists until the node has joined. */
+    public Path joinAttempt() {
+        return root.resolve("join-attempt");
+    }
+
     /** When the process started that was last given an order to force a quorum. */
     public Path orderedStart() {
         return root.resolve("ordered-start");

@@ -64,12 +64,17 @@ public final class MapChart implements Routing.Chart {
         return latest;
     }
 
+    /** Nodes that only take callers stand last, so that each cell keeps a line of the grid to itself. */
+    private static int cellOf(Member node) {
+        return node.takesReplicas() ? node.cell() : Integer.MAX_VALUE;
+    }
+
     private static Drawn draw(ClusterMap map) {
         Set<Integer> leaders = IntStream.range(0, map.placements().size()).mapToObj(map::preferredLeaderOf)
                 .collect(Collectors.toSet());
         return new Drawn(map.version(),
                 new Layout(map.members().stream().filter(node -> node.state() == Member.State.ACTIVE)
-                        .map(node -> new Layout.Node(node.id(), node.zone(), node.cell(), leaders.contains(node.id())))
+                        .map(node -> new Layout.Node(node.id(), node.zone(), cellOf(node), leaders.contains(node.id())))
                         .toList(), map.replicas()));
     }
 }

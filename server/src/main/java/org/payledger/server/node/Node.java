@@ -23,6 +23,7 @@ import org.payledger.net.Network;
 import org.payledger.runtime.Loop;
 import org.payledger.runtime.Loops;
 import org.payledger.server.auth.Rescue;
+import org.payledger.server.cluster.Absentees;
 import org.payledger.server.cluster.Census;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterContext;
@@ -140,6 +141,9 @@ public final class Node {
             inquests.serve();
             new Chore(loop, "tell every node of the new shards", Duration.ofMillis(100),
                     () -> stopping ? Chore.DONE : rollCall.run(census));
+            var absentees = new Absentees(cluster, this::leadsFirstShard);
+            new Chore(loop, "watch the nodes that hold no replica", absentees.period(),
+                    () -> stopping ? Chore.DONE : absentees.run());
             var strays = new StraySlots(cluster, hosts, background);
             new Chore(loop, "move slots to where the map has them", Duration.ofMillis(200),
                     () -> stopping ? Chore.DONE : strays.run());

@@ -42,6 +42,7 @@ import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClockAlarms;
 import org.payledger.server.cluster.ClusterApi;
 import org.payledger.server.cluster.FullStop;
+import org.payledger.server.cluster.JoinRoutes;
 import org.payledger.server.cluster.LeaderRoutes;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.NodeReport;
@@ -202,6 +203,7 @@ public final class Server implements AutoCloseable {
     private Routes operatorsRoutes(Loop loop, Census census) throws IOException {
         var routes = new Routes();
         new ClusterApi(node.cluster(), census, node.background()).addTo(routes);
+        new JoinRoutes(node.cluster(), directory, config).addTo(routes);
         new LeaderRoutes(node.cluster(), node.hosts()).addTo(routes);
         TimeRoutes.addTo(routes, node.clock()::dateMicros);
         auditor.addTo(routes);

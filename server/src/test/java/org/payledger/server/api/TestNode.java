@@ -30,7 +30,7 @@ import org.payledger.server.http.Wire.Answer;
  */
 public final class TestNode implements AutoCloseable {
     static final String ROOT_KEY = Secrets.newApiKey();
-    static final String PEER_SECRET = Secrets.newPeerSecret();
+    static final String PEER_SECRET = Secrets.newSecret();
     static final String TROUBLE = "That shard waits for node 2";
     private static final String WEBHOOK_SECRET = Secrets.newWebhookSecret();
     private static final WebhookSigner SIGNER = new WebhookSigner(WEBHOOK_SECRET);

@@ -45,6 +45,22 @@ class ClusterStatusTest {
     }
 
     @Test
+    void aDeadNodeIsAProblemOnlyUntilItsReplicasAreRebuilt() {
+        ClusterMap dead = Clusters.founded(4, 0, 2, 3).dead(2);
+        assertThat(ClusterStatus.of(dead, LEADER, 0, List.of(LEADER), null).problems())
+                .contains("Node 2 does not answer.");
+        ClusterStatus rebuilt = ClusterStatus.of(Clusters.settled(dead), LEADER, 0, List.of(LEADER), null);
+        assertThat(rebuilt.problems()).contains("Node 3 does not answer.").doesNotContain("Node 2 does not answer.");
+        assertThat(rebuilt.nodes().get(2).membership()).isEqualTo("dead");
+    }
+
+    @Test
+    void namesTheRemedyForAShardThatWaitsForASilentNode() {
+        assertThat(STATUS.problems()).filteredOn(problem -> problem.contains("waits for")).singleElement().asString()
+                .startsWith("Shard 1 waits for the nodes [2]").contains("force-quorum` on one of the nodes [0, 1]");
+    }
+
+    @Test
     void finalizingIsToBeDoneAndIsNoProblem() {
         ClusterMap lone = Clusters.founded(1, 0, 1, 1);
         ClusterMap old = lone.atClusterVersion(ClusterVersions.THIS_RELEASE.oldest());

@@ -28,6 +28,19 @@ class FinalizationTest {
     }
 
     @Test
+    void waitsForADeadNodeOnlyUntilItsReplicasAreRebuiltOrItAnswers() {
+        ClusterMap dead = Clusters.founded(4, 0, 3, 3).atClusterVersion(NOW - 1).dead(3);
+        ClusterMap rebuilt = Clusters.settled(dead);
+        assertThatThrownBy(() -> Finalization.to(NOW, dead, List.of(report(0, NOW), report(1, NOW), report(2, NOW))))
+                .hasMessageEndingWith("but node 3 does not answer");
+        assertThat(Finalization.to(NOW, rebuilt, List.of(report(0, NOW), report(1, NOW), report(2, NOW)))
+                .clusterVersion()).isEqualTo(NOW);
+        assertThatThrownBy(() -> Finalization.to(NOW, rebuilt,
+                List.of(report(0, NOW), report(1, NOW), report(2, NOW), report(3, NOW - 1))))
+                .hasMessageContaining("node 3 supports");
+    }
+
+    @Test
     void skipsNoVersion() {
         assertThatThrownBy(() -> Finalization.to(NOW + 2, MAP, UPGRADED)).hasMessageContaining("one version at a time");
     }

@@ -41,7 +41,13 @@ import org.payledger.storage.files.Disk;
 /** A cluster's own certificate authority, which signs its nodes' certificates. Keys are on the curve P-256. */
 final class Authority {
     /** A certificate and its key, both PEM. */
-    record Identity(String certificate, String key) {}
+    record Identity(String certificate, String key) {
+        /** Reads a host's files from a directory of the user's own. */
+        static Identity in(Path certificates, String host) throws IOException {
+            return new Identity(Disk.readText(certificates.resolve(host + ".pem")),
+                    Disk.readText(certificates.resolve(host + ".key")));
+        }
+    }
 
     private static final Duration LIFE = Duration.ofDays(3650);
     /** A node whose clock has jumped back a year must still be able to connect, and so to learn the right time. */

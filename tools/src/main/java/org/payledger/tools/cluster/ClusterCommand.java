@@ -2,6 +2,9 @@ package org.payledger.tools.cluster;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -32,7 +35,7 @@ import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
 
 /** {@code payledger cluster}. The cluster carries each change out by itself, so a waiting command may be interrupted. */
-@Command(name = "cluster", description = "Add, drain and replace nodes, add shards, and finalize upgrades.")
+@Command(name = "cluster", subcommands = CanStopCommand.class, description = "Add, drain and replace nodes, add shards, and finalize upgrades.")
 public final class ClusterCommand {
     private static final long POLL_MILLIS = 250;
     private static final int POLLS_PER_LINE = 20;
@@ -40,6 +43,21 @@ public final class ClusterCommand {
     @Spec
     private CommandSpec spec;
     private boolean warned;
+
+    @Command(name = "token", description = "Write tokens, each of which lets one machine run `payledger node --join`.")
+    void token(@Mixin ClusterOptions cluster, @Mixin TokenOptions tokens) throws IOException {
+        LedgerClient client = cluster.client();
+        // Nodes that join by themselves do not tell the operator's files.
+        publishUrls(cluster, record(cluster, client.get("/v1/cluster", "members")));
+        tokens.write(cluster, client, this::say);
+    }
+
+    @Command(name = "revoke-token", description = "Keep a token from being used. A node that has joined with it stays.")
+    void revokeToken(@Mixin ClusterOptions cluster,
+            @Parameters(paramLabel = "ID", description = "As `cluster token` printed it, and as its file has it.") String id) {
+        cluster.client().delete("/v1/cluster/tokens/" + URLEncoder.encode(id, StandardCharsets.UTF_8), "id");
+        say("Token " + id + " admits no node from now on.");
+    }
 
     @Command(name = "add", description = "Add nodes, and write their directories beside cluster.json.")
     void add(@Mixin ClusterOptions cluster,
@@ -55,6 +73,29 @@ public final class ClusterCommand {
             @Parameters(paramLabel = "NODE", description = "The number of the old node, which may be dead.") int old,
             @Parameters(paramLabel = Site.SYNTAX, description = Site.HELP) String address) throws IOException {
         join(cluster, List.of(Site.parse(address)), certificates, old);
+    }
+
+    @Command(name = "directory", description = {
+            "Write a node's directory again, with no data, for a machine that has lost its disk.",
+            "It asks no node, so it also serves while shard 0 waits for that one."})
+    void directory(@Mixin ClusterOptions cluster,
+            @Option(names = "--certificates", paramLabel = "DIR", description = SiteOptions.CERTIFICATES) @Nullable Path certificates,
+            @Option(names = "--map", paramLabel = "FILE", description = "The map.json of a node that joined later, if cluster-map.json lacks this one.") @Nullable Path mapFile,
+            @Parameters(paramLabel = "NODE", description = "Its number.") int node) throws IOException {
+        var directory = new ClusterDirectory(cluster.directory());
+        ClusterMap own = Maps.load(directory.model()).current();
+        ClusterMap map = OperatorsMap.find(directory.model(), own, mapFile).orElse(own);
+        Member member = map.present().stream().filter(each -> each.id() == node).findAny()
+                .orElseThrow(() -> new CommandFailure("the map has no node " + node
+                        + ": run `payledger cluster wait`, or give a later one with --map"));
+        if (Files.exists(directory.node(node).root()))
+            throw new CommandFailure(directory.node(node).root() + " exists already");
+        directory.join(map, node, new Site(member.http(), member.peer(), member.zone()),
+                directory.model().readConfig().tls() == null
+                        ? null
+                        : directory.identityOf(member.http().host(), certificates),
+                certificates);
+        say("Copy " + directory.node(node).root() + " to " + member.http().host() + ", and start it there.");
     }
 
     @Command(name = "drain", description = "Move a node's replicas to other nodes, and remove it from the cluster.")
@@ -178,16 +219,22 @@ public final class ClusterCommand {
         for (int poll = 1; !done.test(map); poll++) {
             if (poll % POLLS_PER_LINE == 0) sayWaiting(outstanding(map), statusOf(client));
             Thread.sleep(POLL_MILLIS);
-            map = record(cluster, client.get("/v1/cluster", "members"));
+            // The cluster leaves this to a command, since the operator's map must show whom a new shard has passed by.
+            map = record(cluster, map.awaitsVacated()
+                    ? client.post("/v1/cluster/shards", Map.of("count", map.placements().size()), "members")
+                    : client.get("/v1/cluster", "members"));
         }
         for (int poll = 0; poll < POLLS_PER_LINE && isCatchingUp(statusOf(client)); poll++)
             Thread.sleep(POLL_MILLIS);
+        publishUrls(cluster, map);
+    }
+
+    private void publishUrls(ClusterOptions cluster, ClusterMap map) {
         var directory = new ClusterDirectory(cluster.directory());
         // Two clusters can have one API key, so the directory must also have taken this cluster's map.
         if (warned || !directory.holdsCluster()) return;
-        ClusterMap ended = map;
-        keepUrls(ended, () -> {
-            if (directory.access().apiKey().equals(cluster.apiKey())) directory.publishUrls(ended);
+        keepUrls(map, () -> {
+            if (directory.access().apiKey().equals(cluster.apiKey())) directory.publishUrls(map);
         });
     }
 

@@ -1,5 +1,7 @@
 package org.payledger.tools.cluster;
 
+import static org.payledger.tools.cluster.NodeFiles.AUTHORITY;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,7 +11,6 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Consensus;
-import org.payledger.net.Address;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Member;
@@ -42,9 +43,6 @@ public record ClusterDirectory(Path root) {
         /** Fills an empty directory with a checkpoint's files. */
         void write(int shard, Path directory) throws IOException;
     }
-
-    private static final String AUTHORITY = "ca.pem";
-    private static final NodeConfig.TlsFiles TLS_FILES = new NodeConfig.TlsFiles(AUTHORITY, "node.pem", "node.key");
 
     public NodeDirectory node(int id) {
         return NodeDirectory.of(root, id);
@@ -125,11 +123,8 @@ public record ClusterDirectory(Path root) {
 
     /** Makes or finds a host's certificate. */
     Authority.Identity identityOf(String host, @Nullable Path certificates) throws IOException {
-        if (certificates != null) {
-            return new Authority.Identity(Disk.readText(certificates.resolve(host + ".pem")),
-                    Disk.readText(certificates.resolve(host + ".key")));
-        }
-        if (!Files.exists(authorityKey()))
+        if (certificates != null) return Authority.Identity.in(certificates, host);
+        if (!canSign())
             throw new CommandFailure(authorityKey() + " is missing: give --certificates");
         return Authority.issue(root.resolve(AUTHORITY), authorityKey(), host);
     }
@@ -138,12 +133,16 @@ public record ClusterDirectory(Path root) {
     void join(ClusterMap map, int id, Site site, Authority.@Nullable Identity identity,
             @Nullable Path certificates) throws IOException {
         NodeDirectory model = model();
-        writeNode(map, id, site, model.readConfig(), identity, Disk.readText(model.jvmOptions()));
         // The cluster may have changed its authority since it was written.
-        if (identity != null && certificates != null && Files.exists(certificates.resolve(AUTHORITY))) {
-            ConfigFiles.writePrivately(node(id).root().resolve(TLS_FILES.authority()),
-                    Disk.readText(certificates.resolve(AUTHORITY)));
-        }
+        Path authority = (certificates != null && Files.exists(certificates.resolve(AUTHORITY)) ? certificates : root)
+                .resolve(AUTHORITY);
+        new NodeFiles(map, model.readConfig(), Disk.readText(model.jvmOptions()),
+                identity == null ? null : Disk.readText(authority)).write(node(id), id, site, identity);
+    }
+
+    /** Whether the authority's key is here. */
+    boolean canSign() {
+        return Files.exists(authorityKey());
     }
 
     /** Makes {@code cluster.json} list the nodes of a map. */
@@ -174,14 +173,16 @@ public record ClusterDirectory(Path root) {
         else if (security.tls()) Authority.create(root.resolve(AUTHORITY), authorityKey());
         Site first = sites.getFirst();
         boolean exposed = !security.tls() && sites.stream().anyMatch(site -> !site.http().isLoopback());
-        var model = new NodeConfig(NodeConfig.FORMAT, 0, first.http(), first.peer(), Secrets.newPeerSecret(), null,
-                security.tls() ? TLS_FILES : null,
+        var model = new NodeConfig(NodeConfig.FORMAT, 0, first.http(), first.peer(), Secrets.newSecret(), null,
+                security.tls() ? NodeFiles.TLS : null,
                 exposed ? true : null, Secrets.hash(access.apiKey()), List.of(access.webhookSecret()), null, null,
                 null);
+        var files = new NodeFiles(map, model, jvmOptions,
+                security.tls() ? Disk.readText(root.resolve(AUTHORITY)) : null);
         for (int id = 0; id < sites.size(); id++) {
             Site site = sites.get(id);
-            writeNode(map, id, site, model,
-                    security.tls() ? identityOf(site.http().host(), security.certificates()) : null, jvmOptions);
+            files.write(node(id), id, site,
+                    security.tls() ? identityOf(site.http().host(), security.certificates()) : null);
         }
     }
 
@@ -199,34 +200,8 @@ public record ClusterDirectory(Path root) {
         Disk.deleteTree(state);
     }
 
-    private void writeNode(ClusterMap map, int id, Site site, NodeConfig model, Authority.@Nullable Identity identity,
-            String jvmOptions)
-            throws IOException {
-        NodeDirectory node = node(id);
-        NodeConfig config = ConfigFiles.edited(node.config(), model, json -> {
-            json.put("node", id).put("http_listen", listening(site.http())).put("peer_listen", listening(site.peer()))
-                    .remove("peer_overrides");
-            if (identity != null) json.set("tls", ConfigFiles.MAPPER.valueToTree(TLS_FILES));
-        });
-        createPrivately(node.root());
-        if (identity != null) {
-            ConfigFiles.writePrivately(node.root().resolve(TLS_FILES.authority()),
-                    Disk.readText(root.resolve(AUTHORITY)));
-            ConfigFiles.writePrivately(node.root().resolve(TLS_FILES.certificate()), identity.certificate());
-            ConfigFiles.writePrivately(node.root().resolve(TLS_FILES.key()), identity.key());
-        }
-        ConfigFiles.writePrivately(node.jvmOptions(), jvmOptions);
-        ConfigFiles.write(node.firstMap(), map);
-        ConfigFiles.write(node.config(), config);
-    }
-
     private Path authorityKey() {
         return root.resolve("ca.key");
-    }
-
-    /** A machine may not know itself by the name that others use, so beyond loopback a node listens on every interface. */
-    private static String listening(Address advertised) {
-        return (advertised.isLoopback() ? advertised : new Address("0.0.0.0", advertised.port())).toString();
     }
 
     static void createPrivately(Path directory) throws IOException {

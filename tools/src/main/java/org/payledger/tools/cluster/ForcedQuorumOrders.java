@@ -135,10 +135,13 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
 
     @Override
     public List<Integer> gone() throws InterruptedException {
-        // A node that was given this one's address cannot be running, and this one would answer in its place.
+        // Of two nodes that have had one address, the one that is there would answer in the other's place.
         Address own = map.member(node).peer();
         return gone(map.members().stream().filter(member -> member.id() != node)
-                .map(member -> member.listensAt(own) ? member.with(Member.State.REMOVED) : member).toList(),
+                .map(member -> member.listensAt(own) || map.isSuperseded(member)
+                        ? member.with(Member.State.REMOVED)
+                        : member)
+                .toList(),
                 forcedBefore.keySet().stream().flatMap(shard -> map.holdersOf(shard).stream()).toList(), named,
                 overrides);
     }

@@ -15,16 +15,27 @@ import org.payledger.server.process.WarmUp;
 import org.payledger.storage.UnknownFormat;
 import org.payledger.tools.cli.CommandFailure;
 import org.slf4j.LoggerFactory;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** {@code payledger node}. */
 @Command(name = "node", description = "Run one node. SIGTERM hands its shards over, then stops it.")
 public final class NodeCommand implements Callable<Integer> {
     private static final int AS_IF_BY_SIGTERM = 143;
 
-    @Option(names = "--dir", paramLabel = "D", required = true, description = "The node's directory, from init or up.")
-    private Path dir;
+    @Option(names = "--dir", paramLabel = "D", description = "The node's directory, from init or up. Default with --join: "
+            + JoinOptions.DEFAULT_DIRECTORY)
+    private @Nullable Path dir;
+
+    @ArgGroup(exclusive = false)
+    private @Nullable JoinOptions joining;
+
+    @Spec
+    private CommandSpec spec;
 
     /** The parent holds the node's standard input, which therefore ends when the parent does, even by SIGKILL. */
     @Option(names = "--child", hidden = true)
@@ -35,8 +46,13 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        var directory = new NodeDirectory(dir);
+        if (dir == null && joining == null) throw new ParameterException(spec.commandLine(), "Give --dir or --join");
+        var directory = new NodeDirectory(dir == null ? Path.of(JoinOptions.DEFAULT_DIRECTORY) : dir);
         if (!child) TemporaryCluster.around(directory).refuseIfLeftOver();
+        if (joining != null) {
+            joining.join(directory, spec.commandLine().getOut()::println);
+            if (joining.only) return 0;
+        }
         System.setProperty("logback.configurationFile", "logback-node.xml");
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, failure) -> LoggerFactory.getLogger(Server.class).error("Thread {} failed", thread.getName(),

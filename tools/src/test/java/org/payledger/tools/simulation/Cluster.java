@@ -26,6 +26,7 @@ import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.net.Address;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.JoinTokens;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.config.NodeDirectory;
@@ -101,8 +102,21 @@ final class Cluster {
     }
 
     ClusterMap adding(ClusterMap map, int name, @Nullable Integer replaces) {
-        return map.adding(urlOf(name), Address.parse("node-" + name + ".invalid:2"),
-                plan.zones() == 0 ? "" : "zone-" + name % plan.zones(), replaces);
+        return map.adding(urlOf(name), peerOf(name), zoneOf(name), replaces);
+    }
+
+    /** The machine with a name, as it asks to join. */
+    JoinTokens.Applicant applicant(int name, boolean takesReplicas) {
+        return new JoinTokens.Applicant("attempt-" + name, urlOf(name), peerOf(name), zoneOf(name), takesReplicas,
+                ClusterVersions.THIS_RELEASE);
+    }
+
+    private static Address peerOf(int name) {
+        return Address.parse("node-" + name + ".invalid:2");
+    }
+
+    private String zoneOf(int name) {
+        return plan.zones() == 0 ? "" : "zone-" + name % plan.zones();
     }
 
     /** Starts a node that has been added. Its number may be that of a node whose addition was lost. */

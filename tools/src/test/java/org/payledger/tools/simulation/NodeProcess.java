@@ -26,7 +26,9 @@ import org.payledger.server.audit.SimulatedAudit;
 import org.payledger.server.backup.Cuts;
 import org.payledger.server.cluster.Census;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.ClusterStatus;
 import org.payledger.server.cluster.Finalization;
+import org.payledger.server.cluster.JoinTokens;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.cluster.NodeReport;
@@ -196,6 +198,15 @@ final class NodeProcess {
                 .thenCompose(
                         map -> Objects.requireNonNull(census).survey(map.present().stream().map(Member::id).toList()))
                 .thenCompose(reports -> change(map -> Finalization.to(version, map, reports)));
+    }
+
+    JoinTokens tokens() {
+        return new JoinTokens(node().cluster());
+    }
+
+    CompletableFuture<ClusterStatus> survey() {
+        return Objects.requireNonNull(census).survey(map().present().stream().map(Member::id).toList()).thenApply(
+                reports -> ClusterStatus.of(map(), report(), node().clock().dateMicros(), reports, null));
     }
 
     CompletableFuture<ClusterMap> change(UnaryOperator<ClusterMap> change) {

@@ -5,12 +5,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.JoinTokens;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.host.log.ClusterVersions;
 import org.payledger.simulator.Scheduler;
@@ -43,10 +45,27 @@ final class Operator {
         if (nextName == cluster.plan.nodes() + MOST_ADDED) return;
         int name = nextName++;
         Integer replaces = random.nextInt(3) == 0 ? random.nextInt(cluster.plan.nodes()) : null;
-        // A late repeat would add the address anew if its node had been drained meanwhile.
-        command(map -> memberOf(map, name).isPresent() ? map : cluster.adding(map, name, replaces),
-                map -> memberOf(map, name).ifPresent(member -> cluster.setUp(member, map)));
+        Consumer<ClusterMap> setUp = map -> memberOf(map, name).ifPresent(member -> cluster.setUp(member, map));
+        if (replaces == null && name % 2 == 0 && cluster.map().clusterVersion() == NEWEST) {
+            give(node -> join(node, name), setUp);
+        } else {
+            // A late repeat would add the address anew if its node had been drained meanwhile.
+            command(map -> memberOf(map, name).isPresent() ? map : cluster.adding(map, name, replaces), setUp);
+        }
         perhapsAwait(Operator::isCopying);
+    }
+
+    /** Every third machine that comes with a token only takes callers. */
+    private CompletableFuture<ClusterMap> join(NodeProcess node, int name) {
+        String token = "token-" + name;
+        return node.tokens().issue(token, TimeUnit.DAYS.toMicros(1), "")
+                .thenCompose(_ -> node.tokens().admit(token, cluster.applicant(name, name % 3 != 0)))
+                .thenApply(JoinTokens.Admitted::map).exceptionallyCompose(failure -> {
+                    if (!(failure.getCause() instanceof JoinTokens.Refused refusal))
+                        return CompletableFuture.failedFuture(failure);
+                    cluster.diary.note("refused: " + refusal.getMessage());
+                    return node.change(map -> map);
+                });
     }
 
     void drain(int id) {

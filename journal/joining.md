@@ -1,0 +1,62 @@
+# Joining with a token, and giving dead nodes up
+
+A review of five years' operation found that a person had to replace every dead machine. Replicas were rebuilt by themselves, but onto
+nodes that were already busy. The dead node then kept `status` at exit code 1, and blocked `finalize` and new shards. Adding a node needed the
+directory with the authority's key, and someone to copy files. Upgrading 250 nodes one at a time was estimated at six hours, and any dead node stopped it.
+
+None of the options below was timed, since they differ in what is trusted and not in speed.
+
+## How a new machine gets a certificate
+
+| Option | For | Against |
+|---|---|---|
+| Nodes hold an intermediate authority, and sign | Any host can join | Every retired disk can sign for every host. Existing authorities have a path length of 0, so it needs a new root |
+| The authority's key is stored in the ledger, encrypted by the token | The same | The newcomer has the token and is sent shard 0, so it learns the key |
+| Peers accept any certificate that the token vouches for | No signing | Clients still need a certificate that names the host |
+| **The certificate is signed when the token is made** | The key stays with the operator, and users' own authorities work alike | The host, or its domain, must be known by then |
+
+A certificate outlives its token, so a forgotten file would be a valid server's identity for ten years. Its key is therefore encrypted with a random seal,
+which the cluster stores and gives only to the node that it admits. Neither a backup nor an expired file opens it alone. A wildcard certificate does let
+the admitted node pass for any host of its domain, which is why the manual's example has a domain for the ledger alone.
+
+## How a token admits only one node
+
+The first design had no state: a token was an HMAC under the peer secret. It was dropped because every retired machine holds that secret, and could then
+fetch the present webhook and Stripe secrets from the clients' port. It also could not be revoked. So each token has a register on shard 0, with its hash. The
+HMAC stayed as its tail, so that made-up tokens cost shard 0 nothing.
+
+Marking the register as used, and then adding the node, would be two steps with a crash between them. Instead the new member carries the token's id, so use and
+admission are one compare-and-set of the map. The member also carries the hash of a secret that the machine saved before it asked, which tells its retries from a rival at the same address.
+A forced quorum of shard 0 can lose a use or a revocation, so a token records how many there had been, and is void after another.
+
+## Whose place it takes
+
+| Option | Against |
+|---|---|
+| The operator names the node | It is a second decision, which an autoscaler cannot make |
+| Only nodes that are already marked as dead | That takes ten minutes, and meanwhile the replicas double up and are copied twice |
+| Drain a silent node of the zone, as `replace` does | A node that was rebooting while the cluster grew would be removed for good |
+| **Mark a silent node of the zone as dead, and remove it ten minutes after its replicas are rebuilt** | A wrong guess costs one copy |
+
+The choice is made when the newcomer starts to serve, in the same change of the map, so newcomers that start together take different places.
+Dead nodes with no heir are kept, since a zone that was cut off for an hour must come back without a person. Those with an heir no longer count towards the half of a zone at
+which rebuilding stops, or a zone of eight would have stopped mending after its eighth loss.
+
+Nodes that held no replica were watched by no leader, and so were never marked as dead. Shard 0's leader now watches them.
+
+## Growth past a dead node
+
+The plain fix was to leave rebuilt nodes out of the roll call before a new shard. That is unsafe. Such a node still has an old replica of shard 0. If it is later forced, it decides by the
+operator's map whether a roll call may have passed it by, and a map recorded while it was active says no. It would then answer for the new shard's accounts. Treating every survivor as possibly
+passed by would make forced quorums wait for nodes that they do not need today.
+
+So a node that has held replicas is still passed by only on a command that records the map. `cluster shards` removes the rebuilt nodes, and it and `cluster wait` repeat that while they wait.
+Automatic removal rests while any shard is new. The cost is that growth which was ordered through the API, and meets a later death, waits for one more command, which `status` names.
+
+## When a stop is safe
+
+`can-stop` is a pure function of `status`. The command computes it itself, because the upgrade that needs it first runs on nodes of 0.5.0, which have no such endpoint.
+It counts every node that a shard is moving to as a voter: one may be promoted between the answer and the stop, and two of four is no majority. So it says no for the length of a copy.
+A lease that reserves the stop was left out. It would need shard 0, and a rule for callers that die.
+
+## The drill

@@ -1,0 +1,138 @@
+package org.payledger.server.cluster;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.payledger.codec.Codec;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.net.Address;
+import org.payledger.server.auth.Secrets;
+import org.payledger.server.cluster.Member.Admission;
+import org.payledger.server.cluster.Member.State;
+import org.payledger.server.host.log.ClusterVersions;
+
+/**
+ * The tokens with which nodes join. Each has a register on shard 0, which does not hold its secret. Its use is written in the
+ * cluster map together with the node that it admits, so no race or retry admits a second. Any thread may call it. Futures fail with
+ * {@link Refused} if a request makes no sense.
+ */
+public record JoinTokens(ClusterContext node) {
+    private static final Codec<Terms> CODEC = Codec.of(Terms.class);
+    private static final int ID_CHARACTERS = 16;
+
+    /**
+     * A machine that asks to join.
+     *
+     * @param attempt a secret that it has chosen and saved, by which its retries are told from another machine's
+     */
+    public record Applicant(String attempt, String url, Address peer, String zone, boolean takesReplicas,
+            ClusterVersions supports) {}
+
+    /** @param seal the secret that was given when the token was made */
+    public record Admitted(int node, ClusterMap map, String seal) {}
+
+    /** Its message is for the operator. */
+    public static final class Refused extends IllegalArgumentException {
+        public Refused(String reason) {
+            super(reason);
+        }
+    }
+
+    /** @param forcedQuorums those of shard 0 when it was made. A later one may have lost its use or its revocation */
+    private record Terms(String hash, long expiresMicros, long forcedQuorums, String seal, boolean revoked) {}
+
+    /** The name by which a token is revoked, which is no secret. */
+    public static String idOf(String token) {
+        return Secrets.hash(token).substring(0, ID_CHARACTERS);
+    }
+
+    /** Records a new token, and completes with when it expires. */
+    public CompletableFuture<Long> issue(String token, long lifeMicros, String seal) {
+        return node.register().latest().thenCompose(map -> {
+            if (map.clusterVersion() < Gateway.VERSION_6)
+                throw new Refused("nodes join with tokens only once `payledger cluster finalize` has been run");
+            var terms = new Terms(Secrets.hash(token), node.gossip().clockMicros() + lifeMicros, map.forcedQuorums(),
+                    seal, false);
+            return node.register().gateway
+                    .call(ledger -> ledger.compareAndSet(registerOf(idOf(token)), 0, CODEC.encode(terms)))
+                    .thenApply(_ -> terms.expiresMicros);
+        });
+    }
+
+    /** Keeps a token from being used from now on. A node that has joined with it stays. */
+    public CompletableFuture<Void> revoke(String id) {
+        return node.register().gateway.call(ledger -> ledger.register(registerOf(id))).thenCompose(read -> {
+            if (read.version() == 0) throw new Refused("this cluster has made no token with that id");
+            Terms old = CODEC.decode(read.value());
+            if (old.revoked) return Chore.DONE;
+            byte[] revoked = CODEC.encode(new Terms(old.hash, old.expiresMicros, old.forcedQuorums, "", true));
+            return node.register().gateway.call(ledger -> ledger.compareAndSet(registerOf(id), read.version(), revoked))
+                    .thenCompose(_ -> revoke(id));
+        });
+    }
+
+    /** Adds a node under the next number. Until that node has started, a repeat of its attempt gets the same number. */
+    public CompletableFuture<Admitted> admit(String token, Applicant applicant) {
+        var admission = new Admission(idOf(token), idOf(applicant.attempt), applicant.takesReplicas);
+        return termsOf(token).thenCompose(terms -> silentAt(applicant)
+                .thenCompose(
+                        silent -> node.register().change(map -> admitting(map, terms, applicant, admission, silent)))
+                .thenApply(
+                        map -> new Admitted(admittedBy(map, admission.token()).orElseThrow().id(), map, terms.seal)));
+    }
+
+    private CompletableFuture<Terms> termsOf(String token) {
+        return node.register().gateway.call(ledger -> ledger.register(registerOf(idOf(token)))).thenCompose(read -> {
+            Terms terms = read.version() == 0 ? null : CODEC.decode(read.value());
+            if (terms == null || !terms.hash.equals(Secrets.hash(token)))
+                throw new Refused("this cluster has made no such token");
+            if (terms.revoked) throw new Refused("the token has been revoked");
+            return completedFuture(terms);
+        });
+    }
+
+    /** The nodes that the map has at an applicant's addresses, and that do not answer. One that has yet to start keeps its address. */
+    private CompletableFuture<List<Integer>> silentAt(Applicant applicant) {
+        Member site = new Member(0, applicant.url, applicant.peer, "", State.JOINING, Member.NO_CELL, null);
+        return node.register().latest().thenCompose(map -> node.gossip()
+                .silentAmong(map.present().stream().filter(site::sharesAddressWith)
+                        .filter(other -> other.state() != State.JOINING).map(Member::id).toList()));
+    }
+
+    private ClusterMap admitting(ClusterMap map, Terms terms, Applicant applicant, Admission admission,
+            List<Integer> silent) {
+        Member earlier = admittedBy(map, admission.token()).orElse(null);
+        if (earlier != null) {
+            if (earlier.state() == State.JOINING && admission.equals(earlier.admission())
+                    && earlier.url().equals(applicant.url) && earlier.peer().equals(applicant.peer)
+                    && earlier.zone().equals(applicant.zone)) {
+                return map;
+            }
+            throw new Refused("the token has been used, by node " + earlier.id() + " at " + earlier.url());
+        }
+        if (node.gossip().clockMicros() > terms.expiresMicros) throw new Refused("the token has expired");
+        if (map.forcedQuorums() != terms.forcedQuorums)
+            throw new Refused("shard 0 has been forced since the token was made, and may have forgotten its use");
+        if (!applicant.supports.includes(map.clusterVersion()))
+            throw new Refused("the cluster is at version " + map.clusterVersion() + ", and the new node supports "
+                    + applicant.supports);
+        try {
+            return map.admitting(applicant.url, applicant.peer, applicant.zone, admission, silent);
+        } catch (IllegalArgumentException senseless) {
+            throw new Refused(String.valueOf(senseless.getMessage()));
+        }
+    }
+
+    private static Optional<Member> admittedBy(ClusterMap map, String id) {
+        return map.members().stream().filter(member -> member.admission() != null
+                && Objects.requireNonNull(member.admission()).token().equals(id)).findAny();
+    }
+
+    /** A restored ledger holds the registers of the cluster that it came from. */
+    private String registerOf(String id) {
+        return "join-token/" + node.map().cluster() + "/" + id;
+    }
+}

@@ -1,0 +1,54 @@
+package org.payledger.server.cluster;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.payledger.server.cluster.ClusterStatus.Node;
+import org.payledger.server.cluster.ClusterStatus.Shard;
+
+/**
+ * Whether some nodes can stop together while every shard goes on serving. It judges one status, and reserves nothing.
+ *
+ * @param reasons a sentence for each shard that might stop; none if it is safe
+ */
+public record StopCheck(boolean safe, List<Integer> nodes, List<String> reasons) {
+    /**
+     * Judges the stop of the nodes that are named, and of those in a zone, which is empty if none is meant.
+     *
+     * @throws IllegalArgumentException with a message for the operator, if they name no node, or one that is not there
+     */
+    public static StopCheck of(List<Node> all, List<Shard> shards, Collection<Integer> named, String zone) {
+        if (named.isEmpty() == zone.isEmpty()) throw new IllegalArgumentException("name either nodes or a zone");
+        for (int id : named) {
+            if (all.stream().noneMatch(node -> node.id() == id))
+                throw new IllegalArgumentException("the cluster has no node " + id);
+        }
+        List<Node> stopping = all.stream()
+                .filter(node -> zone.isEmpty() ? named.contains(node.id()) : node.zone().equals(zone)).toList();
+        if (stopping.isEmpty()) throw new IllegalArgumentException("no node is in that zone");
+        List<Integer> ids = stopping.stream().map(Node::id).toList();
+        // A node that does not answer may only be cut off from the one that asked, so it is judged like any other.
+        List<String> reasons = shards.stream().flatMap(shard -> objection(shard, ids).stream()).toList();
+        return new StopCheck(reasons.isEmpty(), ids, reasons);
+    }
+
+    /** A node that the shard is moving to may become a voter at any moment, and so raises the majority. */
+    private static Optional<String> objection(Shard shard, List<Integer> stopping) {
+        List<Integer> voters = Stream.concat(shard.replicas().stream(), shard.goal().stream()).distinct().sorted()
+                .toList();
+        if (voters.stream().noneMatch(stopping::contains)) return Optional.empty();
+        if (shard.leader() == null) return Optional.of("Shard " + shard.id() + " has no leader.");
+        List<Integer> staying = voters.stream().filter(node -> !stopping.contains(node)).toList();
+        List<Integer> unfit = staying.stream().filter(node -> !shard.dependable().contains(node)).toList();
+        int needed = voters.size() / 2 + 1;
+        if (staying.size() - unfit.size() >= needed) return Optional.empty();
+        String why = !shard.replicas().containsAll(shard.goal()) || !shard.goal().containsAll(shard.replicas())
+                ? "it is being moved"
+                : staying.size() < needed
+                        ? "only " + staying.size() + " would be left"
+                        : "the nodes " + unfit + " are down, behind, benched or not yet compared";
+        return Optional
+                .of("Shard " + shard.id() + " needs " + needed + " of the nodes " + voters + ", and " + why + ".");
+    }
+}

@@ -1,0 +1,89 @@
+package org.payledger.tools.cluster;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.payledger.client.Json;
+import org.payledger.client.LedgerClient;
+import org.payledger.server.cluster.ClusterStatus;
+import org.payledger.server.cluster.StopCheck;
+import org.payledger.tools.cli.ClusterOptions;
+import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.cli.Output;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code payledger cluster can-stop}. It judges the status itself, so that it also serves while nodes run the release before. */
+@Command(name = "can-stop", description = "Say whether some nodes can stop while every shard serves on. Exits with 1 if not.")
+final class CanStopCommand implements Callable<Integer> {
+    private static final Duration POLL = Duration.ofMillis(500);
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    @Parameters(arity = "0..*", paramLabel = "NODE", description = "The numbers of nodes that would stop together.")
+    private List<Integer> nodes = List.of();
+
+    @Option(names = "--zone", paramLabel = "Z", description = "All the nodes of a zone.")
+    private String zone = "";
+
+    @Option(names = "--wait", description = "Wait until they can.")
+    private boolean waits;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        LedgerClient client = cluster.client();
+        StopCheck check = ask(client);
+        for (List<String> said = List.of(); waits && !check.safe(); check = ask(client)) {
+            if (!check.reasons().equals(said)) check.reasons().forEach(why -> output.err().println("Waiting: " + why));
+            output.err().flush();
+            said = check.reasons();
+            Thread.sleep(POLL);
+        }
+        StopCheck last = check;
+        output.print(last, () -> {
+            output.out().println("The nodes " + last.nodes() + (last.safe() ? " can stop." : " cannot stop now."));
+            last.reasons().forEach(output.out()::println);
+        });
+        return last.safe() ? 0 : 1;
+    }
+
+    private StopCheck ask(LedgerClient client) {
+        try {
+            return judge(client.get("/v1/status", "nodes", "shards"), nodes, zone);
+        } catch (IllegalArgumentException e) {
+            throw new CommandFailure(String.valueOf(e.getMessage()), 2);
+        }
+    }
+
+    static StopCheck judge(JsonNode status, List<Integer> nodes, String zone) {
+        List<ClusterStatus.Node> all = status.path("nodes").valueStream()
+                .map(node -> Json.MAPPER.treeToValue(node, ClusterStatus.Node.class)).toList();
+        for (JsonNode shard : status.path("shards")) {
+            if (!shard.has("dependable")) addDependable((ObjectNode) shard, all, status.path("problems"));
+        }
+        return StopCheck.of(all, status.path("shards").valueStream()
+                .map(shard -> Json.MAPPER.treeToValue(shard, ClusterStatus.Shard.class)).toList(), nodes, zone);
+    }
+
+    /** A node of 0.5.0 does not list them, but passes on each replica's problem. No voter is benched while it serves. */
+    private static void addDependable(ObjectNode shard, List<ClusterStatus.Node> nodes, JsonNode problems) {
+        ArrayNode dependable = shard.putArray("dependable");
+        for (ClusterStatus.Node node : nodes) {
+            String trouble = "Node " + node.id() + ", shard " + shard.path("id") + ":";
+            if (node.state().equals("up")
+                    && shard.path("caught_up").valueStream().anyMatch(id -> id.asInt() == node.id())
+                    && problems.valueStream().noneMatch(problem -> problem.asString().startsWith(trouble))) {
+                dependable.add(node.id());
+            }
+        }
+    }
+}
