@@ -32,6 +32,21 @@ depend on the role, so a move cannot cause the next. The choice is kept in the m
 It moves leadership off hardware that is slower. **It does nothing for a machine that is only busy**, and little for the set above. On 96 such machines,
 4 of 32 leaders asked to move in one run. What that gained was not measured.
 
+## A machine that keeps stopping
+
+A leader that ran a tenth of the time gave a p99 of 4.6 s. It was never silent for long enough to be deposed, and the median of the fixed work leaves out
+exactly the times when that was interrupted.
+
+| Signal | Outcome |
+|---|---|
+| How late the loop's timers are | Not built. A busy leader is late too, so leadership would circle, as above |
+| The same, less the process's CPU time | Not built. A quota that lets eight cores run for a tenth of each period would hide it |
+| A timer of 100 ms | Not built. It falls into step with a throttle of that period, and is then never late |
+| **A random timer's lateness, less the loop's own CPU time** | Chosen, with the quickest fsync of each second for the disk |
+
+The stalls must show in three of four half-seconds, so one long pause is not held against a node. A node is named, and hands over, only if a neighbour is four times better.
+Otherwise a cluster on slow disks, or on a few shared cores, would never have a clean status. `tools/drills/failover.sh slow` repeats the fault.
+
 ## Even placement
 
 The default was at least three shards, so six to eight nodes, which make two cells, gave one cell twice the other's load. It is now one shard for

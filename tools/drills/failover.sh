@@ -2,7 +2,7 @@
 # Kills, pauses and restarts the nodes of a local cluster under the standard mix, one payment a request, and prints the
 # longest wait after each. Needs Linux, curl, and 6 ports from PORT (default 7400).
 #
-#   [RATE=25000] [KEEP=DIR] tools/drills/failover.sh kill|pause|roll|second
+#   [RATE=25000] [KEEP=DIR] tools/drills/failover.sh kill|pause|roll|second|slow
 set -euo pipefail
 
 payledger=${PAYLEDGER:-$(dirname "$0")/../../payledger}
@@ -97,6 +97,20 @@ second)
   start 2
   await 2
   ;;
+slow)
+  # Node 0 runs for 10 ms in every 100. CALLED names the nodes that the clients use.
+  # shellcheck disable=SC2086
+  load $((settle + 7)) ${CALLED:-1 2}
+  for ((cycle = 0; cycle < 10 * settle; cycle++)); do
+    ((cycle != 50)) || waits "slowed, the first seconds"
+    kill -STOP "${pids[0]}"
+    sleep 0.088
+    kill -CONT "${pids[0]}"
+    sleep 0.008
+  done
+  waits "slowed, afterwards"
+  grep 'is slow' <("$payledger" status --dir "$dir") || echo "status names no slow node"
+  ;;
 roll)
   load $((settle + 12)) 0 1 2
   for node in 0 1 2; do
@@ -109,10 +123,10 @@ roll)
   waits "restarted in turn"
   ;;
 *)
-  echo "usage: $0 kill|pause|roll|second" >&2
+  echo "usage: $0 kill|pause|roll|second|slow" >&2
   exit 2
   ;;
 esac
-"$payledger" status --dir "$dir" --json | grep -o '"leader" *: *[0-9]*' | tr -dc '0-9\n' | xargs echo leaders:
+"$payledger" status --dir "$dir" --json | grep -o '"leader" *: *[0-9]*' | tr -dc '0-9\n' | xargs echo leaders: || true
 wait "$bench" || true
 echo "$(grep 'offered for' "$dir/log-load" | tail -1 | grep -o '[0-9,]* resent'); $(tail -1 "$dir/log-load" | sed 's/.*: //')"

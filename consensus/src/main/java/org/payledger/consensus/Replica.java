@@ -51,6 +51,9 @@ public interface Replica<A> {
     /** Says that this copy has been found the same as every other replica, so that it is its own origin from now on. */
     void compared(Origin copy);
 
+    /** How long the quickest of its log's latest writes took, over a second or more. It is 0 until that is known. */
+    long writeNanos();
+
     /** Cheap enough to call for every request. */
     ReplicaStatus status();
 

@@ -73,6 +73,11 @@ public record Membership(List<Integer> voters, List<Integer> learners,
         return voters.size() - benched().size() > voters.size() / 2;
     }
 
+    /** Whether the voters that have been benched leave room for the loss of another. It is true if none has been. */
+    public boolean hasActiveToSpare() {
+        return absent == null || voters.size() - benched().size() - 1 > voters.size() / 2;
+    }
+
     Standing standingOf(int voter) {
         return away().contains(voter) ? Standing.AWAY : benched().contains(voter) ? Standing.BENCHED : Standing.ACTIVE;
     }

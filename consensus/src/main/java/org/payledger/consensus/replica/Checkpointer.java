@@ -16,6 +16,7 @@ import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.checkpoint.Checkpoints;
 import org.payledger.consensus.checkpoint.Manifest;
 import org.payledger.consensus.checkpoint.StoredFile;
+import org.payledger.consensus.core.Membership;
 import org.payledger.consensus.core.Position;
 import org.payledger.consensus.core.RaftLog;
 import org.payledger.consensus.log.Damaged;
@@ -29,6 +30,8 @@ final class Checkpointer {
     private static final long AGE_NANOS = TimeUnit.MINUTES.toNanos(10);
     /** Bounds the replay after a restart where entries are slow to apply, as on a small machine. */
     private static final long REPLAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+    /** The same, while a voter is benched. The others' callers would then wait for the replay, in a JVM that is still cold. */
+    private static final long NEEDED_REPLAY_NANOS = REPLAY_NANOS / 6;
     /** About what the log's indexes take of the heap for an entry, however small it is. */
     private static final int INDEX_BYTES = 128;
     /** While a peer copies a checkpoint, the log after it is kept, up to this many times its usual length. */
@@ -176,8 +179,13 @@ final class Checkpointer {
         return applier.applied() > saved
                 && (saved < unreadableIndex || grown > share * site.options().checkpointLogBytes()
                         || (applier.applied() - saved) * INDEX_BYTES > share * machine.logCacheBytes()
-                        || applier.applyingNanos() - applyingNanosThen > share * REPLAY_NANOS
+                        || applier.applyingNanos() - applyingNanosThen > share * (isNeeded() ? NEEDED_REPLAY_NANOS : REPLAY_NANOS)
                         || site.loop().nanoTime() - takenAt > AGE_NANOS);
+    }
+
+    private boolean isNeeded() {
+        Membership members = log.members();
+        return members.isActive(site.self()) && !members.hasActiveToSpare();
     }
 
     private void sweep() {

@@ -54,6 +54,7 @@ final class LocalReplica<A> implements Replica<A> {
     /** An opening sets it even if it fails. */
     private volatile Lineage lineage = Lineage.FIRST;
     private volatile Origin origin;
+    private volatile long writeNanos;
     private List<Integer> members = List.of();
     private Plan plan = new Plan.AsTheyAre();
     private volatile boolean closed;
@@ -149,6 +150,11 @@ final class LocalReplica<A> implements Replica<A> {
             origin = Origin.own(site.self());
             jobs.perform(Loop.Workers.URGENT, () -> site.directory().origin().forget(site.self(), copy), () -> {});
         });
+    }
+
+    @Override
+    public long writeNanos() {
+        return writeNanos;
     }
 
     @Override
@@ -387,6 +393,7 @@ final class LocalReplica<A> implements Replica<A> {
         loop.schedule(delay < period / 8 ? delay + period : delay, this::tick);
         long now = clock.advance();
         repair.damage.failedRead.tend(now);
+        writeNanos = run == null ? 0 : run.writer.quickestNanos();
         if (run != null) tendRun(run, now);
         if (!choresRunning && now >= choresAt) doChores(now);
     }

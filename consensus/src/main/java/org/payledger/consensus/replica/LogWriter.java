@@ -1,5 +1,6 @@
 package org.payledger.consensus.replica;
 
+import java.util.concurrent.TimeUnit;
 import org.payledger.consensus.core.Raft;
 import org.payledger.consensus.core.Ready;
 import org.payledger.consensus.core.Trust;
@@ -12,6 +13,9 @@ final class LogWriter {
     private static final int SLOW_TIMEOUTS = 10;
     private static final int HUNG_TIMEOUTS = 100;
     private static final long IDLE = -1;
+    /** The quickest write is that of so many at least, over so long. */
+    private static final int TIMED_WRITES = 3;
+    private static final long TIMED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Site site;
     private final Jobs jobs;
@@ -21,6 +25,10 @@ final class LogWriter {
     private long endedAt;
     private long writtenCommit;
     private boolean sealed = true;
+    private long quickestNanos;
+    private long quickestSoFar;
+    private long timingSince;
+    private int timed;
 
     LogWriter(Site site, Jobs jobs, Raft raft, Log log) {
         this.site = site;
@@ -33,6 +41,7 @@ final class LogWriter {
     void write(Ready.Write write, long now, long wallMicros, Runnable then) {
         boolean sure = raft.trust() == Trust.SURE;
         int generation = site.witness().generation();
+        long begunNanos = site.loop().nanoTime();
         startedAt = now;
         sealed = write.entries().isEmpty() && write.state().equals(log.state());
         writtenCommit = write.commit();
@@ -42,8 +51,22 @@ final class LogWriter {
         }, () -> {
             endedAt = startedAt;
             startedAt = IDLE;
+            time(begunNanos, site.loop().nanoTime());
             then.run();
         });
+    }
+
+    /** See {@link org.payledger.consensus.Replica#writeNanos}. */
+    long quickestNanos() {
+        return quickestNanos;
+    }
+
+    private void time(long begunNanos, long endedNanos) {
+        if (timed == 0) timingSince = begunNanos;
+        quickestSoFar = timed++ == 0 ? endedNanos - begunNanos : Math.min(quickestSoFar, endedNanos - begunNanos);
+        if (timed < TIMED_WRITES || endedNanos - timingSince < TIMED_NANOS) return;
+        quickestNanos = quickestSoFar;
+        timed = 0;
     }
 
     /**

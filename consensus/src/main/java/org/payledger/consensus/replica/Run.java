@@ -34,6 +34,7 @@ final class Run<A> {
     final Checkpointer checkpointer;
     final SelfCheck selfCheck;
     final Tail tail;
+    final LogWriter writer;
 
     private final Site site;
     private final Loop loop;
@@ -42,7 +43,6 @@ final class Run<A> {
     private final Consumer<ReplicaStatus> publish;
     private final Log disk;
     private final Damage damage;
-    private final LogWriter writer;
     private final Applier<A> applier;
     private final Reads reads;
     private final CheckpointCopy copy;

@@ -44,6 +44,8 @@ public final class Gossip {
         private volatile boolean askAgain;
         private volatile boolean warm;
         private volatile long slowness = Slowness.UNKNOWN;
+        /** Null if its release does not say. */
+        private volatile @Nullable Hindrance hindrance;
         /** The version of the map that the last answered ping named. */
         private volatile long announced;
         private volatile List<Integer> fitToLead = List.of();
@@ -63,6 +65,7 @@ public final class Gossip {
     private volatile long heardNanos;
     private volatile Sightings sightings = Sightings.NONE;
     private volatile @Nullable Census census;
+    private volatile Supplier<Hindrance> hindrance = () -> Hindrance.NONE;
     private List<Integer> distant = List.of();
     private long mapVersion;
     private long ticks;
@@ -85,12 +88,17 @@ public final class Gossip {
         ofReplicas.askWith(node -> loop.execute(() -> pingAnew(node)));
     }
 
+    /** Has it carry this node's {@link Hindrance} too. */
+    public void carry(HindranceMeter meter) {
+        hindrance = meter::hindrance;
+    }
+
     /** Starts to ping and to answer. The register is for taking back a node whose addition a forced quorum has lost. */
     public void start(Supplier<List<Integer>> fitToLead, Census census, MapRegister register) {
         this.census = census;
         Supplier<byte[]> pong = () -> Codec.of(Pong.class)
                 .encode(new Pong(clock.ownMicros(), maps.current().version(), maps.statedVersion(),
-                        fitToLead.get(), warmth.isWarm(), slowness.nanos(), sightings.own(), clock.jumpMicros()));
+                        fitToLead.get(), warmth.isWarm(), slowness.nanos(), sightings.own(), clock.jumpMicros(), hindrance.get()));
         network.serve(Service.CLUSTER, (from, request, responder) -> {
             switch (Codec.of(Question.class).decode(request)) {
                 case Question.Ping(long version) -> {
@@ -194,10 +202,29 @@ public final class Gossip {
         return warmth.isSeasoned() && !contact(node).warm;
     }
 
+    /** Whether one node's machine holds it up far more than another's does. Each is this node or a neighbour. */
+    boolean isHindered(int node, int comparedWith) {
+        Hindrance own = hindranceOf(node);
+        Hindrance other = hindranceOf(comparedWith);
+        return own != null && other != null && own.isFarWorseThan(other);
+    }
+
+    /** A sentence for an operator, if this node's machine is far worse than that of a neighbour. */
+    public List<String> problems() {
+        return neighbours.stream().anyMatch(other -> isHindered(network.self(), other))
+                ? List.of(hindrance.get().describe())
+                : List.of();
+    }
+
+    private @Nullable Hindrance hindranceOf(int node) {
+        if (node == network.self()) return hindrance.get();
+        return isAnswering(node) ? contact(node).hindrance : null;
+    }
+
     /** The {@link Slowness} of this node, or of a neighbour that is warm and fit to lead a shard. */
     long slownessOf(int node, int shard) {
         if (node == network.self()) return slowness.nanos();
-        return isFitToLead(node, shard) && !isColder(node) ? contact(node).slowness : Slowness.UNKNOWN;
+        return isFitToLead(node, shard) && !isColder(node) && !isHindered(node, network.self()) ? contact(node).slowness : Slowness.UNKNOWN;
     }
 
     /** Whether a neighbour has been silent for so long. If it has, the wait starts again. */
@@ -275,6 +302,7 @@ public final class Gossip {
         contact.fitToLead = pong.fitToLead();
         contact.warm = pong.warm();
         contact.slowness = pong.slowness();
+        contact.hindrance = pong.hindrance();
         contact.heardNanos = loop.nanoTime();
         heardNanos = contact.heardNanos;
         fetchIfLater(node, pong.mapVersion());

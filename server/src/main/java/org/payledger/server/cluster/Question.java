@@ -37,7 +37,8 @@ sealed interface Question {
      */
     record Pong(long clockMicros, long mapVersion, int clusterVersion, List<Integer> fitToLead, boolean warm,
             long slowness, @Since(value = 5, ignorable = true) @Nullable List<Sighting> sightings,
-            @Since(value = 5, ignorable = true) @Nullable Long jumpMicros) {}
+            @Since(value = 5, ignorable = true) @Nullable Long jumpMicros,
+            @Since(value = 6, ignorable = true) @Nullable Hindrance hindrance) {}
 
     record Reports(List<NodeReport> reports) {}
 

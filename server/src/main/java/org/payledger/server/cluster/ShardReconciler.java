@@ -56,7 +56,7 @@ final class ShardReconciler {
         handedNanos = followedNanos - 2 * MAX_TENURE_NANOS;
     }
 
-    /** Takes at most one step. A replica that is not trusted first hands over, if any other is fit to lead. */
+    /** Takes at most one step. A replica that is not trusted, or whose machine holds it up, first hands over, if any other is fit to lead. */
     CompletableFuture<?> tend(boolean trusted) {
         if (replica.status().phase() != ReplicaStatus.Phase.LEADING || shard >= node.map().placements().size()) {
             followedNanos = loop.nanoTime();
@@ -64,6 +64,8 @@ final class ShardReconciler {
             return DONE;
         }
         if (!trusted && !fitVoters().isEmpty()) return resign();
+        List<Integer> better = fitVoters().stream().filter(other -> node.gossip().isHindered(node.self(), other)).toList();
+        if (!better.isEmpty()) return handOverToOneOf(better);
         if (node.maps().isRecovering()) return DONE;
         if (shard == 0 && node.maps().isRegisterOverruled()) return node.register().latest();
         Optional<Step> likely = next(node.map());
@@ -77,14 +79,19 @@ final class ShardReconciler {
 
     /** Hands leadership to any voter that can take it, as a node does before it stops. */
     CompletableFuture<Void> resign() {
-        ReplicaStatus status = replica.status();
-        if (status.phase() != ReplicaStatus.Phase.LEADING) return DONE;
-        var fit = fitVoters();
-        var warm = fit.stream().filter(other -> !node.gossip().isColder(other)).toList();
-        var heirs = warm.isEmpty() ? fit : warm;
+        return replica.status().phase() == ReplicaStatus.Phase.LEADING ? handOverToOneOf(fitVoters()) : DONE;
+    }
+
+    private CompletableFuture<Void> handOverToOneOf(List<Integer> fit) {
+        var quick = fit.stream().filter(other -> !node.gossip().isColder(other) && !isHindered(other)).toList();
+        var heirs = quick.isEmpty() ? fit : quick;
         return heirs.isEmpty()
                 ? DONE
-                : replica.transferLeadership(heirs.get(shard / status.members().size() % heirs.size()));
+                : replica.transferLeadership(heirs.get(shard / replica.status().members().size() % heirs.size()));
+    }
+
+    private boolean isHindered(int other) {
+        return node.gossip().isHindered(other, node.self());
     }
 
     private List<Integer> fitVoters() {
@@ -117,6 +124,7 @@ final class ShardReconciler {
         }
         // A node that is being drained does not wait for its heir to keep pace.
         if (node.map().member(node.self()).state() != Member.State.ACTIVE) return DONE;
+        if (isHindered(heir)) probation.restart();
         return node.gossip().askAppliedIndex(heir, shard)
                 .thenAccept(index -> probation.compare(index, replica.status().appliedIndex()));
     }

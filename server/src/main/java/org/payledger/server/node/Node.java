@@ -31,6 +31,7 @@ import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Finalization;
 import org.payledger.server.cluster.FullStop;
 import org.payledger.server.cluster.Gossip;
+import org.payledger.server.cluster.HindranceMeter;
 import org.payledger.server.cluster.Inquests;
 import org.payledger.server.cluster.MapRecovery;
 import org.payledger.server.cluster.MapRegister;
@@ -65,11 +66,12 @@ public final class Node {
      * @param chart the view of {@code maps} by which the network routes
      * @param compilingMillis how long the JVM's compilers have worked so far
      * @param probeNanos does a small, fixed piece of work, and says how long that took
+     * @param cpuNanos the CPU time of the thread that asks
      * @param charges is called on the first loop
      */
     public record Environment(Loops loops, Network network, NodeDirectory directory, Maps maps, MapChart chart,
             ConsensusOptions consensus, Storage storage, Duration rebuildAfter, MeterRegistry registry,
-            LongSupplier compilingMillis, LongSupplier probeNanos, FailedCharges charges) {}
+            LongSupplier compilingMillis, LongSupplier probeNanos, LongSupplier cpuNanos, FailedCharges charges) {}
 
     private final Maps maps;
     private final Loop loop;
@@ -113,6 +115,8 @@ public final class Node {
                 new Gossip(network, loop, maps, clock, environment.compilingMillis(), environment.probeNanos()),
                 environment.rebuildAfter());
         cluster.gossip().carry(hosts);
+        cluster.gossip().carry(new HindranceMeter(loop, environment.cpuNanos(),
+                () -> hosts.all().stream().mapToLong(host -> host.replica().writeNanos()).max().orElse(0)));
         inquests = new Inquests(cluster, network, hosts);
         reconciler = new NodeReconciler(cluster, environment.directory(), hosts, inquests);
         rollCall = new RollCall(cluster, this::firstShard);
@@ -162,7 +166,7 @@ public final class Node {
     /** Adds what this node knows of the cluster to what its process says of itself. */
     public NodeReport complete(NodeReport report) {
         return report.withCluster(
-                Stream.of(reconciler.problems(), rollCall.problems(), recovery.problems(),
+                Stream.of(reconciler.problems(), rollCall.problems(), recovery.problems(), cluster.gossip().problems(),
                         FullStop.problems(maps))
                         .flatMap(List::stream)
                         .toList(),

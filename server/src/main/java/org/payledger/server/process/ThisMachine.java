@@ -26,6 +26,11 @@ final class ThisMachine {
         return compiler == null ? () -> 0 : compiler::getTotalCompilationTime;
     }
 
+    /** The CPU time of the thread that asks. */
+    static LongSupplier threadCpuNanos() {
+        return ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime;
+    }
+
     /** When this process started, by {@link System#nanoTime}. */
     static long startedAtNanos() {
         return System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ManagementFactory.getRuntimeMXBean().getUptime());

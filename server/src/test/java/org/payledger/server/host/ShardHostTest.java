@@ -220,6 +220,11 @@ class ShardHostTest {
         }
 
         @Override
+        public long writeNanos() {
+            return 0;
+        }
+
+        @Override
         public ReplicaStatus status() {
             return new ReplicaStatus(ReplicaStatus.Phase.LEADING, 0, List.of(0), logged, 0, null);
         }

@@ -96,7 +96,7 @@ final class NodeProcess {
         var environment = new Node.Environment(loops, process.network(), directory, maps, chart, consensus,
                 Storage.create(plan.storeMemoryBytes(), plan.indexMemoryBytes(), random), plan.rebuildAfter(),
                 new CompositeMeterRegistry(),
-                () -> 0, () -> machine.turnDelay().toNanos(), FailedCharges.UNKNOWN);
+                () -> 0, () -> machine.turnDelay().toNanos(), () -> 0, FailedCharges.UNKNOWN);
         loops.first().execute(() -> {
             var made = new Node(environment);
             census = new Census(process.network(), this::report);
@@ -226,7 +226,7 @@ final class NodeProcess {
         return gateway;
     }
 
-    private Node node() {
+    Node node() {
         return Objects.requireNonNull(node);
     }
 }

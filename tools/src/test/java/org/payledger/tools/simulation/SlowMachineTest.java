@@ -1,9 +1,14 @@
 package org.payledger.tools.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.payledger.simulator.SimulatedProcess;
 import org.payledger.simulator.Simulation;
 import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
@@ -41,6 +46,60 @@ final class SlowMachineTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"90, 10", "900, 100"})
+    void aLeaderThatRunsATenthOfTheTimeIsNamedAndLeadsAgainOnlyOnceItIsWell(int stoppedMillis, int runningMillis) {
+        try (var script = new Script(1)) {
+            Cluster cluster = script.cluster;
+            int slow = cluster.map().preferredLeaderOf(0);
+            cluster.demand("the usual leader", () -> cluster.leadersOf(0).equals(List.of(slow)));
+            SimulatedProcess process = requireNonNull(cluster.machine(slow).process());
+            for (int millis = 0; millis < 40_000; millis += stoppedMillis + runningMillis) {
+                process.pause();
+                cluster.scheduler.runFor(Duration.ofMillis(stoppedMillis));
+                process.resume();
+                cluster.scheduler.runFor(Duration.ofMillis(runningMillis));
+                if (millis >= 6_000) assertThat(cluster.leadersOf(0)).hasSize(1).doesNotContain(slow);
+            }
+            assertOnlyThisIsNamed(cluster, slow, "its machine is slow");
+            assertLeadsAgain(cluster, slow);
+        }
+    }
+
+    @Test
+    void aLeaderWithASlowDiskIsNamedAndHandsOverUnlessTheOthersAreAsSlow() {
+        try (var script = new Script(1)) {
+            Cluster cluster = script.cluster;
+            int slow = cluster.map().preferredLeaderOf(0);
+            cluster.demand("the usual leader", () -> cluster.leadersOf(0).equals(List.of(slow)));
+            cluster.ids().forEach(id -> cluster.machine(id).setDiskDelay(Duration.ofMillis(80)));
+            script.runFor(20);
+            assertThat(cluster.leadersOf(0)).containsExactly(slow);
+            assertThat(cluster.ids()).allMatch(id -> problemsOf(cluster, id).isEmpty());
+
+            cluster.ids().stream().filter(id -> id != slow)
+                    .forEach(id -> cluster.machine(id).setDiskDelay(Duration.ofMillis(1)));
+            script.runFor(20);
+            assertThat(cluster.leadersOf(0)).hasSize(1).doesNotContain(slow);
+            assertOnlyThisIsNamed(cluster, slow, "its disk is slow");
+            cluster.machine(slow).setDiskDelay(Duration.ofMillis(1));
+            assertLeadsAgain(cluster, slow);
+        }
+    }
+
+    @Test
+    void oneLongPauseIsNotTakenForASlowMachine() {
+        try (var script = new Script(1)) {
+            script.runFor(5);
+            SimulatedProcess process = requireNonNull(script.cluster.machine(0).process());
+            process.pause();
+            script.runFor(4);
+            process.resume();
+            script.runFor(3);
+            assertThat(problemsOf(script.cluster, 0)).isEmpty();
+        }
+    }
+
     /** A seed gives all its readers two minutes of simulated time, and a page takes several confirmed reads in turn. */
     @Test
     @KnownIssue(symptom = "pages in two minutes.* actual: [1-9]\\d+ to be greater")
@@ -65,6 +124,21 @@ final class SlowMachineTest {
             }
             assertThat(pages).as("pages in two minutes").isGreaterThanOrEqualTo(ROWS);
         }
+    }
+
+    private static void assertOnlyThisIsNamed(Cluster cluster, int slow, String words) {
+        assertThat(problemsOf(cluster, slow)).singleElement().asString().contains(words);
+        assertThat(cluster.ids()).allMatch(id -> id == slow || problemsOf(cluster, id).isEmpty());
+    }
+
+    private static void assertLeadsAgain(Cluster cluster, int node) {
+        cluster.scheduler.runFor(MINUTE);
+        assertThat(cluster.leadersOf(0)).containsExactly(node);
+        assertThat(problemsOf(cluster, node)).isEmpty();
+    }
+
+    private static List<String> problemsOf(Cluster cluster, int id) {
+        return requireNonNull(cluster.up(id)).node().cluster().gossip().problems();
     }
 
     private static void setMicrosPerTurn(Cluster cluster, int node, long micros) {
