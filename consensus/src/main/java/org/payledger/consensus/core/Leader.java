@@ -2,6 +2,7 @@ package org.payledger.consensus.core;
 
 import static org.payledger.consensus.core.Invariant.check;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,6 +20,7 @@ public final class Leader implements Role {
     static final int NEAR_BYTES = 1 << 20;
     /** A new leader has this many election timeouts to apply the entries before its own. */
     private static final int REPLAY_TIMEOUTS = 5;
+    private static final int PACE_TICKS = 5;
     private static final Comparator<Progress> PROMPT_FIRST = Comparator.comparing((Progress follower) -> follower.spare)
             .thenComparingLong(follower -> -follower.match).thenComparingLong(follower -> -follower.round);
 
@@ -27,6 +29,7 @@ public final class Leader implements Role {
     private final Map<Integer, Voice> roster;
     private final Map<Integer, Progress> followers = new TreeMap<>();
     private final ReadRounds rounds = new ReadRounds();
+    private final ArrayDeque<Long> commitsAtTicks = new ArrayDeque<>();
     private final Thrift thrift;
     private final Attendance attendance;
     private final long firstIndex;
@@ -153,6 +156,12 @@ public final class Leader implements Role {
                 && log.bytesBetween(follower.match, log.commit()) < NEAR_BYTES;
     }
 
+    /** Whether a follower has applied what was committed an election timeout ago. */
+    public boolean keepsPace(int node) {
+        Progress follower = followers.get(node);
+        return follower != null && commitsAtTicks.size() == PACE_TICKS && follower.applied >= commitsAtTicks.getFirst();
+    }
+
     /** Whether a follower has been silent for some time, or for much longer if it may be loading a checkpoint. */
     public boolean isSilent(int node, long nanos) {
         Progress follower = followers.get(node);
@@ -225,6 +234,8 @@ public final class Leader implements Role {
     public void tick() {
         ticked = true;
         heirTold = false;
+        if (commitsAtTicks.size() == PACE_TICKS) commitsAtTicks.removeFirst();
+        commitsAtTicks.add(log.commit());
         if (heir != Raft.NOBODY && raft.now >= handOverBy) heir = Raft.NOBODY;
         if (!isActive(raft.self) && log.commit() >= firstIndex) handOver();
         if (raft.applied < firstIndex && raft.now - electedAt > REPLAY_TIMEOUTS * raft.timing.timeout())

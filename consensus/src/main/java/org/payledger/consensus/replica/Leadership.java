@@ -16,11 +16,13 @@ import org.payledger.consensus.core.RaftLog;
 
 /**
  * What has been asked of one leadership: a hand-over, and changes of members. A new member is first a learner, and
- * becomes a voter once it is sure and has caught up.
+ * becomes a voter once it is sure and has applied the log.
  */
 final class Leadership {
     /** An invited node that stays silent this long is given up, and so is a learner that nobody has asked for. */
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** A learner that has had the log for this long is as far on with applying it as it will get. */
+    private static final long APPLYING_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     final Leader leader;
 
@@ -28,6 +30,8 @@ final class Leadership {
     private final RaftLog log;
     private final Map<Integer, CompletableFuture<Void>> joining = new TreeMap<>();
     private final Map<Integer, CompletableFuture<Void>> leaving = new TreeMap<>();
+    /** When each of the joining nodes first had the log. */
+    private final Map<Integer, Long> hadLogAt = new TreeMap<>();
     private @Nullable CompletableFuture<Void> handOver;
     private long askedAt;
 
@@ -78,7 +82,7 @@ final class Leadership {
                 Objects.requireNonNull(leaving.remove(node)).complete(null);
         } else if (!joining.isEmpty()) {
             askedAt = now;
-            advance(joining.keySet().iterator().next(), members);
+            advance(joining.keySet().iterator().next(), members, now);
         } else if (!members.learners().isEmpty() && now - askedAt > PATIENCE_NANOS) {
             leader.changeMembers(members.removing(members.learners().getFirst()));
         }
@@ -93,14 +97,17 @@ final class Leadership {
         waiting.forEach(future -> fail(future, "this replica no longer leads"));
     }
 
-    private void advance(int node, Membership members) {
+    private void advance(int node, Membership members, long now) {
         if (members.voters().contains(node)) {
             Objects.requireNonNull(joining.remove(node)).complete(null);
         } else if (!members.learners().contains(node)) {
+            hadLogAt.remove(node);
             leader.changeMembers(members.adding(node));
         } else if (leader.isCaughtUp(node)) {
             Membership next = members.adding(node);
-            if (leader.hasQuorumWithout(next, Raft.NOBODY)) leader.changeMembers(next);
+            // Beside a dead voter every answer would need its confirmation, and so wait for its backlog.
+            boolean ready = now - hadLogAt.computeIfAbsent(node, _ -> now) >= APPLYING_NANOS || leader.keepsPace(node);
+            if (ready && leader.hasQuorumWithout(next, Raft.NOBODY)) leader.changeMembers(next);
         } else if (leader.isSilent(node, PATIENCE_NANOS)) {
             leader.changeMembers(members.removing(node));
             fail(joining.remove(node), "node " + node + " has no replica of the group that answers");

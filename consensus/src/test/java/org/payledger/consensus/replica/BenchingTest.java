@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -171,6 +172,22 @@ class BenchingTest {
         group.await(group.replica(group.leader()).removeMember(absent));
         assertThat(group.status(group.leader()).benched()).isEmpty();
         assertThat(group.status(group.leader()).members()).containsExactlyInAnyOrder(leader, follower, 3);
+    }
+
+    @Test
+    void aReplacementVotesOnlyOnceItHasAppliedTheLogOrHasLongHadIt() {
+        for (int node : List.of(3, 4)) {
+            group.start(node);
+            Diary diary = group.node(node).diary();
+            diary.stalled = true;
+            CompletableFuture<Void> added = group.replica(leader).addMember(node);
+            group.runFor(10_000);
+            assertThat(added).isNotDone();
+            diary.stalled = node == 4;
+            diary.wake.run();
+            group.runFor(node == 4 ? 21_000 : 500);
+            assertThat(added).isCompleted();
+        }
     }
 
     private void cutOffUntilAway() {
