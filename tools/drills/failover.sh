@@ -20,7 +20,7 @@ start() {
   disown
 }
 
-await() { until curl -sf "http://$(address "$1")/health" >/dev/null; do kill -0 "${pids[$1]}" && sleep 0.1; done; }
+await() { until curl -sf "http://$(address "$1")/health" >/dev/null; do kill -0 "${pids[$1]}"; sleep 0.1; done; }
 
 seconds_measured() { grep -c '^[0-9]* s ' "$dir/log-load" || true; }
 
@@ -31,7 +31,7 @@ load() {
   "$payledger" bench --dir "$dir" --url "${urls#,}" --rate "${RATE:-25000}" --customers 100000 --warm-up 20 \
     --seconds "$seconds" >"$dir/log-load" 2>&1 &
   bench=$!
-  until (($(seconds_measured) >= 2)); do kill -0 "$bench" && sleep 0.1; done
+  until (($(seconds_measured) >= 2)); do kill -0 "$bench"; sleep 0.1; done
   from=2
 }
 

@@ -179,7 +179,8 @@ final class Checkpointer {
         return applier.applied() > saved
                 && (saved < unreadableIndex || grown > share * site.options().checkpointLogBytes()
                         || (applier.applied() - saved) * INDEX_BYTES > share * machine.logCacheBytes()
-                        || applier.applyingNanos() - applyingNanosThen > share * (isNeeded() ? NEEDED_REPLAY_NANOS : REPLAY_NANOS)
+                        || applier.applyingNanos() - applyingNanosThen > share
+                                * (isNeeded() ? NEEDED_REPLAY_NANOS : REPLAY_NANOS)
                         || site.loop().nanoTime() - takenAt > AGE_NANOS);
     }
 

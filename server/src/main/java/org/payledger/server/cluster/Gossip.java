@@ -98,7 +98,8 @@ public final class Gossip {
         this.census = census;
         Supplier<byte[]> pong = () -> Codec.of(Pong.class)
                 .encode(new Pong(clock.ownMicros(), maps.current().version(), maps.statedVersion(),
-                        fitToLead.get(), warmth.isWarm(), slowness.nanos(), sightings.own(), clock.jumpMicros(), hindrance.get()));
+                        fitToLead.get(), warmth.isWarm(), slowness.nanos(), sightings.own(), clock.jumpMicros(),
+                        hindrance.get()));
         network.serve(Service.CLUSTER, (from, request, responder) -> {
             switch (Codec.of(Question.class).decode(request)) {
                 case Question.Ping(long version) -> {
@@ -224,7 +225,9 @@ public final class Gossip {
     /** The {@link Slowness} of this node, or of a neighbour that is warm and fit to lead a shard. */
     long slownessOf(int node, int shard) {
         if (node == network.self()) return slowness.nanos();
-        return isFitToLead(node, shard) && !isColder(node) && !isHindered(node, network.self()) ? contact(node).slowness : Slowness.UNKNOWN;
+        return isFitToLead(node, shard) && !isColder(node) && !isHindered(node, network.self())
+                ? contact(node).slowness
+                : Slowness.UNKNOWN;
     }
 
     /** Whether a neighbour has been silent for so long. If it has, the wait starts again. */

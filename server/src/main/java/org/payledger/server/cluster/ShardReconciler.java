@@ -64,7 +64,8 @@ final class ShardReconciler {
             return DONE;
         }
         if (!trusted && !fitVoters().isEmpty()) return resign();
-        List<Integer> better = fitVoters().stream().filter(other -> node.gossip().isHindered(node.self(), other)).toList();
+        List<Integer> better = fitVoters().stream().filter(other -> node.gossip().isHindered(node.self(), other))
+                .toList();
         if (!better.isEmpty()) return handOverToOneOf(better);
         if (node.maps().isRecovering()) return DONE;
         if (shard == 0 && node.maps().isRegisterOverruled()) return node.register().latest();

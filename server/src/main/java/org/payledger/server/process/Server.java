@@ -197,7 +197,8 @@ public final class Server implements AutoCloseable {
         return new Node.Environment(loops.loops(), network, directory, maps, chart, consensus,
                 Storage.create(tuning.storeMemoryBytes(), tuning.indexMemoryBytes(), new SecureRandom()),
                 tuning.rebuildAfter(), registry,
-                ThisMachine.compilingMillis(), new SpeedProbe(), ThisMachine.threadCpuNanos(), new OldCharges(loops.loops().first()));
+                ThisMachine.compilingMillis(), new SpeedProbe(), ThisMachine.threadCpuNanos(),
+                new OldCharges(loops.loops().first()));
     }
 
     private Routes operatorsRoutes(Loop loop, Census census) throws IOException {
