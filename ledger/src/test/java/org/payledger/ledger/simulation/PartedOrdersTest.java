@@ -110,6 +110,21 @@ final class PartedOrdersTest extends ForcedLedger {
                 decline -> assertThat(decline.reason()).contains("lacks the handover"));
     }
 
+    /** The other copy keeps a result on the strength of that time, since the search would bring its claim back. */
+    @Test
+    void anOldMendingSearchesFromTheTimeThatItsCopyGaveTheOtherOrders() {
+        open(RuleVersion.V0_5);
+        loser.loseAllBut(surviving);
+        world.send(LOSER, new Command.Tick());
+        int inDoubt = loser.entries();
+        mend();
+        upgrade();
+        assertThat(world.order(Map.of(LOSER, inDoubt))).isEmpty();
+        long promised = loser.shard().milestones().recovery().soundMicros();
+        endDoubtOnly();
+        assertThat(loser.shard().milestones().recovery().soundMicros()).isEqualTo(promised);
+    }
+
     private void assertStranded() {
         assertUnavailable(gateway.account(shop));
         assertThat(world.await(gateway.cases(true, null, 10)).toString()).contains("STRANDED_SLOTS",

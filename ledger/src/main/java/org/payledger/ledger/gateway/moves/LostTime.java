@@ -35,13 +35,14 @@ public final class LostTime {
      * Keeps such a time where a later leader, or a backup, will have it. Only an {@code OldLossRecovery} needs this, since the record
      * of any other order has the time.
      *
-     * @param soundMicros 0 if none is known. One that was kept for an earlier loss is right too, and only costs time
+     * @param soundMicros 0 if none is known. An earlier time that was kept stands, since an order may have promised it to other
+     *        shards' copies. One that was kept for an earlier loss only costs time
      * @param forcedQuorums of the replica that knows it, which a later forced quorum may have overruled
      */
     public CompletableFuture<?> keep(long soundMicros, int forcedQuorums) {
         long since = calls.clock();
         return register()
-                .thenCompose(kept -> kept.version() > 0 && (soundMicros == 0 || Mended.soundMicros(kept) == soundMicros)
+                .thenCompose(kept -> kept.version() > 0 && (soundMicros == 0 || Mended.soundMicros(kept) <= soundMicros)
                         ? completedFuture(true)
                         : calls.doubts(shard)
                                 .thenCompose(state -> state.forcedQuorums() != forcedQuorums
