@@ -1,5 +1,8 @@
 package org.payledger.tools.cluster;
 
+import static org.assertj.core.api.Assumptions.assumeThat;
+
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -16,29 +19,62 @@ import tools.jackson.databind.JsonNode;
 @Timeout(300)
 @Isolated
 class NewDiskTest {
+    /** For how long a starting node waits for its replicas at most. */
+    private static final Duration LONGEST_START = Duration.ofSeconds(20);
+
     @Test
     void anotherNodeMayStopOnceStatusListsTheNewDiskAsCaughtUp(@TempDir Path dir) throws Exception {
+        try (var cluster = startWithShortLogs(dir)) {
+            LedgerClient ledger = cluster.client().timeout(Duration.ofSeconds(20)).build();
+            Shoppers shoppers = shop(ledger);
+            int emptied = (leaderIn(cluster.awaitStatus(NewDiskTest::isCaughtUp)) + 1) % 3;
+            empty(cluster, emptied);
+            cluster.restartUntilItListens(emptied);
+
+            int leader = leaderIn(cluster.awaitStatus(NewDiskTest::isCaughtUp));
+            cluster.nodes().kill(leader == emptied ? (leader + 1) % 3 : 3 - leader - emptied);
+            shoppers.verify(ledger);
+        }
+    }
+
+    /** A copy that has not been compared confirms nothing, and then the shard needs the node that is stopped here. */
+    @Test
+    void anotherNodeMayStopAsSoonAsTheNodeWithTheNewDiskListens(@TempDir Path dir) throws Exception {
+        try (var cluster = startWithShortLogs(dir)) {
+            LedgerClient ledger = cluster.client().timeout(Duration.ofSeconds(20)).build();
+            Shoppers shoppers = shop(ledger);
+            int leader = leaderIn(cluster.awaitStatus(NewDiskTest::isCaughtUp));
+            int emptied = (leader + 1) % 3;
+            empty(cluster, emptied);
+            long startedNanos = System.nanoTime();
+            cluster.restartUntilItListens(emptied);
+
+            cluster.nodes().kill((leader + 2) % 3);
+            assumeThat(Duration.ofNanos(System.nanoTime() - startedNanos)).isLessThan(LONGEST_START);
+            shoppers.verify(ledger);
+        }
+    }
+
+    private static TestCluster startWithShortLogs(Path dir) throws IOException, InterruptedException {
         LocalCluster.found(dir, 3, LedgerOptions.withShards(1), 0, false);
         for (int node = 0; node < 3; node++) {
             new ClusterDirectory(dir).node(node)
                     .editConfig(json -> json.withObjectProperty("tuning").put("checkpoint_log_mb", 1));
         }
-        try (var cluster = TestCluster.start(dir)) {
-            LocalCluster nodes = cluster.nodes();
-            LedgerClient ledger = cluster.client().timeout(Duration.ofSeconds(20)).build();
-            var shoppers = new Shoppers(ledger);
-            shoppers.awaitProgress();
-            shoppers.stop();
-            outgrowTheLog(ledger);
-            int emptied = (leaderIn(cluster.awaitStatus(NewDiskTest::isCaughtUp)) + 1) % 3;
-            nodes.kill(emptied);
-            Disk.deleteTree(nodes.directory(emptied).data());
-            cluster.restartUntilItListens(emptied);
+        return TestCluster.start(dir);
+    }
 
-            int leader = leaderIn(cluster.awaitStatus(NewDiskTest::isCaughtUp));
-            nodes.kill(leader == emptied ? (leader + 1) % 3 : 3 - leader - emptied);
-            shoppers.verify(ledger);
-        }
+    private static Shoppers shop(LedgerClient ledger) throws Exception {
+        var shoppers = new Shoppers(ledger);
+        shoppers.awaitProgress();
+        shoppers.stop();
+        outgrowTheLog(ledger);
+        return shoppers;
+    }
+
+    private static void empty(TestCluster cluster, int node) throws IOException {
+        cluster.nodes().kill(node);
+        Disk.deleteTree(cluster.nodes().directory(node).data());
     }
 
     /** After this, an empty replica must copy a checkpoint. */
