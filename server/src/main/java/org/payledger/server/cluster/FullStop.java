@@ -1,8 +1,10 @@
 package org.payledger.server.cluster;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.payledger.runtime.Loop;
 import org.payledger.net.Network;
 import org.payledger.net.OutdatedPeer;
 import org.payledger.net.Sockets;
@@ -20,14 +22,13 @@ public final class FullStop {
 
     /** Asks the nodes around this one for the cluster's version, before any replica has been opened. It blocks. */
     public static void askPeers(Maps maps, Sockets sockets, Network network) {
-        ClusterMap map = maps.current();
-        List<Integer> peers = Stream.concat(map.neighboursOf(network.self()).stream(), map.holdersOf(0).stream())
-                .filter(node -> node != network.self()).distinct().toList();
-        List<Integer> versions = peers.stream().map(node -> versionAt(node, sockets, network)).toList().stream()
-                .map(CompletableFuture::join).toList();
-        // A peer with an empty disk may itself have yet to hear of the version.
-        versions.stream().max(Integer::compare)
-                .ifPresent(highest -> maps.heardOf(peers.get(versions.indexOf(highest)), highest));
+        ask(maps, sockets, network).join();
+    }
+
+    /** Asks them until the version is known, since no other question finds a node of 0.3.0 that turns up later. */
+    public static Chore keepAsking(Maps maps, Sockets sockets, Network network, Loop loop) {
+        return new Chore(loop, "ask for the cluster's version", Duration.ofSeconds(1),
+                () -> maps.awaitsVersion() ? ask(maps, sockets, network) : Chore.DONE);
     }
 
     /**
@@ -51,6 +52,19 @@ public final class FullStop {
                         "It serves nothing until it has heard of the cluster's version. Start shard 0's nodes with"
                                 + " this release, or force that shard's quorum.")
                 : List.of();
+    }
+
+    private static CompletableFuture<?> ask(Maps maps, Sockets sockets, Network network) {
+        ClusterMap map = maps.current();
+        List<Integer> peers = Stream.concat(map.neighboursOf(network.self()).stream(), map.holdersOf(0).stream())
+                .filter(node -> node != network.self()).distinct().toList();
+        var answers = peers.stream().map(node -> versionAt(node, sockets, network)).toList();
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new)).thenRun(() -> {
+            List<Integer> versions = answers.stream().map(CompletableFuture::resultNow).toList();
+            // A peer with an empty disk may itself have yet to hear of the version.
+            versions.stream().max(Integer::compare)
+                    .ifPresent(highest -> maps.heardOf(peers.get(versions.indexOf(highest)), highest));
+        });
     }
 
     private static CompletableFuture<Integer> versionAt(int node, Sockets sockets, Network network) {

@@ -190,7 +190,10 @@ public final class Server implements AutoCloseable {
                 tuning.perPacket());
         network.workWithEarlierReleasesWhile(() -> !maps.awaitsVersion() && !maps.isFinalized());
         sockets.listen(config.peerListen().resolve(), network);
-        if (maps.awaitsVersion()) FullStop.askPeers(maps, sockets, network);
+        if (maps.awaitsVersion()) {
+            FullStop.askPeers(maps, sockets, network);
+            keep(FullStop.keepAsking(maps, sockets, network, loops.loops().first()));
+        }
         var consensus = new ConsensusOptions(directory.consensus(), directory.witness(config), tuning.electionTimeout(),
                 ConsensusOptions.BENCH_AFTER,
                 tuning.checkpointLogBytes(), tuning.thrifty(), ThisMachine.bootId(), ThisMachine.startedAtNanos());

@@ -23,6 +23,7 @@ import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +115,36 @@ class EarlierReleasesTest {
             assertThat(filesOf(cluster.directory(0).data())).isEqualTo(before);
         } finally {
             cluster.destroy();
+        }
+    }
+
+    @Test
+    void aNodeExitsWhenRelease030TurnsUpAfterItsStart() throws Exception {
+        ReleaseArchive.unpack(ReleaseArchive.DIRECTORY.resolve("0.3.0-killed.zip"), root);
+        LocalCluster cluster = new LocalCluster(root.resolve("cluster"));
+        int port = moveToFreePorts(cluster);
+        try {
+            Process node0 = cluster.start(0);
+            while (!Files.readString(cluster.log(0)).contains("listens on"))
+                Thread.sleep(100);
+            try (var node1 = new ServerSocket(port + 3, 10, InetAddress.ofLiteral("127.0.0.1"))) {
+                Thread.startVirtualThread(() -> greetEveryCaller(node1));
+                assertThat(node0.waitFor(Duration.ofMinutes(1))).as("the node exits").isTrue();
+            }
+            assertThat(node0.exitValue()).isNotZero();
+            assertThat(cluster.log(0)).content().contains("node 1 runs an earlier release");
+        } finally {
+            cluster.destroy();
+        }
+    }
+
+    private static void greetEveryCaller(ServerSocket node) {
+        while (!node.isClosed()) {
+            try (Socket caller = greetAsRelease030(node)) {
+                caller.getInputStream().readAllBytes();
+            } catch (IOException _) {
+                // The caller has hung up, or the test is over.
+            }
         }
     }
 
