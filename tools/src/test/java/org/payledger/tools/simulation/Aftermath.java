@@ -34,27 +34,31 @@ record Aftermath(Cluster cluster, Callers callers, boolean clocksJumpedByDays) {
         }
         shown.forEach((account, read) -> {
             long available = Math.max(0, read.available());
-            require(isRefused(Traffic.payOut(account, available + 1)), read + " can spend no more than it shows");
+            boolean mayWait = clocksJumpedByDays && read.available() < read.balance() + account.creditLimit();
+            require(isRefused(Traffic.payOut(account, available + 1), mayWait),
+                    read + " can spend no more than it shows");
             require(available == 0 || payOut(account, available) == 201, read + " can spend all that it shows");
+            long left = callers.await(new Operation.ReadAccount(account.id(), null)).as(Views.Account.class).balance();
+            require(left == read.balance() - available, read + " has paid only what it showed, and has " + left);
         });
     }
 
     /** A stop looks like a jump of the clocks, so after one a debit that needs a hold's funds may wait until that is voided. */
-    private boolean isRefused(Operation debit) {
+    private boolean isRefused(Operation debit, boolean mayWait) {
         var answer = new CompletableFuture<Reply>();
-        insist(debit, answer);
+        insist(debit, mayWait, answer);
         callers.awaitAnswers();
         return answer.join().unknown() || answer.join().status() == 402;
     }
 
-    private void insist(Operation debit, CompletableFuture<Reply> answer) {
+    private void insist(Operation debit, boolean mayWait, CompletableFuture<Reply> answer) {
         List<Member> nodes = cluster.map().present();
         callers.once(nodes.get(cluster.scheduler.random().nextInt(nodes.size())).id(), debit).thenAccept(reply -> {
-            if (!reply.unknown() || (clocksJumpedByDays && reply.status() == 503
+            if (!reply.unknown() || (mayWait && reply.status() == 503
                     && reply.code().endsWith("has enough only if a hold has expired, and the time is in doubt")))
                 answer.complete(reply);
             else
-                callers.later(100, () -> insist(debit, answer));
+                callers.later(100, () -> insist(debit, mayWait, answer));
         });
     }
 
