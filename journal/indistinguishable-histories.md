@@ -8,7 +8,7 @@ test's history the impossible one, or a wider one?
 | Pair | Verdict |
 |---|---|
 | A machine that is put back with its memory | Stands. Both tests were wider than the argument, and one shows a price and not an impossibility |
-| Nodes that are destroyed, or out of reach | Stands |
+| Nodes that are destroyed, or out of reach | Stands. **It does not cover lost nodes that return while a survivor is in reach** |
 | A stop during which the clocks go back | Stands only if they go back by no more than the stop. **Its test was refuted** |
 | A refund with no id, and a notice of its amount | Stands |
 | A key that expired under 0.3.0 | Stands |
@@ -44,6 +44,30 @@ the nodes that they added. An order must be obeyed in the first history and decl
 | Never force | Then one dead node beside one that has rebooted costs a restore, which loses more |
 
 The test has exactly the pair: no node that knows of the growth answers, and the order's map is older than the growth.
+
+### Lost nodes that return with their data
+
+Seed 38180138 lost an acknowledged payment, and was put down to this pair. So were the rules by which the simulated operator erases a returning replica (`Lineages.isAbandoned`).
+A second reviewer, also a model, replayed the seed and scripted the rules on whole nodes. **It refuted the claim for the seed and for all three rules.**
+
+| Case | Who could have known | What it cost |
+|---|---|---|
+| The seed: two lost nodes elect with an emptied survivor | One of the two had run all along, and had just agreed to the order of a later lineage. That lineage's leader ran, in reach of all three | A payment |
+| No voter that a copy knows of can tell it of the forced quorum | Any of them, by asking the other nodes | 7 to 18 of about 400 payments, in each of six seeds |
+| A copy was forced and then given up for a rival | It does ask every node. But the rival agrees to a copy that has more forced quorums, though it has a leader | All that the rival had acknowledged, however long it had served |
+| A copy holds more than its shard told an order that has been obeyed | The shard's other copy has that order's id in `order-ids`, and the forced shard has it too | No loss was seen. It is the listed 503 until a restore, so it is a price and not an impossibility |
+
+The operator erased a replica by the first two rules in 119 of 300 seeds of losses, 106 of them for a rival. With the third rule off, which 12 of those seeds met, all 300 passed.
+
+A stopped node that was taken for gone always comes back unsure, since an order takes over 5 s. So its only way to serve is an election that counts unsure votes, and two rules would close that. They come from reasoning alone.
+
+1. Before such an election, the candidate asks every node for its lineage and whether it knows a leader. It does not stand beside a lineage that overrules its own, or beside any other that has a leader.
+   A node that is silent for a second is passed over, so recovery from a loss of power takes at most that much longer.
+2. A replica that has a leader gives way only to the leader of a lineage that overrules it, and not to a candidate.
+
+What is then left is a true pair. Every voter returns after a loss of power, and no other node answers. Either nothing happened meanwhile, and the manual promises that the shard serves,
+or a node that is now out of reach was forced. The voters' disks are the same in both. Waiting for every node would let one dead node, of any shard, keep the whole cluster down after a loss of power.
+`ReturningNodesTest` has that pair and both avoidable losses.
 
 ## A stop during which the clocks go back
 

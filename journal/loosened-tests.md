@@ -238,3 +238,23 @@ After the moves of 0.3.0, `JudgedStory` now ticks every shard, as real shards do
 | `AdmissionTest.answersAllOfALargeFloodWithinThreeSeconds` | It was an expected failure. The same flood now comes on 1, 100 or 2,000 connections, and one that is cut off costs a refusal. It also demands the peak, a bound on the time spent refusing, and that no request waits 3 s | Its 270,000 separate refusals took 6.75 s of the 6 s allowed, so nothing could pass. No line is that long: a connection has one request in it |
 | `spendsASixthOfItsTimeOnRefusalsHoweverIdleItIs` is `spendsAQuarter…` | It demands a quarter, and ends before any request is cut off | The rule has changed |
 | `answersEveryConnectionWithinThreeSecondsThoughEachAsksAgainAtOnce` | The longest wait is at least 1.5 s, where it was at least 2. It is still at most 3 | A quarter refuses sooner than a sixth |
+
+## 0.6.0: the second independent check
+
+A reviewer that wrote none of them, a model, read the changes to existing tests from bd61184a to d6f38117, and the three above.
+
+| Change | Verdict |
+|---|---|
+| The operator erases a returning replica | **It hides losses that the product could avoid**, and applies in 40% of the seeds of losses. [The refutation](indistinguishable-histories.md#lost-nodes-that-return-with-their-data) has the rules, and `ReturningNodesTest` pins the losses |
+| `Aftermath` takes a 503 for a 402 | It was wider than its reason. The account must now show held funds. Nothing showed that the debit stayed unpaid if no funds were available, so the balance is now read again |
+| A list that finds no account is given up | It hides nothing. It fails a seed that lost no write, and every account is opened again and read at the end |
+| `ReshapingTest.anOrderWaitsForANewShardThatRunsThoughTheMapDoesNotShowIt` is gone | As strict. It demanded a wait that the product no longer needs, and checked no money. Its successor in `ForcedGrowthTest` plays the history that the wait was for, with a balance. `ReplacedSurvivorTest` still demands the wait for a founded shard |
+| `StripeRig` turns `root` on after it has forced shard 0 | As strict. No assertion changed, and the tests now also need the rescue key to work |
+| The stand-in for 0.3.0 greets twice | As strict. Beside the real release a node exited within 3 s in ten starts of ten, and changed no data. But [it missed one that had been paused](bugs/paused-old-release-goes-unnoticed.md) |
+| The judge of orders knows of earlier orders, a loss's partition, a leader that has yet to serve and a brief leap | As strict. Each accepts a refusal only while its reason is true, and a leap must now be on the ordered node |
+| The bait, and the survivor of a half-founded shard that returns with its data | Stricter |
+| The split of `JudgeTest`, and `LonePort` | No assertion changed |
+| `Survivors` demands only the committed entries that the shard still had | It hides no loss. What is due is taken from the shard's last log before any order, so cutting an entry of that log still fails, and a copy that was never overruled owes what it did before. It is wider than its reason, since it also spares a rival that an order at version 6 overruled |
+
+One history is outside those stories, which have only one order of an older release, and comes from reading alone. That release forces a survivor, a retry pays on another shard, and it then forces a rival that has the first payment.
+A third copy with that payment in its tail is cut there, though the shard last served with it and with the entries after it. The key had then been paid twice, which is [a listed limit](../docs/mending.md#limits).

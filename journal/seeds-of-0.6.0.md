@@ -29,7 +29,7 @@ Each cause has been mended, unless its row says otherwise. A change makes a seed
 | Seeds | In | Cause |
 |---|---|---|
 | 30160322, 30210927 | The product | A half-founded shard was not asked when a rival survivor was forced. It remembered the lost forced quorum, and the mending never ended. Since fbb08339 such a shard remembers only its own |
-| 38180138 | A limit | **An acknowledged write was lost.** After two forced quorums, two lost nodes ran with their data from before both, and the first survivor with an empty disk. They elected a leader, which answered for 0.2 s before the later lineage overruled it. The runbook forbids starting lost nodes with old data. The product is unchanged: the simulated operator now gives such a node an empty disk |
+| 38180138 | The product, [as a review showed](indistinguishable-histories.md#lost-nodes-that-return-with-their-data) | **An acknowledged write was lost.** After two forced quorums, two lost nodes ran with their data from before both, and the first survivor with an empty disk. They elected a leader, which answered for 0.2 s before the later lineage overruled it. The runbook forbids starting lost nodes with old data. The product is unchanged: the simulated operator now gives such a node an empty disk |
 | 30220003, 38240106 | The judge of orders | It missed a forced quorum whose survivor never served |
 | 30900362 | The judge | It did not know of an earlier fault's order, which still bound a peer. It then missed a refusal that only the answer's file had |
 | 33010164, 33010187, 33050341 | The judge | An unread order was set aside with its replica, and the refusal before it was taken for its own |
@@ -58,7 +58,7 @@ About 8,000 seeds ran while the crossings were being built.
 - **The bait missed the tails.** With the cut of a tail taken out, 900 seeds passed, and 300 more that had only the likeliest shape. A deposed leader logs one entry, and in a young
   cluster that paid nothing, since a shard's first payment to an account takes several. Nodes outside the partition also carried the first body to the new leader. Only the seeds from 43100000 on have the mended bait.
 - **The operator may not bring every node back.** Lost nodes return with old data because that finds more, but an obeyed order rests on their being gone. Three rules say which replicas are erased first, and
-  each came from a failed seed. They are limits of the product, and `Lineages.isAbandoned` has them.
+  each came from a failed seed. `Lineages.isAbandoned` has them. We took them for limits that no system could avoid, and [a review refuted that](indistinguishable-histories.md#lost-nodes-that-return-with-their-data).
 - The simulation does not compare replicas as the audit does. So a copy stays uncompared there, and its shard asks for the node that is away more often than a real one would.
 
 ## Planted weakenings

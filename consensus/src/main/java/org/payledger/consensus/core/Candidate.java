@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 final class Candidate implements Role {
     private static final int MAX_DOUBLINGS = 3;
 
+    boolean awaitsLookout;
+
     private final Raft raft;
     private final long ballot;
     /** The voices that it knew before it stood, or null during the pre-vote, which gathers them. */
@@ -44,15 +46,22 @@ final class Candidate implements Role {
         if (!raft.isStateSynced()) return;
         granted.put(raft.self, raft.voice());
         Map<Integer, Voice> known = roster == null ? granted : roster;
-        if (!Quorum.isReached(raft.log.members(), node -> {
+        boolean hasQuorum = Quorum.isReached(raft.log.members(), node -> {
             Trust trust = node == raft.self ? raft.trust() : Quorum.counted(granted.get(node), known.get(node));
             return trust == Trust.SURE || !raft.needsSureVotes() ? trust : null;
-        })) {
-            return;
-        }
+        });
+        // Only the pre-vote waits, since no vote that is not sure counts without one.
+        awaitsLookout = hasQuorum && roster == null && !raft.allowsUnsureVotes() && !hasSureVoter();
+        if (!hasQuorum || awaitsLookout) return;
         if (roster == null) raft.stand(granted);
         else
             raft.lead(roster, granted);
+    }
+
+    /** One shows that no quorum has been forced, since an order leaves each voter stopped or unsure. */
+    private boolean hasSureVoter() {
+        return granted.entrySet().stream().anyMatch(
+                vote -> vote.getValue().trust() == Trust.SURE && raft.log.members().voters().contains(vote.getKey()));
     }
 
     @Override

@@ -20,4 +20,12 @@ public record Lineage(int forcedQuorums, long id, long fromIndex) {
     public boolean overrules(Lineage other) {
         return forcedQuorums != other.forcedQuorums ? forcedQuorums > other.forcedQuorums : id > other.id;
     }
+
+    /**
+     * Whether it overrules the other only by having been forced more often, though the other's order is the later. The operator
+     * has then most likely given it up for the other.
+     */
+    public boolean disputes(Lineage other) {
+        return overrules(other) && other.id > id && id != EARLIEST_FORCED.id;
+    }
 }

@@ -53,6 +53,7 @@ public final class Raft {
     private boolean writeWanted;
     private long soleVoterTrustedUntil;
     private long lastOverheardAt;
+    private long unsureVotesAllowedUntil;
 
     /** Starts as a follower, at time 0. */
     public Raft(Settings settings, HardState state, RaftLog log, boolean sure) {
@@ -140,6 +141,16 @@ public final class Raft {
         soleVoterTrustedUntil = now + 2 * timing.solitude();
     }
 
+    /** Whether an election lacks nothing but {@link #allowUnsureVotes}. */
+    public boolean awaitsLookout() {
+        return role instanceof Candidate candidate && candidate.awaitsLookout;
+    }
+
+    /** Says that no node in reach holds a later lineage, so that for a moment an election needs no voter that is sure. */
+    public void allowUnsureVotes() {
+        unsureVotesAllowedUntil = now + 2 * timing.solitude();
+    }
+
     /** Sets the time. Nothing falls due until {@link #ready}, so that the messages that have arrived come first. */
     public void advanceTo(long nanos) {
         now = nanos;
@@ -222,6 +233,7 @@ public final class Raft {
     public void doubt() {
         comeback.doubt(settings.random().nextLong());
         soleVoterTrustedUntil = 0;
+        unsureVotesAllowedUntil = 0;
         follow(NOBODY);
     }
 
@@ -269,6 +281,11 @@ public final class Raft {
      */
     boolean needsSureVotes() {
         return hasSoleVoter() && now >= soleVoterTrustedUntil;
+    }
+
+    /** Only a group that is meant to have several voters can have been forced without them. */
+    boolean allowsUnsureVotes() {
+        return !settings.replicated() || now < unsureVotesAllowedUntil;
     }
 
     /** Whether the disk has the term, the vote and the mark of damage as they are now. */

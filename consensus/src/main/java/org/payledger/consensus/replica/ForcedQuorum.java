@@ -178,6 +178,10 @@ final class ForcedQuorum {
     Verdict judge(int peer, Request.Claim claim, @Nullable Run<?> run, boolean leftovers) {
         if (decided) return Verdict.of(site, Answer.HAS_ORDER);
         boolean overruled = run != null && claim.lineage().overrules(run.lineage);
+        // A sole voter's inquiry goes on to its lookout, which says what is wrong.
+        if (run != null && claim.purpose() != Purpose.INQUIRE && claim.lineage().disputes(run.lineage)
+                && run.raft.leader() != Raft.NOBODY)
+            return Verdict.of(site, Answer.HAS_LEADER);
         if (run != null && !overruled) {
             Position own = run.raft.log().last();
             if (run.raft.leader() != Raft.NOBODY) return Verdict.of(site, Answer.HAS_LEADER);

@@ -18,6 +18,7 @@ import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.core.Leader;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Message;
+import org.payledger.consensus.core.Raft;
 import org.payledger.consensus.core.RaftLog;
 import org.payledger.consensus.log.DiskFreshnessMarker;
 import org.payledger.consensus.replica.Halt.Remedy;
@@ -236,6 +237,9 @@ final class LocalReplica<A> implements Replica<A> {
     void receive(int from, Wire.Packet packet) {
         Message message = packet.message();
         Run<A> running = run;
+        // A disputed lineage overrules only once it has a leader, which its lookout prevents while this one is in reach.
+        boolean isOfElection = message instanceof Message.VoteRequest || message instanceof Message.Vote;
+        if (isOfElection && packet.lineage().disputes(lineage)) return;
         if (running == null) {
             if (message != null) repair.receive(from, lineage, packet.lineage(), message);
         } else if (packet.lineage().overrules(lineage)) {
@@ -246,7 +250,8 @@ final class LocalReplica<A> implements Replica<A> {
                             Retirement.losesCommits(lineage, log.commit(), packet.lineage()));
             jobs.halt(new Halt(Remedy.RESTART, "a forced quorum has overruled it"));
         } else if (lineage.overrules(packet.lineage())) {
-            if (message != null) site.send(from, lineage, null);
+            if (message != null && (running.raft.leader() != Raft.NOBODY || !lineage.disputes(packet.lineage())))
+                site.send(from, lineage, null);
         } else if (message != null) {
             running.handle(() -> running.raft.step(from, message));
         }

@@ -47,6 +47,7 @@ final class Run<A> {
     private final Reads reads;
     private final CheckpointCopy copy;
     private final SoleVoter soleVoter;
+    private final Lookout lookout;
     private final RunStatus status;
     private final long origin;
     private @Nullable Leadership leadership;
@@ -80,7 +81,8 @@ final class Run<A> {
         selfCheck = new SelfCheck(site, jobs, log, disk, checkpointer, damage);
         copy = new CheckpointCopy(site, jobs, raft, checkpointer, machine);
         soleVoter = new SoleVoter(site);
-        status = new RunStatus(site.self(), raft, soleVoter, lineage.forcedQuorums());
+        lookout = new Lookout(site, log.last().isFounding());
+        status = new RunStatus(site.self(), raft, soleVoter, lookout, lineage.forcedQuorums());
     }
 
     /** Has it keep its log and its vote if it meets an entry that damage keeps it from applying. */
@@ -119,6 +121,7 @@ final class Run<A> {
                 LOG.warn("Group {} is handing over, since an fsync is slow", site.group());
             }
             soleVoter.tend(this, now);
+            lookout.tend(this, now);
             copy.tend(caughtUp);
             checkpointer.tend(leader == null ? List.of() : leader.offeredCheckpoints());
         });

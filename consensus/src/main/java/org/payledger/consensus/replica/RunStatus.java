@@ -18,12 +18,14 @@ final class RunStatus {
     private final int self;
     private final Raft raft;
     private final SoleVoter soleVoter;
+    private final Lookout lookout;
     private final int forcedQuorums;
     private @Nullable ReplicaStatus last;
     private long targetIndex = -1;
     private long caughtUpAt = -LAG_NANOS;
 
-    RunStatus(int self, Raft raft, SoleVoter soleVoter, int forcedQuorums) {
+    RunStatus(int self, Raft raft, SoleVoter soleVoter, Lookout lookout, int forcedQuorums) {
+        this.lookout = lookout;
         this.soleVoter = soleVoter;
         this.self = self;
         this.raft = raft;
@@ -82,6 +84,10 @@ final class RunStatus {
     private String whyRejoining() {
         if (raft.trust() == Trust.SURE && !raft.isMarkedDamaged()) return "it is not yet a member";
         if (raft.leader() != Raft.NOBODY) return "it is catching up, and counts for no majority until then";
+        if (!lookout.rivals().isEmpty()) {
+            return "nodes " + lookout.rivals() + " hold the shard from another forced quorum. Give an empty disk to"
+                    + " whichever nodes the latest order took for gone";
+        }
         List<Integer> silent = raft.silent();
         String waits = silent.isEmpty()
                 ? "waits for the others to elect a leader"

@@ -4,10 +4,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.payledger.runtime.Loop;
 import org.payledger.net.Network;
 import org.payledger.net.OutdatedPeer;
 import org.payledger.net.Sockets;
+import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.ClusterVersions;
 
 /**

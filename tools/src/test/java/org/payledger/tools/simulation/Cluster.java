@@ -43,6 +43,15 @@ import org.payledger.storage.files.Disk;
 
 /** The nodes of one run. Node N is on machine N. */
 final class Cluster {
+    /** Something that must come about has not. */
+    static final class Stall extends AssertionError {
+        private static final long serialVersionUID = 1;
+
+        Stall(String message) {
+            super(message);
+        }
+    }
+
     /** No node has this address. */
     static final int SPARE_MACHINE = 30;
 
@@ -331,7 +340,7 @@ final class Cluster {
     /** The same, for what must come about once the faults have stopped. */
     void demand(String what, BooleanSupplier done) {
         if (!await(done, Duration.ofMinutes(2))) {
-            throw new AssertionError("Progress is broken: waited for " + what + "\n" + this);
+            throw new Stall("Progress is broken: waited for " + what + "\n" + this);
         }
     }
 

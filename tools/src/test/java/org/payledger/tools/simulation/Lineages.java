@@ -74,6 +74,7 @@ final class Lineages {
     private final Map<Holder, Long> undecided = new LinkedHashMap<>();
     /** For a shard that has yet to serve again, the log for which it answered an order that was then obeyed. */
     private final Map<Integer, StoredLog> countedOn = new HashMap<>();
+    private boolean haveOrdersParted;
 
     Lineages(Cluster cluster) {
         this.cluster = cluster;
@@ -85,7 +86,8 @@ final class Lineages {
         if (status.caughtUp()) applied.put(holder, new Progress(status.forcedQuorums(), status.appliedIndex()));
         if (status.phase() != Phase.LEADING) return;
         if (before.phase() != Phase.LEADING) led.remove(holder);
-        countedOn.remove(holder.shard());
+        StoredLog told = countedOn.remove(holder.shard());
+        haveOrdersParted |= told != null && !logOf(holder).lineage().overrules(told.lineage());
         Branch branch = led.computeIfAbsent(holder,
                 _ -> branchOf(holder, status.forcedQuorums() == 0 ? Lineage.FIRST : logOf(holder).lineage()));
         branch.reached.putIfAbsent(status.appliedIndex(), now());
@@ -146,12 +148,10 @@ final class Lineages {
 
     /**
      * Whether a copy could serve beside its shard's present lineage. It was forced and then given up for a rival, or no
-     * voter that it knows of can tell it of the forced quorum, or it holds more than its shard told an order that has been obeyed.
+     * voter that it knows of can tell it of the forced quorum.
      */
     boolean isAbandoned(Holder copy) {
         StoredLog log = logOf(copy);
-        StoredLog told = countedOn.getOrDefault(copy.shard(), log);
-        if (told.lineage().equals(log.lineage()) && told.isBehind(log)) return true;
         Branch own = branchOf(copy, log.lineage());
         Branch branch = latest.getOrDefault(copy.shard(), own);
         if (branch.equals(own) || (log.last().index() == 0 && branch.descendsFrom(own))) return false;
@@ -159,6 +159,28 @@ final class Lineages {
             branch = branch.parent;
         return branch == null || !log.voters().contains(branch.survivor)
                 || cluster.invariants.hasForgotten(branch.survivor);
+    }
+
+    /**
+     * Whether a replica that runs could tell an abandoned copy so. It cannot if that copy has as many forced quorums and the
+     * later date, as after a wrong clock, since it then looks abandoned itself.
+     */
+    boolean canBeWarned(Holder copy) {
+        Lineage own = logOf(copy).lineage();
+        return presentLineage(copy.shard()).anyMatch(present -> present.overrules(own) || own.disputes(present));
+    }
+
+    /** Whether a copy waits for an operator, since it would overrule the present lineage. */
+    boolean isDisputed(Holder copy) {
+        return presentLineage(copy.shard()).anyMatch(present -> logOf(copy).lineage().disputes(present));
+    }
+
+    private Stream<Lineage> presentLineage(int shard) {
+        return cluster.running().stream().filter(node -> !node.process.isPaused())
+                .filter(node -> cluster.status(node.id, shard)
+                        .filter(status -> !status.isOpening() && status.phase() != Phase.HALTED).isPresent())
+                .map(node -> logOf(new Holder(node.id, shard))).filter(StoredLog::exists).map(StoredLog::lineage)
+                .filter(lineage -> Objects.equals(branches.get(new Name(shard, lineage)), latest.get(shard)));
     }
 
     /** A copy may have obeyed and never come to lead. */
@@ -187,6 +209,11 @@ final class Lineages {
     boolean mayHaveLost(int shard, Window window) {
         return losses.stream()
                 .anyMatch(loss -> loss.shard == shard && !window.before(loss.during) && !loss.during.before(window));
+    }
+
+    /** Whether a shard has served again without the order on which another shard's had counted. */
+    boolean haveOrdersParted() {
+        return haveOrdersParted;
     }
 
     int forcings() {

@@ -1,5 +1,7 @@
 package org.payledger.tools.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,8 +10,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.payledger.consensus.ReplicaStatus;
 
 /**
@@ -18,12 +23,15 @@ import org.payledger.consensus.ReplicaStatus;
  */
 final class Rescue {
     private static final long RETRY_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final long DISPUTE_NANOS = Duration.ofSeconds(4).toNanos();
 
     private final Cluster cluster;
     private final RandomGenerator random;
     private final Orders orders;
     private final Set<Holder> declined = new HashSet<>();
     private final Map<Integer, Long> retryNanos = new HashMap<>();
+    /** When each node that may still hold an abandoned copy was started. */
+    private final Map<Integer, Long> returnedNanos = new TreeMap<>();
     private boolean networkIsCut;
     private boolean isPartitioned;
     private boolean finished;
@@ -53,6 +61,7 @@ final class Rescue {
     /** Follows the orders from now until {@link #finish}. */
     void watch() {
         orders.follow(networkIsCut || isPartitioned, this::ended);
+        tendReturned();
         if (!finished) cluster.scheduler.after(Duration.ofMillis(40), this::watch);
     }
 
@@ -67,27 +76,56 @@ final class Rescue {
     }
 
     /**
-     * The runbook lets no lost node run again with its old data. Here all may, but those that would then serve beside the survivor,
-     * which is one of the manual's limits.
+     * The runbook lets no lost node run again with its old data. Here all may, but those that would serve beside a survivor that
+     * is out of their reach, which is one of the manual's limits.
      */
     void bringBack(int id, boolean empty) {
         if (cluster.machine(id).process() != null) return;
         orders.follow(networkIsCut || isPartitioned, this::ended);
-        List<Holder> copies = orders.shards().mapToObj(shard -> new Holder(id, shard)).toList();
-        List<Holder> abandoned = copies.stream().filter(cluster.lineages::isAbandoned).toList();
-        if (empty || !abandoned.isEmpty()) {
+        start(id, empty, this::isBeyondWarning);
+        mapMayBeOld = false;
+        declined.clear();
+    }
+
+    private void start(int id, boolean empty, Predicate<Holder> mustGo) {
+        List<Holder> lost = abandonedOn(id).filter(mustGo).toList();
+        if (empty || !lost.isEmpty()) {
             cluster.invariants.excuseLoss(id);
-            boolean isNeeded = !empty
-                    && copies.stream()
-                            .anyMatch(copy -> !abandoned.contains(copy) && cluster.lineages.mayBeTheLast(copy));
-            cluster.diary.note("node " + id + (isNeeded ? " loses " + abandoned : " gets an empty disk"));
-            if (isNeeded) abandoned.forEach(cluster::erase);
+            boolean isNeeded = !empty && orders.shards().mapToObj(shard -> new Holder(id, shard))
+                    .anyMatch(copy -> !lost.contains(copy) && cluster.lineages.mayBeTheLast(copy));
+            cluster.diary.note("node " + id + (isNeeded ? " loses " + lost : " gets an empty disk"));
+            if (isNeeded) lost.forEach(cluster::erase);
             else
                 cluster.erase(id);
         }
-        mapMayBeOld = false;
-        declined.clear();
+        if (abandonedOn(id).findAny().isPresent()) {
+            cluster.diary.reached.add(Rare.ABANDONED_COPY_RETURNED);
+            returnedNanos.put(id, cluster.scheduler.nowNanos());
+        }
         cluster.start(id);
+    }
+
+    /** Erases an abandoned copy that has returned once the survivor goes out of its reach, or once its status has asked for that. */
+    private void tendReturned() {
+        for (int id : List.copyOf(returnedNanos.keySet())) {
+            if (cluster.up(id) == null) continue;
+            boolean hasAsked = cluster.scheduler.nowNanos() - requireNonNull(returnedNanos.get(id)) > DISPUTE_NANOS;
+            Predicate<Holder> mustGo = copy -> isBeyondWarning(copy) || (hasAsked && cluster.lineages.isDisputed(copy));
+            if (abandonedOn(id).findAny().isEmpty()) {
+                returnedNanos.remove(id);
+            } else if (abandonedOn(id).anyMatch(mustGo)) {
+                cluster.machine(id).kill();
+                start(id, false, mustGo);
+            }
+        }
+    }
+
+    private Stream<Holder> abandonedOn(int id) {
+        return orders.shards().mapToObj(shard -> new Holder(id, shard)).filter(cluster.lineages::isAbandoned);
+    }
+
+    private boolean isBeyondWarning(Holder copy) {
+        return networkIsCut || isPartitioned || !cluster.lineages.canBeWarned(copy);
     }
 
     /** A new shard that has no replica yet gets its founders once shard 0 serves. */

@@ -64,7 +64,7 @@ final class Run {
     private Result play(Consumer<String> log, Consumer<History> evidence) {
         History history = traffic.history(List.of());
         try {
-            endure();
+            if (!endureUnlessStranded()) return result(history);
             if (cluster.lostWrites) {
                 history = judgeLoss();
             } else {
@@ -80,6 +80,10 @@ final class Run {
         if (!cluster.lostWrites) judge(history);
         if (cluster.plan.shortKeys() && !cluster.lostWrites) new KeyExpiry(cluster, traffic.callers, random).check();
         backups.restore(history, log);
+        return result(history);
+    }
+
+    private Result result(History history) {
         Rare.sumUpLosses(cluster.diary.reached);
         Scheduler scheduler = cluster.scheduler;
         return new Result(scheduler.trace(), cluster.diary.reached, cluster.diary.orders, history.exchanges().size(),
@@ -106,6 +110,19 @@ final class Run {
         DateCheck.run(history.feed(), Machine.START.plus(Duration.ofDays(100)), findings);
         Traffic.requireNone(findings);
         Rare.findIn(cluster);
+    }
+
+    private boolean endureUnlessStranded() {
+        try {
+            endure();
+            return true;
+        } catch (Cluster.Stall stall) {
+            var stranding = new Stranding(cluster, traffic);
+            if (!stranding.isListed()) throw stall;
+            stranding.check();
+            cluster.invariants.compareAll();
+            return false;
+        }
     }
 
     private void endure() {

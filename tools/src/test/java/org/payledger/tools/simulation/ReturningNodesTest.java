@@ -1,0 +1,119 @@
+package org.payledger.tools.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.payledger.testkit.KnownIssue;
+import org.payledger.tools.chaos.history.Operation.OpenAccount;
+import org.payledger.tools.chaos.history.Operation.Transfer;
+
+/** Against the runbook, nodes that an order took for gone are started with their data. */
+final class ReturningNodesTest {
+    private final Script script = new Script(1);
+    private final Cluster cluster = script.cluster;
+
+    ReturningNodesTest() {
+        script.callers.await(new OpenAccount("ann", "customer", "USD", 0, 0));
+        script.runFor(2);
+    }
+
+    @AfterEach
+    void close() {
+        script.close();
+    }
+
+    @Test
+    void theyAcknowledgeNothingOfTheirOwnBesideASurvivorThatIsInReach() {
+        forceAReplacedNode();
+        script.start(0, 1, 3);
+        List<Transfer> acknowledged = depositThrough(0, 1, 3);
+        script.awaitWell();
+        assertKept(acknowledged);
+    }
+
+    /** They cannot tell this from a loss of power with no order after it, in which they must serve. */
+    @Test
+    @KnownIssue(symptom = "the acknowledged deposits that were lost.*Expecting empty but was")
+    void theyAcknowledgeNothingOfTheirOwnWhileTheSurvivorIsOutOfReach() {
+        forceAReplacedNode();
+        cluster.isolate(2);
+        script.start(0, 1, 3);
+        List<Transfer> acknowledged = depositThrough(0, 1, 3);
+        cluster.simulation.network().heal();
+        script.awaitWell();
+        assertKept(acknowledged);
+    }
+
+    @Test
+    void anEarlierSurvivorThatWasForcedMoreOftenDoesNotOverruleTheOneThatServes() {
+        script.kill(1, 2);
+        script.forceWithMap(0, 0);
+        script.kill(0);
+        script.runFor(8);
+        script.start(0);
+        script.forceWithMap(0, 0);
+        script.runFor(10);
+        script.kill(0);
+        cluster.invariants.forgetStates(0, 1);
+        script.start(2);
+        script.forceWithMap(2, 0);
+        script.start(1);
+        assertThat(script.callers.await(deposit("order")).status()).isEqualTo(201);
+        script.runFor(30);
+
+        cluster.invariants.forgetStates(0, 1);
+        script.start(0);
+        script.runFor(30);
+        assertThat(script.balance("ann")).as("the balance").isOne();
+        assertThat(script.problem(0, 0)).contains("from another forced quorum");
+
+        script.kill(0);
+        cluster.invariants.excuseLoss(0);
+        cluster.erase(0);
+        script.start(0);
+        script.awaitWell();
+        assertThat(script.callers.await(deposit("order")).replayed()).isTrue();
+    }
+
+    /** The survivor is then none of the voters that the lost nodes know of. */
+    private void forceAReplacedNode() {
+        script.kill(2);
+        script.add(0, 3, 2);
+        script.awaitWell();
+        script.kill(0, 1, 3);
+        script.start(2);
+        script.forceWithMap(2, 0);
+        assertThat(script.balance("ann")).isZero();
+    }
+
+    /** Tries for five seconds, and returns the deposits that succeeded. */
+    private List<Transfer> depositThrough(int... nodes) {
+        List<Transfer> acknowledged = new ArrayList<>();
+        for (int round = 0; round < 100; round++) {
+            for (int node : nodes) {
+                Transfer deposit = deposit(round + "-" + node);
+                script.callers.once(node, deposit).thenAccept(reply -> {
+                    if (reply.status() == 201) acknowledged.add(deposit);
+                });
+            }
+            cluster.scheduler.runFor(Duration.ofMillis(50));
+        }
+        return acknowledged;
+    }
+
+    private void assertKept(List<Transfer> acknowledged) {
+        script.callers.awaitAnswers();
+        assertThat(acknowledged).isNotEmpty();
+        assertThat(
+                acknowledged.stream().filter(deposit -> !script.callers.await(deposit).replayed()).map(Transfer::key))
+                .as("the acknowledged deposits that were lost").isEmpty();
+    }
+
+    private static Transfer deposit(String key) {
+        return new Transfer(key, "funding:USD", "ann", 1, "USD");
+    }
+}
