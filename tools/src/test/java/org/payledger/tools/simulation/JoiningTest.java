@@ -154,6 +154,24 @@ final class JoiningTest {
         }
     }
 
+    /** The map that the operator recorded has node 2 as active, so if that were forced it would take the shard for unborn. */
+    @Test
+    void aNewShardPassesANodeThatDiedAfterTheCommandOnlyOnceTheCommandIsRepeated() {
+        try (var script = new Script(1)) {
+            script.kill(2);
+            script.change(0, map -> map.withShards(2));
+            join(script, 3, true);
+            script.runFor(2 * SILENCE_SECONDS);
+            assertThat(script.cluster.map().holdersOf(0)).containsExactlyInAnyOrder(0, 1, 3);
+            assertThat(script.cluster.leadersOf(1)).isEmpty();
+            assertThat(status(script).problems()).anyMatch(problem -> problem.contains("payledger cluster wait"));
+
+            script.change(0, map -> map.withShards(2));
+            script.awaitWell();
+            assertThat(script.recorded.slots().shards()).isEqualTo(2);
+        }
+    }
+
     @Test
     void aSilentNodeThatHeldNothingStopsBlockingFinalizing() {
         try (var script = new Script(1, Plan.beforeFinalizing())) {
