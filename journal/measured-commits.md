@@ -16,6 +16,6 @@ The manual gives each figure with its method. These are the commits that were me
 | [The simulation's lines and its largest run](../docs/simulation.md#how-much-it-reaches) | 3dca3c4, and 74840ed for the syncs |
 | [Reconciling](../docs/reconciliation.md) | 4f975a8 |
 | [The simulated processor's drills](../docs/processor.md) | 64967df on three cores; 951f78b for the longest, and for the processor alone |
-| [Restarts behind HAProxy](../docs/cluster.md#measured), and [what each feature costs](../docs/install.md) | 79ceb8e; the profile 31e294d |
+| [Restarts behind HAProxy](../docs/growing.md#measured), and [what each feature costs](../docs/install.md) | 79ceb8e; the profile 31e294d |
 | [Installing on separate machines](../docs/install.md) | 6267a8d |
 | [Large clusters](../docs/scaling.md#what-to-expect) and [the fault test on separate machines](../docs/testing.md#behaviour-under-faults) | 330293b before it was rebased; 60 million accounts at 5838bac, likewise |
