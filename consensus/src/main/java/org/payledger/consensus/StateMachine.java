@@ -44,6 +44,14 @@ public interface StateMachine<A> {
      */
     Ending ending();
 
+    /** Shows one of the next few entries that a follower has received. It is only a hint, since the entry may never be committed. */
+    default void expect(long index, ByteBuffer entry) {}
+
+    /** How long it has spent in all, off the loop, on reads for entries that a replay would repeat. */
+    default long readingNanos() {
+        return 0;
+    }
+
     /**
      * Says whether the next entry can be applied without waiting. If not, it must call {@code wake} from any thread
      * when it is worth asking again. The replica goes on replicating meanwhile.

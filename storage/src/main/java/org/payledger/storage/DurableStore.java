@@ -34,6 +34,12 @@ public interface DurableStore extends Store, AutoCloseable {
     CompletableFuture<Void> export(Path directory);
 
     /**
+     * Has later checkpoints, but never an export, hold the summaries of sealed keys too. No manifest lists those, and release 0.5.0
+     * has no use for them. A copy may leave them out, and {@link #restore} then makes them again if it needs them.
+     */
+    void shareSummaries();
+
+    /**
      * Replaces the whole state with a checkpoint directory's, atomically and durably, after checking every file that
      * the store does not already hold. The directory is left as it is. Open views keep the old state. It blocks.
      */
@@ -66,6 +72,9 @@ public interface DurableStore extends Store, AutoCloseable {
 
     /** Rises whenever a flush or a merge ends, after which rows that were in memory may be only on disk. */
     long layerChanges();
+
+    /** Whether the node's filters have outgrown its memory, so that new keys are looked for on disk. Any thread may ask. */
+    boolean isShortOfMemory();
 
     /** Whether new work should be refused, because merges are far behind. Any thread may ask. */
     boolean congested();

@@ -19,7 +19,7 @@ import org.payledger.ledger.store.Table;
 /** What a store should hold, in sorted maps and a list. */
 public final class Model {
     private static final List<Table> TABLES = List.of(Table.CLAIMS, Table.RESULTS, Table.ACCOUNTS, Table.MARKS,
-            Table.STATES, Table.DEBTS);
+            Table.STATES, Table.DEBTS, Table.KEY_USES);
 
     private final Map<Table, NavigableMap<byte[], byte[]>> tables = new EnumMap<>(Table.class);
     private final List<byte[]> journal = new ArrayList<>();

@@ -20,6 +20,7 @@ import org.payledger.runtime.Loop;
 final class Applier<A> {
     static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
     private static final int LOAD_BYTES = 1 << 20;
+    private static final int EXPECTED_ENTRIES = 8;
 
     private record Proposed<A>(Position position, A attachment) {}
 
@@ -32,6 +33,7 @@ final class Applier<A> {
     private final ArrayDeque<Proposed<A>> proposed = new ArrayDeque<>();
     private final ArrayDeque<Entry> loaded = new ArrayDeque<>();
     private long applied;
+    private long expected;
     private long applyingNanos;
     private boolean waiting;
     private @Nullable Consumer<RuntimeException> onStall;
@@ -54,7 +56,7 @@ final class Applier<A> {
 
     /** How long the state machine has spent on entries, which is about what it would take to replay them. */
     long applyingNanos() {
-        return applyingNanos;
+        return applyingNanos + machine.readingNanos();
     }
 
     boolean hasWork() {
@@ -79,6 +81,17 @@ final class Applier<A> {
     void abandonAfter(long index) {
         while (!proposed.isEmpty() && proposed.getLast().position.index() > index)
             machine.abandon(proposed.removeLast().attachment);
+    }
+
+    /** Shows the state machine each of the next few entries once. */
+    void lookAhead() {
+        long last = Math.min(log.last().index(), applied + EXPECTED_ENTRIES);
+        for (long index = Math.max(Math.max(applied, expected), log.evicted()) + 1; index <= last
+                && !stalled; index++) {
+            Entry entry = log.cached(index);
+            if (entry != null && entry.kind() == Entry.Kind.DATA) machine.expect(index, ByteBuffer.wrap(entry.data()));
+        }
+        expected = last;
     }
 
     void applySome() {

@@ -229,6 +229,7 @@ final class Run<A> {
             site.send(send.to(), lineage, send.message());
         if (ready.write() != null) writer.write(ready.write(), now, clock.wallMicros(), () -> handle(raft::written));
         ready.loads().forEach(this::load);
+        if (leadership == null && !jobs.hasEnded()) applier.lookAhead();
         noteRole();
         setAlarm();
         if (!applyDeferred && hasWorkToApply()) deferWork();

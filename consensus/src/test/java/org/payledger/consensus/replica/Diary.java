@@ -46,6 +46,9 @@ final class Diary implements StateMachine<Diary.Receipt> {
     Supplier<CompletableFuture<?>> afterWriting = () -> CompletableFuture.completedFuture(null);
     Runnable wake = () -> {};
     int restores;
+    long readingNanos;
+    /** The indexes of the entries that it has been told to expect. */
+    final List<Long> expected = new ArrayList<>();
     long logCacheBytes = Long.MAX_VALUE;
 
     /** Checks an order, given the ids that came with it. */
@@ -106,6 +109,16 @@ final class Diary implements StateMachine<Diary.Receipt> {
             Path file = checkpoint.resolve(nameOfFile(last - last % LINES_PER_FILE));
             return Files.exists(file) && read(file).indexOf(line) == last % LINES_PER_FILE;
         };
+    }
+
+    @Override
+    public void expect(long index, ByteBuffer entry) {
+        expected.add(index);
+    }
+
+    @Override
+    public long readingNanos() {
+        return readingNanos;
     }
 
     @Override

@@ -44,6 +44,35 @@ class ReplicationTest {
     }
 
     @Test
+    void aFollowerIsShownTheNextFewEntriesOnceEachBeforeItAppliesThem() {
+        Group group = Group.started(3);
+        group.awaitAgreement();
+        Diary follower = group.node(group.followers().getFirst()).diary();
+        follower.expected.clear();
+        follower.stalled = true;
+        group.write(20);
+        assertThat(follower.expected).hasSize(8);
+        follower.stalled = false;
+        follower.wake.run();
+        group.awaitAgreement();
+        assertThat(follower.expected).doesNotHaveDuplicates().isSorted();
+    }
+
+    @Test
+    void readsThatAReplayWouldRepeatBringACheckpointForward() {
+        Group group = Group.started(1);
+        Diary diary = group.node(0).diary();
+        int[] checkpoints = {0};
+        diary.afterWriting = () -> CompletableFuture.completedFuture(++checkpoints[0]);
+        group.write(1);
+        group.simulation.scheduler().runFor(Duration.ofSeconds(2));
+        assertThat(checkpoints[0]).isZero();
+        diary.readingNanos = Duration.ofSeconds(4).toNanos();
+        group.simulation.scheduler().runFor(Duration.ofSeconds(2));
+        assertThat(checkpoints[0]).isOne();
+    }
+
+    @Test
     void aLeaderThatIsCutOffServesNothingAndDiscardsWhatItDidAlone() {
         Group group = Group.started(3);
         int old = group.leader();

@@ -123,6 +123,7 @@ final class ReadSet {
     /** Reads what is missing. Returns the commands whose reads only applying them can tell. */
     List<Command> fetch(Missing missing) {
         missing.rows.forEach(row -> rows.add(row.table(), row.key()));
+        rows.readTogether();
         rehearsed.addAll(missing.rehearsed);
         for (Command command : missing.commands) {
             if (!foresee(command)) rehearsed.add(command);

@@ -38,6 +38,9 @@ public interface StoreReader {
         prefetch(table, copies);
     }
 
+    /** Says that these rows are about to be read from disk, so that the store can wait for it once and not once for each. It may block. */
+    default void readTogether(Table table, Keys keys) {}
+
     /** Whether every look-up and scan of a table is answered from memory, on the shard's own thread. */
     default boolean isResident(Table table) {
         return true;

@@ -28,12 +28,14 @@ import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.protocol.FrameCheck;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.Batch;
 import org.payledger.server.host.log.Batches;
 import org.payledger.server.host.log.Caller;
 import org.payledger.server.host.log.Caller.Refusal;
+import org.payledger.server.host.log.EarlyReads;
 import org.payledger.server.host.log.Frame;
 import org.payledger.server.host.log.MergeWatch;
 import org.payledger.server.host.log.Proposals;
@@ -368,6 +370,7 @@ public final class ShardHost {
         private final Survivor.Examiner examiner;
         /** The entry whose rows a worker was last sent for. Any that are still missing are waited for. */
         private long fetchedIndex;
+        private final EarlyReads earlyReads = new EarlyReads(state);
 
         Machine(Survivor.Examiner examiner) {
             this.examiner = examiner;
@@ -399,16 +402,27 @@ public final class ShardHost {
         }
 
         @Override
+        public void expect(long index, ByteBuffer entry) {
+            earlyReads.start(index, entry);
+        }
+
+        @Override
+        public long readingNanos() {
+            return state.readingNanos();
+        }
+
+        @Override
         public boolean isReadyFor(long index, ByteBuffer entry, Runnable wake) {
             opinions.serve();
             ShardState.Open open = state.get();
             if (!open.store().hasRoom(wake)) return false;
+            if (earlyReads.awaits(index, wake)) return false;
             if (index == fetchedIndex || readAhead.hasFetched(entry)) return true;
             Batch batch = Batch.decode(entry);
             Consumer<StoreReader> missing = open.shard().prefetcher().prefetch(batch.calls(), batch::beginOn);
             if (missing == null) return true;
             fetchedIndex = index;
-            open.store().fetch(missing, wake);
+            state.fetch(missing, wake);
             return false;
         }
 
@@ -443,7 +457,9 @@ public final class ShardHost {
 
         @Override
         public CompletableFuture<?> checkpoint(long index, Path directory) {
-            return state.get().store().checkpoint(index, directory);
+            ShardState.Open open = state.get();
+            if (batches.rulesFor(open.shard()).atLeast(RuleVersion.V0_6)) open.store().shareSummaries();
+            return open.store().checkpoint(index, directory);
         }
 
         @Override

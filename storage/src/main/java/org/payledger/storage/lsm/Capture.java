@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists the trees' runs in a manifest, once the flushes that were asked for before it are done. */
 final class Capture implements Job {
-    /** Uses a manifest while its runs are sure to exist. */
+    /** Uses a manifest while its runs and their summaries are sure to exist. */
     interface ManifestUser {
-        void accept(Manifest manifest) throws IOException;
+        void accept(Manifest manifest, List<SummaryFile> summaries) throws IOException;
     }
 
     /** Completes on the owner's thread. */
@@ -33,7 +33,8 @@ final class Capture implements Job {
         List<Layers> held = trees.stream().map(Tree::acquire).toList();
         try {
             user.accept(new Manifest(head.logIndex(), head.lastPosition(), head.journalTail(),
-                    held.stream().flatMap(layers -> layers.infos().stream()).toList()));
+                    held.stream().flatMap(layers -> layers.infos().stream()).toList()),
+                    held.stream().flatMap(layers -> layers.summary.files.stream()).toList());
         } finally {
             held.forEach(Layers::release);
         }

@@ -28,7 +28,7 @@ final class ChunkPool {
         @SuppressWarnings("MustBeClosedChecker")
         private Chunk(int size) {
             this.size = size;
-            if (size == LARGE_BYTES && HugePages.SUPPORTED) {
+            if (size == LARGE_BYTES && Linux.IS_HERE) {
                 long page = HugePages.take();
                 address = page;
                 memory = CLEANER.register(this, () -> HugePages.free(page));

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -13,22 +14,30 @@ import org.payledger.storage.FileCheck;
 
 /**
  * Checks a store's manifest, the runs that a restart would open, and those in use when the check begins. It holds on to
- * none of them, and passes over one that the store has finished with meanwhile.
+ * none of them, and passes over one that the store has finished with meanwhile. A damaged summary is no
+ * damage to the store, so it is only condemned.
  */
 final class DirectoryCheck implements FileCheck {
     private static final int CHUNK_BYTES = 1 << 18;
 
     private final StoreDirectory directory;
+    private final Queue<SummaryFile> summaries;
+    private int summaryPage;
     private @Nullable Queue<RunInfo> runs;
     private @Nullable Reading reading;
 
-    DirectoryCheck(StoreDirectory directory) {
+    DirectoryCheck(StoreDirectory directory, List<SummaryFile> summaries) {
+        this.summaries = new ArrayDeque<>(summaries);
         this.directory = directory;
     }
 
     @Override
     public boolean advance(BooleanSupplier enough) {
         try {
+            while (!summaries.isEmpty()) {
+                checkSome(summaries.element());
+                if (enough.getAsBoolean()) return false;
+            }
             if (runs == null) runs = new ArrayDeque<>(directory.neededRuns());
             while (!runs.isEmpty()) {
                 if (!finish(runs.element(), enough)) return false;
@@ -40,6 +49,14 @@ final class DirectoryCheck implements FileCheck {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private void checkSome(SummaryFile summary) {
+        int read = summary.readSome(new RunFile(summary.file.path, false, () -> {}), summaryPage, summary.newBuffer());
+        summaryPage += read;
+        if (read > 0 && summaryPage < summary.footer.pages()) return;
+        summaries.remove();
+        summaryPage = 0;
     }
 
     private boolean finish(RunInfo run, BooleanSupplier enough) throws IOException {

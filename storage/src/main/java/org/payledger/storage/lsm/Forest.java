@@ -1,11 +1,15 @@
 package org.payledger.storage.lsm;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.storage.DamagedStore;
@@ -56,7 +60,7 @@ final class Forest {
 
     /** It blocks while it loads the resident tables, the filters and the indexes. */
     Forest(LsmStorage storage, Workers workers, Path home, StoreDirectory directory, Manifest manifest,
-            List<Run> runs) {
+            List<Run> runs) throws IOException {
         this.storage = storage;
         this.home = home;
         this.workers = workers;
@@ -67,13 +71,16 @@ final class Forest {
         maxActiveBytes = storage.maxActiveBytes();
         TreeReader[] readers = new TreeReader[trees.length];
         List<Runnable> undone = new ArrayList<>();
+        List<SummaryFile> summaries = directory.summaries.openAll();
         try {
-            storage.indexes.choose();
             for (int i = 0; i < trees.length; i++) {
                 Shape shape = Shape.ALL.get(i);
                 List<Run> own = runs.stream().filter(run -> run.info.tree().equals(shape.name())).toList();
-                Tree tree = new Tree(shape, Probe.Placing.of(shape, storage.secret), own, directory, workers, upkeep);
+                Tree tree = new Tree(shape, storage, own,
+                        summaries.stream().filter(file -> file.footer.tree().equals(shape.name())).toList(), directory,
+                        workers, upkeep);
                 undone.add(tree::close);
+                if (!own.isEmpty()) storage.indexes.choose();
                 Memtable whole = Residents.load(tree, storage, () -> newMemtable(true, Residents.rowsOf(tree)));
                 trees[i] = tree;
                 active[i] = whole != null ? whole : newMemtable(false, 0);
@@ -87,12 +94,27 @@ final class Forest {
             countResidents();
             storage.indexes.choose();
             runs.forEach(Run::load);
+            summaries.forEach(file -> file.attempt(file.firstPrints::load));
             undone.clear();
         } finally {
             undone.forEach(Runnable::run);
+            summaries.forEach(SummaryFile::release);
         }
         reader = new LsmView(home, readers, new JournalTail(manifest.journalTail()), manifest.lastPosition());
         reload = new Reload(List.of(trees), storage.indexes);
+    }
+
+    /** Spares a store that has come without its summary from reading every filter for each new key. It blocks. */
+    void sealWhatDoesNotFit() {
+        for (Tree tree : trees)
+            tree.sealWhatDoesNotFit();
+        catchUp();
+        layersHeld = false;
+    }
+
+    /** Any thread may ask. They are not retained. */
+    List<SummaryFile> summaries() {
+        return Arrays.stream(trees).flatMap(tree -> tree.peek().summary.files.stream()).toList();
     }
 
     private Memtable newMemtable(boolean resident, long expectedKeys) {
@@ -172,7 +194,7 @@ final class Forest {
         if (changes == seenChanges) return;
         seenChanges = changes;
         for (int tree = 0; tree < trees.length; tree++) {
-            if (reader.trees[tree].isBehind(trees[tree]))
+            if (reader.trees[tree].isBehind())
                 reader.replace(tree, TreeReader.following(active[tree], trees[tree], blocks::find, space));
         }
     }
@@ -373,9 +395,15 @@ final class Forest {
     /** Any thread may ask; the sizes of the active memtables may then be a little stale. */
     StoreUsage usage() {
         List<Run> runs = Arrays.stream(trees).flatMap(tree -> Arrays.stream(tree.peek().runs)).toList();
-        long paged = runs.stream().mapToLong(Run::pagedBytes).sum();
-        return new StoreUsage(runs.stream().mapToLong(run -> run.info.fileBytes()).sum(),
-                runs.stream().mapToLong(run -> run.info.trailerBytes()).sum() - paged, paged, residentBytes,
+        List<SummaryFile> summaries = summaries();
+        Map<Boolean, Long> held = Stream
+                .concat(runs.stream().flatMap(run -> Stream.of(run.filterRegion, run.indexRegion)),
+                        summaries.stream().map(file -> file.firstPrints))
+                .collect(Collectors.partitioningBy(Region::isHeld, Collectors.summingLong(Region::bytes)));
+        return new StoreUsage(
+                runs.stream().mapToLong(run -> run.info.fileBytes()).sum()
+                        + summaries.stream().mapToLong(file -> file.fileBytes).sum(),
+                held.getOrDefault(true, 0L), held.getOrDefault(false, 0L), residentBytes,
                 activeBytes + backlog.frozenBytes() + undo.bytes());
     }
 

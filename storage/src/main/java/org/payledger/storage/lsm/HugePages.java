@@ -4,9 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
-import java.util.Set;
 
 /**
  * Takes single huge pages straight from Linux. The C library aligns one by allocating twice its size, and its own header
@@ -14,10 +12,6 @@ import java.util.Set;
  */
 final class HugePages {
     static final int BYTES = 2 << 20;
-    /** The numbers below are those of these systems. */
-    static final boolean SUPPORTED = "Linux".equals(System.getProperty("os.name"))
-            && Set.of("amd64", "aarch64").contains(System.getProperty("os.arch"));
-
     private static final int READ_AND_WRITE = 0x3;
     private static final int PRIVATE_AND_ANONYMOUS = 0x22;
     private static final int MADV_HUGEPAGE = 14;
@@ -25,18 +19,13 @@ final class HugePages {
 
     /** Linked on first use, and so only where they exist. */
     private static final class Calls {
-        static final MethodHandle MMAP = link("mmap",
+        static final MethodHandle MMAP = Linux.link("mmap",
                 FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
-        static final MethodHandle MUNMAP = link("munmap", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG));
-        static final MethodHandle MADVISE = link("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
+        static final MethodHandle MUNMAP = Linux.link("munmap", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG));
+        static final MethodHandle MADVISE = Linux.link("madvise",
+                FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
 
         private Calls() {}
-
-        @SuppressWarnings("restricted")
-        private static MethodHandle link(String name, FunctionDescriptor signature) {
-            Linker linker = Linker.nativeLinker();
-            return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
-        }
     }
 
     private HugePages() {}

@@ -37,8 +37,12 @@ final class IndexMemory {
     private static final Comparator<Claim> ORDER = Comparator.comparing(Claim::need).thenComparingLong(Claim::rank);
     /** A limit that moves by less than one part in so many changes no choice. */
     private static final int SLACK = 64;
+    /** More keys than a node has in entries that are read and not yet applied. */
+    private static final int MAX_ANSWERS = 1 << 16;
+    private static final int ANSWERS_PER_PAGE = 32;
 
     final PageCache pages;
+    final Answers answers;
     private final LongSupplier limit;
     private final Map<Region, Claim> claims = new LinkedHashMap<>();
     private boolean stale;
@@ -52,6 +56,7 @@ final class IndexMemory {
     IndexMemory(LongSupplier limit, int cachedPages) {
         this.limit = limit;
         pages = new PageCache(cachedPages);
+        answers = new Answers(Math.min(MAX_ANSWERS, ANSWERS_PER_PAGE * cachedPages));
     }
 
     /** Adds a region, or says that the need for it has changed. */

@@ -16,9 +16,11 @@ final class Layers extends Counted {
     final Run[] runs;
     /** For each run, the highest key prefix in it or in any older run. */
     final long[] ceilings;
+    final Summary summary;
     private final Executor cleaner;
 
-    Layers(List<Changes> frozen, @Nullable Memtable cache, List<Run> runs, Executor cleaner) {
+    Layers(List<Changes> frozen, @Nullable Memtable cache, List<Run> runs, Summary summary, Executor cleaner) {
+        this.summary = summary;
         this.frozen = List.copyOf(frozen);
         this.cache = cache;
         this.runs = runs.toArray(Run[]::new);
@@ -36,7 +38,8 @@ final class Layers extends Counted {
 
     /** The same, under more changes. */
     Layers under(Changes newest) {
-        return new Layers(Stream.concat(Stream.of(newest), frozen.stream()).toList(), cache, List.of(runs), cleaner);
+        return new Layers(Stream.concat(Stream.of(newest), frozen.stream()).toList(), cache, List.of(runs), summary,
+                cleaner);
     }
 
     List<RunInfo> infos() {
@@ -44,7 +47,9 @@ final class Layers extends Counted {
     }
 
     private Stream<Counted> parts() {
-        return Stream.concat(Stream.concat(frozen.stream().map(Changes::keys), Stream.of(memtables)), Stream.of(runs));
+        return Stream.<Stream<? extends Counted>>of(frozen.stream().map(Changes::keys), Stream.of(memtables),
+                Stream.of(runs),
+                summary.files.stream()).flatMap(parts -> parts);
     }
 
     /** The last user may be the shard's thread, which must not wait for files to be deleted. */

@@ -24,6 +24,7 @@ final class LsmStore implements DurableStore {
     private final StoreDirectory directory;
     private volatile Forest forest;
     private volatile long checkpointIndex;
+    private boolean sharesSummaries;
     private boolean closed;
 
     LsmStore(LsmStorage storage, Path home, Workers workers) throws IOException {
@@ -129,8 +130,9 @@ final class LsmStore implements DurableStore {
 
     @Override
     public CompletableFuture<Void> checkpoint(long logIndex, Path target) {
-        return forest.capture(logIndex, manifest -> {
-            directory.publish(manifest, target);
+        boolean shares = sharesSummaries;
+        return forest.capture(logIndex, (manifest, summaries) -> {
+            directory.publish(manifest, shares ? summaries : List.of(), target);
             directory.commit(manifest);
             checkpointIndex = logIndex;
         });
@@ -138,7 +140,12 @@ final class LsmStore implements DurableStore {
 
     @Override
     public CompletableFuture<Void> export(Path target) {
-        return forest.capture(0, manifest -> directory.publish(manifest, target));
+        return forest.capture(0, (manifest, _) -> directory.publish(manifest, List.of(), target));
+    }
+
+    @Override
+    public void shareSummaries() {
+        sharesSummaries = true;
     }
 
     @Override
@@ -149,11 +156,13 @@ final class LsmStore implements DurableStore {
             List<Run> runs = directory.openAll(manifest, source);
             try {
                 forest.stop();
+                directory.summaries.adopt(source);
                 directory.commit(manifest);
                 checkpointIndex = manifest.logIndex();
                 // The old resident tables make room for the new.
                 forest.close();
                 forest = new Forest(storage, workers, home, directory, manifest, runs);
+                forest.sealWhatDoesNotFit();
             } finally {
                 runs.forEach(Run::release);
             }
@@ -174,7 +183,7 @@ final class LsmStore implements DurableStore {
 
     @Override
     public FileCheck checkFiles() {
-        return new DirectoryCheck(directory);
+        return new DirectoryCheck(directory, summaries());
     }
 
     @Override
@@ -193,6 +202,11 @@ final class LsmStore implements DurableStore {
     }
 
     @Override
+    public boolean isShortOfMemory() {
+        return storage.indexes.isShort();
+    }
+
+    @Override
     public boolean congested() {
         return forest.congested();
     }
@@ -205,6 +219,10 @@ final class LsmStore implements DurableStore {
     @Override
     public StoreUsage usage() {
         return forest.usage();
+    }
+
+    List<SummaryFile> summaries() {
+        return forest.summaries();
     }
 
     /** Whether no background work is running or due. */

@@ -57,6 +57,12 @@ final class LsmView implements StoreReader {
     }
 
     @Override
+    public void readTogether(Table table, Keys keys) {
+        requireOpen();
+        trees[table.ordinal()].readTogether(keys);
+    }
+
+    @Override
     public boolean isResident(Table table) {
         return trees[table.ordinal()].isResident();
     }

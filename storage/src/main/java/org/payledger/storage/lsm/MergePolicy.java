@@ -11,6 +11,11 @@ final class MergePolicy {
         int size() {
             return to - from;
         }
+
+        /** The same runs, in a list that has so many more before them. */
+        Span after(int runs) {
+            return new Span(runs + from, runs + to, whole);
+        }
     }
 
     /** Runs below this size count as equal, as merging them costs next to nothing. */

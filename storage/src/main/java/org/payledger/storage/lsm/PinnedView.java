@@ -65,6 +65,16 @@ final class PinnedView implements StoreView {
     }
 
     @Override
+    public void readTogether(Table table, Keys keys) {
+        enter();
+        try {
+            view.readTogether(table, keys);
+        } finally {
+            leave();
+        }
+    }
+
+    @Override
     public boolean isResident(Table table) {
         enter();
         try {

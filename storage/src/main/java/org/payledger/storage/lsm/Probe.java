@@ -17,7 +17,8 @@ final class Probe {
 
         static Placing of(Shape shape, long secret) {
             // Keys that hold callers' text could be made to share a public hash, and no index could split them.
-            boolean text = shape.use() == Shape.Use.REWRITTEN || shape.use() == Shape.Use.RANGES;
+            boolean text = shape.use() == Shape.Use.REWRITTEN || shape.use() == Shape.Use.RANGES
+                    || shape.use() == Shape.Use.PERIODIC;
             return new Placing(text ? Hashing.xxh3_64(secret * secret) : Bytes.HASHER, secret,
                     shape.use() == Shape.Use.TIMED ? PAGE_BITS : 0);
         }

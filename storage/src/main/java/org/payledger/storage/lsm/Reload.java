@@ -36,10 +36,12 @@ final class Reload implements Job {
                 for (Run run : layers.runs) {
                     if (run.settle()) return 0;
                 }
+                layers.summary.files.forEach(file -> file.attempt(file.firstPrints::load));
             } finally {
                 layers.release();
             }
         }
+        trees.forEach(Tree::reconsiderSeals);
         seenChanges = changes;
         return Workers.DONE;
     }

@@ -73,15 +73,14 @@ final class Run extends Counted {
     /** Loads what is to be held, or saves the outline of what is not. Returns whether there was any such work. */
     boolean settle() throws IOException {
         if (filterRegion.awaitsLoading() || indexRegion.awaitsLoading()) load();
-        else if (pagedBytes() > 0 && outline.isWorthSaving()) outline.save(file.path);
+        else if (!(filterRegion.isHeld() && indexRegion.isHeld()) && outline.isWorthSaving()) outline.save(file.path);
         else
             return false;
         return true;
     }
 
-    /** How much of its filter and index is not in memory. */
-    long pagedBytes() {
-        return (filterRegion.isHeld() ? 0 : info.filterBytes()) + (indexRegion.isHeld() ? 0 : info.indexBytes());
+    boolean hasFilterInMemory() {
+        return info.filterBytes() > 0 && filterRegion.isHeld();
     }
 
     boolean spans(long prefix) {

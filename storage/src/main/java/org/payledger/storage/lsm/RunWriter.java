@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class RunWriter implements AutoCloseable {
     private static final int BUFFER_BYTES = 1 << 16;
     /** Syncing as it goes keeps a large file from holding up the replicated log's syncs all at once. */
-    private static final int SYNC_BYTES = 4 << 20;
+    static final int SYNC_BYTES = 4 << 20;
     private static final int QUICK_LEVEL = -5;
 
     private final Shape shape;

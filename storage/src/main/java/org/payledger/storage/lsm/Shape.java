@@ -1,5 +1,6 @@
 package org.payledger.storage.lsm;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -17,6 +18,9 @@ record Shape(String name, Use use, boolean expires) {
     /** One key in 512 that is absent from such a run is looked for on disk all the same. */
     static final int LARGE_BUCKET_FILTER_BITS = 9;
 
+    /** A slot and 36 bits of a digest. With 65 billion keys, one new key in 17,000 has the print of another. */
+    private static final int PRINT_BITS = 52;
+    static final long PRINTS = 1L << PRINT_BITS;
     private static final long BLOOM_ROWS = 4 << 20;
     private static final long FILTERED_RECENT_ROWS = 1 << 20;
     private static final long UNCOMPRESSED_ROWS = 2 << 20;
@@ -31,6 +35,8 @@ record Shape(String name, Use use, boolean expires) {
         RECENT(8, 1L << 30),
         /** Written once and read by range. */
         RANGES(8, 1L << 30),
+        /** Random keys after a period of two bytes, each of which is looked for in every period. */
+        PERIODIC(8, 1L << 30),
         /** Rows that are read and rewritten, or deleted. */
         REWRITTEN(4, Long.MAX_VALUE),
         /** The journal's pages, which compress well. They end up in {@linkplain Segment segments}. */
@@ -50,7 +56,8 @@ record Shape(String name, Use use, boolean expires) {
             case CLAIMS, KEY_FINDINGS -> Use.RANDOM;
             case RESULTS -> Use.TIMED;
             case STATES -> Use.RECENT;
-            case MARKS, KEY_USES -> Use.RANGES;
+            case MARKS -> Use.RANGES;
+            case KEY_USES -> Use.PERIODIC;
             default -> Use.REWRITTEN;
         };
         return new Shape(table.name(), use, table.expires());
@@ -63,6 +70,36 @@ record Shape(String name, Use use, boolean expires) {
     /** Refunds and disputes pile up for ever, and old ones are seldom read. */
     boolean pilesUp() {
         return name.equals(Table.PAYMENT_PARTS.name());
+    }
+
+    boolean hasSummary() {
+        return use == Use.RANDOM || use == Use.PERIODIC;
+    }
+
+    /** What a {@link Summary} knows of a key: its first bits, after its group if it has one. Within a group, prints rise with keys. */
+    long printOf(byte[] key, int offset, int length) {
+        int skipped = Math.min(length, groupBytes());
+        return (Bytes.prefix(key, offset + skipped, length - skipped) ^ Long.MIN_VALUE) >>> (Long.SIZE - PRINT_BITS);
+    }
+
+    /** A key's period, from its {@linkplain Bytes#prefix prefix}, or 0 if keys have none. */
+    int groupOf(long prefix) {
+        return groupBytes() == 0 ? 0 : (int) ((prefix ^ Long.MIN_VALUE) >>> (Long.SIZE - Character.SIZE));
+    }
+
+    /** The least key that has a group and a print. */
+    byte[] firstKeyOf(int group, long print) {
+        byte[] key = ByteBuffer.allocate(Character.BYTES + Long.BYTES).putChar((char) group)
+                .putLong(print << (Long.SIZE - PRINT_BITS)).array();
+        int from = Character.BYTES - groupBytes();
+        int end = key.length;
+        while (end > from && key[end - 1] == 0)
+            end--;
+        return Arrays.copyOfRange(key, from, end);
+    }
+
+    private int groupBytes() {
+        return use == Use.PERIODIC ? Character.BYTES : 0;
     }
 
     IndexMemory.Need needOfFilters() {
@@ -91,7 +128,7 @@ record Shape(String name, Use use, boolean expires) {
             case TIMED -> RunLayout.bloom(16 << 10, false, 0);
             case RECENT ->
                 rows <= FILTERED_RECENT_ROWS ? RunLayout.bloom(2 << 10, false, 10) : RunLayout.bloom(8 << 10, false, 0);
-            case RANGES -> RunLayout.bloom(8 << 10, false, 0);
+            case RANGES, PERIODIC -> RunLayout.bloom(8 << 10, false, 0);
             // Millions of accounts compete for the page cache, and a miss there costs a hundred times the decompression.
             case REWRITTEN ->
                 resident ? RunLayout.bloom(4 << 10, false, 12) : RunLayout.bloom(1 << 10, rows > UNCOMPRESSED_ROWS, 12);

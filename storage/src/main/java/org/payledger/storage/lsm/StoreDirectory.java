@@ -27,6 +27,7 @@ final class StoreDirectory {
     private static final String MANIFEST = "manifest";
 
     final IndexMemory memory;
+    final SummaryFiles summaries;
     private final Path home;
     private final LsmStorage storage;
     private final Map<String, Run> open = new HashMap<>();
@@ -37,6 +38,7 @@ final class StoreDirectory {
         this.home = home;
         this.storage = storage;
         memory = storage.indexes;
+        summaries = new SummaryFiles(home, storage);
     }
 
     /** Reads the manifest, or writes the first one. */
@@ -112,10 +114,11 @@ final class StoreDirectory {
     }
 
     /** Makes a checkpoint directory of runs that are in use. */
-    void publish(Manifest manifest, Path target) throws IOException {
+    void publish(Manifest manifest, List<SummaryFile> shared, Path target) throws IOException {
         Disk.createDirectories(target);
         for (RunInfo run : manifest.runs())
             Files.createLink(target.resolve(run.file()), home.resolve(run.file()));
+        SummaryFiles.publish(shared, target);
         Disk.sync(target);
         manifest.write(target.resolve(storage.newName() + Manifest.SUFFIX));
     }
@@ -189,6 +192,7 @@ final class StoreDirectory {
     /** Stops deleting, since the directory may get a new owner while views of this store are still open. */
     synchronized void close() {
         closed = true;
+        summaries.close();
     }
 
     @Override

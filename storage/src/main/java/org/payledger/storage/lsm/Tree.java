@@ -1,11 +1,14 @@
 package org.payledger.storage.lsm;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.lsm.MergePolicy.Span;
@@ -22,24 +25,31 @@ final class Tree {
     /** Whether its active memtable is. */
     volatile boolean resident;
 
+    private final LsmStorage storage;
     private final Executor cleaner;
     private final Upkeep upkeep;
     private final List<Merge> merges = new ArrayList<>();
-    /** The inputs of merges that met damage. The runs around them are merged without them. */
+    /** The inputs of merges and seals that met damage. The runs around them are merged without them. */
     private final Set<RunInfo> unmergeable = new HashSet<>();
     private volatile @Nullable RuntimeException mergeFailure;
     private volatile Layers layers;
     private volatile boolean backlogged;
+    private @Nullable Seal seal;
     private long flushedRows;
     private Retention retention = Retention.UNKNOWN;
 
-    Tree(Shape shape, Probe.Placing placing, List<Run> runs, StoreDirectory directory, Workers workers, Upkeep upkeep) {
-        this.placing = placing;
+    /** @param summaries all that were found for it. Those that it has no use for are deleted. */
+    Tree(Shape shape, LsmStorage storage, List<Run> runs, List<SummaryFile> summaries, StoreDirectory directory,
+            Workers workers, Upkeep upkeep) {
         this.shape = shape;
+        this.storage = storage;
         this.directory = directory;
         this.upkeep = upkeep;
+        placing = Probe.Placing.of(shape, storage.secret);
         cleaner = workers::once;
-        layers = new Layers(List.of(), null, runs, cleaner);
+        layers = new Layers(List.of(), null, runs, Summary.of(summaries, runs), cleaner);
+        dropUnused(summaries);
+        claimMemory();
     }
 
     /** The caller releases them. */
@@ -121,38 +131,137 @@ final class Tree {
         return mergeFailure;
     }
 
+    /** Puts a file in place of what the summary had for its prints. */
+    void summarized(SummaryFile file) {
+        synchronized (this) {
+            publish(layers.frozen, layers.cache, List.of(layers.runs), layers.summary.with(file));
+            dropUnused(List.of(file));
+        }
+        claimMemory();
+        storage.indexes.choose();
+        file.attempt(file.firstPrints::load);
+    }
+
+    private synchronized void sealEnded(Seal ended, @Nullable RuntimeException failure) {
+        seal = null;
+        if (failure instanceof DamagedStore && ended.entries.damaged != null)
+            unmergeable.add(ended.entries.damaged.info);
+        if (!(mergeFailure instanceof DamagedStore)) mergeFailure = failure;
+    }
+
+    /** Whether new keys wait for the filter of a run that is not sealed, or whose summary has been condemned. */
+    boolean pagesFilters() {
+        Layers now = layers;
+        return shape.use() == Shape.Use.RANDOM && IntStream.range(0, now.runs.length).anyMatch(
+                run -> !now.runs[run].filterRegion.isHeld()
+                        && !now.summary.slices.stream().allMatch(slice -> slice.answersFor(run)));
+    }
+
+    /** Seals runs on the caller's thread, for as long as that spares new keys some paged filters. No other work may have begun. */
+    void sealWhatDoesNotFit() {
+        while (pagesFilters()) {
+            Seal next;
+            synchronized (this) {
+                next = planSeal(newSealPolicy(), this::sealEnded);
+            }
+            if (next == null || !next.runToEnd()) return;
+        }
+    }
+
+    /** Starts any seal that a lack of memory or a condemned summary has made due. After a failure, that is left to the next flush. */
+    void reconsiderSeals() {
+        synchronized (this) {
+            // Until the time buckets are known, a merge could join them.
+            if (!shape.hasSummary() || mergeFailure instanceof UncheckedIOException
+                    || retention.equals(Retention.UNKNOWN))
+                return;
+        }
+        startMerges();
+    }
+
+    /** Tells the node which filters the summary has made needless. */
+    private void claimMemory() {
+        if (!shape.hasSummary()) return;
+        Layers now = acquire();
+        try {
+            for (int i = 0; i < now.runs.length; i++) {
+                storage.indexes.claim(now.runs[i].filterRegion,
+                        now.summary.isSealed(i) ? IndexMemory.Need.SEALED : shape.needOfFilters(),
+                        now.runs[i].info.newestMicros());
+            }
+            now.summary.files
+                    .forEach(file -> storage.indexes.claim(file.firstPrints, shape.needOfFilters(), Long.MAX_VALUE));
+        } finally {
+            now.release();
+        }
+    }
+
     private void publish(List<Changes> frozen, @Nullable Memtable cache, List<Run> runs) {
+        publish(frozen, cache, runs, layers.summary.over(runs));
+    }
+
+    private void publish(List<Changes> frozen, @Nullable Memtable cache, List<Run> runs, Summary summary) {
         Layers old = layers;
-        layers = new Layers(frozen, cache, runs, cleaner);
+        layers = new Layers(frozen, cache, runs, summary, cleaner);
+        dropUnused(old.summary.files);
         upkeep.layerChanges.incrementAndGet();
         old.release();
     }
 
+    private void dropUnused(List<SummaryFile> files) {
+        files.stream().filter(file -> !layers.summary.files.contains(file)).forEach(SummaryFile::markReplaced);
+    }
+
     private void startMerges() {
-        planMerges().forEach(upkeep.merges::add);
+        plan().forEach(upkeep.merges::add);
+    }
+
+    private synchronized List<Job> plan() {
+        SealPolicy seals = newSealPolicy();
+        List<Job> jobs = new ArrayList<>(planMerges(seals));
+        Seal next = planSeal(seals, (ended, failure) -> {
+            sealEnded(ended, failure);
+            if (failure == null) startMerges();
+        });
+        if (next != null) jobs.add(next);
+        return jobs;
+    }
+
+    private SealPolicy newSealPolicy() {
+        return new SealPolicy(shape, layers, storage.indexes, storage.openStores.get());
+    }
+
+    private @Nullable Seal planSeal(SealPolicy seals, BiConsumer<Seal, @Nullable RuntimeException> whenEnded) {
+        SealPolicy.Task task = seal == null ? seals.next(this::isFree) : null;
+        if (task == null) return null;
+        seal = new Seal(this, task, whenEnded);
+        return seal;
     }
 
     /** Looks at each stretch of runs between running merges, so that small runs do not pile up behind a long one. */
-    private synchronized List<Merge> planMerges() {
+    private List<Merge> planMerges(SealPolicy seals) {
         List<Run> runs = List.of(layers.runs);
+        List<RunInfo> infos = layers.infos();
+        List<Run> sealing = seal == null ? List.of() : seal.entries.runs;
         int before = merges.size();
         boolean behind = false;
         for (int from = 0, to = 0; from < runs.size(); from = ++to) {
-            while (to < runs.size() && !isMerging(runs.get(to)) && !unmergeable.contains(runs.get(to).info))
+            while (to < runs.size() && isFree(runs.get(to)) && !seals.keepsFromMerges(to)
+                    && !sealing.contains(runs.get(to)))
                 to++;
             if (to == from) continue;
-            Span span = MergePolicy.choose(shape, layers.infos().subList(from, to), retention);
+            Span span = seals.gather(from, to, retention);
+            if (span.size() == 0) span = MergePolicy.choose(shape, infos.subList(from, to), retention).after(from);
             behind |= span.size() > BACKLOG_FAN_INS * shape.use().fanIn;
             if (merges.size() == MAX_MERGES || span.size() == 0) continue;
-            merges.add(new Merge(this, runs.subList(from + span.from(), from + span.to()),
-                    from + span.to() == runs.size(), span.whole()));
+            merges.add(new Merge(this, runs.subList(span.from(), span.to()), span.to() == runs.size(), span.whole()));
         }
         backlogged = behind;
         return List.copyOf(merges.subList(before, merges.size()));
     }
 
-    private boolean isMerging(Run run) {
-        return merges.stream().anyMatch(merge -> merge.inputs.contains(run));
+    private boolean isFree(Run run) {
+        return !unmergeable.contains(run.info) && merges.stream().noneMatch(merge -> merge.inputs.contains(run));
     }
 
     /** Lets go of the layers. The upkeep must have stopped. */

@@ -18,22 +18,25 @@ final class TreeReader {
     private final long mark;
     private final Layers layers;
     private final BlockCache.Access blocks;
-    private final Probe.Placing placing;
+    private final Tree tree;
     private final Probe probe;
     private final Prefetch space;
     private final ExpectedReads expected = new ExpectedReads();
     private final Row row = new Row();
+    private final @Nullable SummaryReader summary;
+    private int[] unfiltered = {};
     private @Nullable RunCursor cursor;
 
-    private TreeReader(Probe.Placing placing, Memtable active, long mark, Layers layers, BlockCache.Access blocks,
+    private TreeReader(Tree tree, Memtable active, long mark, Layers layers, BlockCache.Access blocks,
             Prefetch space) {
-        this.placing = placing;
+        this.tree = tree;
         this.active = active;
         this.mark = mark;
         this.layers = layers;
         this.blocks = blocks;
         this.space = space;
-        probe = new Probe(placing);
+        probe = new Probe(tree.placing);
+        summary = layers.summary.isEmpty() ? null : new SummaryReader(tree.shape, layers);
         active.retain();
         pin = mark == UndoLog.LATEST
                 ? null
@@ -42,22 +45,22 @@ final class TreeReader {
 
     /** For the writer's thread: it sees later writes to the memtable. */
     static TreeReader following(Memtable active, Tree tree, BlockCache.Access blocks, Prefetch space) {
-        return new TreeReader(tree.placing, active, UndoLog.LATEST, tree.acquire(), blocks, space);
+        return new TreeReader(tree, active, UndoLog.LATEST, tree.acquire(), blocks, space);
     }
 
     /** The writer's reader once its changes are frozen. Whatever was in memory for this one is so for that one too. */
     TreeReader followingOn(Changes frozen, Memtable next) {
-        return new TreeReader(placing, next, UndoLog.LATEST, layers.under(frozen), blocks, space);
+        return new TreeReader(tree, next, UndoLog.LATEST, layers.under(frozen), blocks, space);
     }
 
     /** A reader of the same memtables and runs for any thread, at a mark that has just been opened. */
     TreeReader pin(long at, BlockCache.Access cache, Prefetch own) {
         layers.retain();
-        return new TreeReader(placing, active, at, layers, cache, own);
+        return new TreeReader(tree, active, at, layers, cache, own);
     }
 
     @SuppressWarnings("ReferenceEquality")
-    boolean isBehind(Tree tree) {
+    boolean isBehind() {
         return layers != tree.peek();
     }
 
@@ -75,9 +78,10 @@ final class TreeReader {
             if (memtable.resident) return null;
         }
         long hash = probe.filterHash();
+        if (summary != null) summary.aim(probe.bytes, probe.offset, probe.length);
         for (int i = 0; i < layers.runs.length && probe.prefix <= layers.ceilings[i]; i++) {
             Run run = layers.runs[i];
-            if (!run.mayHold(probe.prefix, hash)) continue;
+            if (!(summary == null ? run.mayHold(probe.prefix, hash) : summary.mayHold(i, probe.prefix, hash))) continue;
             if (cursor == null) cursor = new RunCursor(run, blocks);
             if (cursor.find(run, probe)) return cursor;
         }
@@ -123,10 +127,19 @@ final class TreeReader {
             if (memtable.reaches(lowest)) missing = memtable.sift(space, missing);
         }
         long suspects = 0;
-        for (int i = 0; missing != 0 && i < layers.runs.length && lowest <= layers.ceilings[i]; i++)
-            suspects |= missing & layers.runs[i].mayHold(space.prefixes, space.hashes, count, space.places);
-        for (long left = missing; left != 0; left &= left - 1) {
-            int i = Long.numberOfTrailingZeros(left);
+        int left = 0;
+        for (int i = 0; missing != 0 && i < layers.runs.length && lowest <= layers.ceilings[i]; i++) {
+            if (summary == null || layers.runs[i].hasFilterInMemory()) {
+                suspects |= missing & layers.runs[i].mayHold(space.prefixes, space.hashes, count, space.places);
+            } else {
+                // Another thread may load or free a filter at any time, so this is asked only once.
+                if (unfiltered.length == 0) unfiltered = new int[layers.runs.length];
+                unfiltered[left++] = i;
+            }
+        }
+        if (summary != null && left > 0) suspects |= sift(summary, keys, from, missing & ~suspects, left);
+        for (long rest = missing; rest != 0; rest &= rest - 1) {
+            int i = Long.numberOfTrailingZeros(rest);
             if ((suspects >>> i & 1) != 0) {
                 keys.markCold(from + i);
                 continue;
@@ -136,6 +149,25 @@ final class TreeReader {
             if (keys.count() > 1 && pin == null && probe.hashSuitsFilters) expected.markAbsent(from + i);
         }
         return suspects == 0;
+    }
+
+    /** Those of a window's keys that may be in one of the first so many {@link #unfiltered} runs. */
+    private long sift(SummaryReader sealed, Keys keys, int from, long wanted, int runs) {
+        long suspects = 0;
+        for (long rest = wanted; rest != 0; rest &= rest - 1) {
+            int i = Long.numberOfTrailingZeros(rest);
+            sealed.aim(keys.bytes(), keys.offset(from + i), keys.length(from + i));
+            int run = 0;
+            while (run < runs && sealed.rulesOut(unfiltered[run], space.prefixes[i]))
+                run++;
+            if (run < runs) suspects |= 1L << i;
+        }
+        return suspects;
+    }
+
+    /** Has the disk begin on what {@link #find} will read of the summary for these keys. */
+    void readTogether(Keys keys) {
+        if (summary != null) summary.expect(keys);
     }
 
     /** Whether the writer needs no run for a look-up or a scan. */

@@ -17,7 +17,7 @@ final class ChunkPoolTest {
 
     @Test
     void largeChunksTakeTheMemoryThatIsCountedAndGiveItBack() throws Exception {
-        assumeTrue(HugePages.SUPPORTED);
+        assumeTrue(Linux.IS_HERE);
         var command = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED", "-Xint", "-XX:+UseSerialGC", "-Xms32m", "-Xmx32m", "-cp",
                 System.getProperty("java.class.path"),

@@ -68,10 +68,12 @@ class CrashTest {
 
         private void live() {
             LsmStore store = node.open(HOME);
+            store.shareSummaries();
             assertThat(possible).contains(store.checkpointIndex());
             Model model = modelAt(store.checkpointIndex()).copy();
             model.assertHeldBy(store);
-            assertThat(runBytes()).as("bytes left on disk").isEqualTo(store.usage().diskBytes());
+            assertThat(runBytes()).as("bytes left on disk").isEqualTo(
+                    store.usage().diskBytes() - store.summaries().stream().mapToLong(file -> file.fileBytes).sum());
             if (finished > 0) assertWhole(finished);
             assertWholeIfItHasAManifest(lastIndex);
             for (int round = random.nextInt(4); round >= 0; round--) {

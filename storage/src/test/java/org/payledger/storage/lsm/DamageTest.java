@@ -45,6 +45,11 @@ class DamageTest {
         return root.resolve("store");
     }
 
+    /** All but the summaries, which the store makes again by itself. */
+    private List<Path> neededFiles() throws IOException {
+        return Disk.list(home()).stream().filter(file -> !file.toString().endsWith(SummaryFile.SUFFIX)).toList();
+    }
+
     private void readEverything() {
         try (DurableStore store = storage.open(home())) {
             model.assertHeldBy(store);
@@ -65,7 +70,7 @@ class DamageTest {
                 for (boolean done = false; !done;)
                     done = files.advance(() -> true);
             };
-            for (Path file : Disk.list(home())) {
+            for (Path file : neededFiles()) {
                 byte[] intact = Files.readAllBytes(file);
                 for (int at : new int[]{0, random.nextInt(intact.length), intact.length - 1}) {
                     byte[] flipped = intact.clone();
@@ -85,7 +90,7 @@ class DamageTest {
 
     @Test
     void aFlippedBitAnywhereIsThrown() throws IOException {
-        for (Path file : Disk.list(home())) {
+        for (Path file : neededFiles()) {
             byte[] intact = Files.readAllBytes(file);
             for (int trial = 0; trial < 40; trial++) {
                 // Half of the flips land in the last bytes, where the filter and the index are.
@@ -102,7 +107,7 @@ class DamageTest {
 
     @Test
     void aFileThatIsShortLongZeroedOrMissingIsThrown() throws IOException {
-        for (Path file : Disk.list(home())) {
+        for (Path file : neededFiles()) {
             byte[] intact = Files.readAllBytes(file);
             for (byte[] wrong : List.of(new byte[0], new byte[intact.length], Arrays.copyOf(intact, intact.length - 1),
                     Arrays.copyOf(intact, intact.length + 1))) {

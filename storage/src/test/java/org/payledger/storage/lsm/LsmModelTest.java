@@ -18,10 +18,10 @@ import org.payledger.storage.Model;
 import org.payledger.storage.StoreView;
 import org.payledger.storage.files.Disk;
 
-/** Any sequence of writes, views, checkpoints, restarts and restores leaves the store equal to sorted maps. */
+/** Any sequence of writes, views, checkpoints, restarts, restores and damage to summaries leaves the store equal to sorted maps. */
 class LsmModelTest {
     enum Action {
-        WRITE_FEW, WRITE_MANY, VIEW, CHECKPOINT, RESTART, RESTORE
+        WRITE_FEW, WRITE_MANY, VIEW, CHECKPOINT, RESTART, RESTORE, ROT_A_SUMMARY
     }
 
     private record Saved(long index, Model model) {}
@@ -51,8 +51,10 @@ class LsmModelTest {
                 case CHECKPOINT -> {
                     durable = new Saved(checkpoints.size() + 1L, model.copy());
                     checkpoints.add(durable);
+                    if (random.nextBoolean()) store.shareSummaries();
                     background.add(store.checkpoint(durable.index(), node.path("at" + durable.index())));
                 }
+                case ROT_A_SUMMARY -> node.machine.disk().rot(file -> file.toString().endsWith(SummaryFile.SUFFIX));
                 case RESTART -> {
                     closeViews(node, background, closers);
                     store.close();

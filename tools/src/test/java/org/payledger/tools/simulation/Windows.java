@@ -49,6 +49,8 @@ final class Windows {
 
     private void before(Machine machine, Change change, Path path) {
         String text = path.toString();
+        if (text.endsWith(".keys") && text.contains("claims-"))
+            cluster.diary.reached.add(text.contains("/stores/") ? Rare.KEYS_SEALED : Rare.SUMMARY_IN_A_CHECKPOINT);
         long shape = 31 * shapeOf(text) + change.ordinal();
         long window = (cluster.scheduler.nowNanos() == lastNanos ? 1_000_003 * last : 0) + shape;
         lastNanos = cluster.scheduler.nowNanos();

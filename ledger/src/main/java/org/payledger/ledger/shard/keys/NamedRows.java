@@ -67,6 +67,12 @@ public final class NamedRows {
         return cold;
     }
 
+    /** Has the disk begin on all the named rows. */
+    public void readTogether() {
+        for (Table table : TABLES)
+            store.readTogether(table, keys[table.ordinal()]);
+    }
+
     /** Reads the named rows. */
     public void fetch() {
         for (Table table : TABLES) {

@@ -55,7 +55,7 @@ public final class ReadAhead implements Proposals.Log {
             Consumer<StoreReader> missing = open.shard().prefetcher().prefetch(batch.calls(), batch::beginOn);
             if (missing != null) {
                 var failure = new AtomicReference<RuntimeException>();
-                open.store().fetch(view -> {
+                state.fetch(view -> {
                     try {
                         missing.accept(view);
                     } catch (RuntimeException e) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.StateMachine;
@@ -32,6 +33,7 @@ public final class ShardState {
     private final Function<Store, Shard> shards;
     private volatile @Nullable Open open;
     private volatile boolean suspect;
+    private long readingNanos;
 
     public ShardState(Storage storage, Loop loop, Path directory, Function<Store, Shard> shards) {
         this.storage = storage;
@@ -78,6 +80,21 @@ public final class ShardState {
 
     public void verify(Path checkpoint, String file) throws IOException {
         storage.verify(checkpoint, file);
+    }
+
+    /** {@linkplain DurableStore#fetch Fetches} an entry's rows. */
+    public void fetch(Consumer<StoreReader> reads, Runnable wake) {
+        DurableStore store = get().store();
+        long began = loop.nanoTime();
+        store.fetch(reads, () -> {
+            if (store.isShortOfMemory()) readingNanos += loop.nanoTime() - began;
+            wake.run();
+        });
+    }
+
+    /** How long those have taken while keys were on disk. A replay would have to read them all again. */
+    public long readingNanos() {
+        return readingNanos;
     }
 
     /** Prepares a task from the shard as it is now, and runs it on a worker. */
