@@ -51,8 +51,8 @@ final class NextRelease {
                         + " json.field(\"reference\", reference);");
         release.edit("server", "cluster/NodeReport", "(record Replica\\([^{]*)\\) \\{",
                 "$1, " + SINCE + "(value = " + version + ", ignorable = true)" + TEXT + "hint) {"
-                        + "public Replica(int s, Phase p, long a, long d, String t, List<Integer> v, Integer f) {"
-                        + " this(s, p, a, d, t, v, f, \"new\"); }");
+                        + "public Replica(int s, Phase p, long a, long d, String t, List<Integer> v, Integer f, List<Integer> b) {"
+                        + " this(s, p, a, d, t, v, f, b, \"new\"); }");
         return release.compile();
     }
 
