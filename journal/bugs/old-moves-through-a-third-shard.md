@@ -11,3 +11,6 @@ contradicted A. A later copy of B, from between the moves, then owned the slot b
 counts of changes. But two lost moves cancel in the counts, and a slot that came back leaves the same map. The rule can decline a copy that had no part in the move, if it stopped before the last growth under 0.3.0.
 
 **Test.** `OldMovesTest.copiesThatBothLackTheMovesThroughAThirdShardAreDeclined`.
+
+**Its neighbour** was seed 8201294, after an order of 0.5.0. A copy lacked the arrival of some slots and their later handover, of which the next target held a page. We took "it does not own them" for "it has handed them over", so it was
+obeyed, and its mending never ended. A copy that is earlier than a move which names it as the source now lacks that move (`Lacks.isBeforeItsOwn`, `OldMovesTest.aCopyThatLacksBothTheArrivalOfSlotsAndTheirHandoverIsDeclined`).

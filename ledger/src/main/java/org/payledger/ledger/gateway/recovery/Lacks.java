@@ -138,8 +138,9 @@ final class Lacks {
             return switch (step.stage()) {
                 case SENT -> move.target() == shard && (other.isEnding() || !move.equals(other.moves().leaving()))
                         && !own.moves().oldArrivals().contains(move.started()) && isMissed(move, false);
-                case RECEIVED -> isMissed(move, true) && !other.names(move);
-                case RECEIVING -> move.source() == shard && isMissed(move, true) && !other.names(move);
+                case RECEIVED -> (isMissed(move, true) || isBeforeItsOwn(move)) && !other.names(move);
+                case RECEIVING ->
+                    move.source() == shard && (isMissed(move, true) || isBeforeItsOwn(move)) && !other.names(move);
             };
         }).map(step -> step.stage() == Stage.SENT ? arrival(step.move()) : handover(step.move()));
     }
@@ -147,6 +148,12 @@ final class Lacks {
     /** Whether the shard has a slot of the move, or lacks one, as it did before the move began. */
     private boolean isMissed(Move move, boolean has) {
         return slotsOf(move).anyMatch(slot -> move.started() > known[slot] && owned.get(slot) == has);
+    }
+
+    /** Whether a copy is from before it sent some slots. It may not have them either, if it also lacks their arrival. */
+    private boolean isBeforeItsOwn(Move move) {
+        return own.isCopy() && move.source() == shard && move.started() > own.older().committedMicros()
+                && !move.equals(own.handedOver()) && slotsOf(move).anyMatch(slot -> move.started() > known[slot]);
     }
 
     private static IntStream slotsOf(Move move) {
