@@ -27,7 +27,7 @@ final class Survivors {
 
     /**
      * @param known how many entries it knows to be committed
-     * @param due how many it must keep: all that are committed, and that no earlier forced quorum has lost
+     * @param due how many it must keep: all that are committed, but for those of an older release that a forced quorum has lost
      * @param isWhole whether it lacks no milestone and remembers none that was lost, as the log shows
      */
     private record Candidate(Copy copy, int known, int due, boolean isWhole) {}
@@ -110,7 +110,9 @@ final class Survivors {
             boolean mayRememberTooMuch = stray.copy.hasLoggedAlone()
                     && (stray.copy.endsBeforeVersion6() || stray.losses < losses
                             || stray.copy.committed < entriesAfterLastLoss.getOrDefault(number, 0));
-            candidates.add(new Candidate(stray.copy, known, stray.copy.stillCommitted(),
+            boolean isOld = stray.copy.committed > 0 && stray.copy.endsBeforeVersion6();
+            int due = isOld ? stray.copy.stillCommitted() : stray.copy.committed;
+            candidates.add(new Candidate(stray.copy, known, due,
                     known >= unnamed && !mayRememberTooMuch && stray.copy.lacksNoMilestone()));
         }
         return candidates;
