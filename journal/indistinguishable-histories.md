@@ -59,15 +59,27 @@ A second reviewer, also a model, replayed the seed and scripted the rules on who
 
 The operator erased a replica by the first two rules in 119 of 300 seeds of losses, 106 of them for a rival. With the third rule off, which 12 of those seeds met, all 300 passed.
 
-A stopped node that was taken for gone always comes back unsure, since an order takes over 5 s. So its only way to serve is an election that counts unsure votes, and two rules would close that. They come from reasoning alone.
+A stopped node that was taken for gone always comes back unsure, since an order takes over 5 s. So its only way to serve is an election in which no voter is sure. Such an election now asks every node
+for its lineage first (`Lookout`), and waits beside one that overrules its own or whose order is later.
 
-1. Before such an election, the candidate asks every node for its lineage and whether it knows a leader. It does not stand beside a lineage that overrules its own, or beside any other that has a leader.
-   A node that is silent for a second is passed over, so recovery from a loss of power takes at most that much longer.
-2. A replica that has a leader gives way only to the leader of a lineage that overrules it, and not to a candidate.
+| Option | Result |
+|---|---|
+| Wait for every node's answer | One dead node, of any shard, would keep the cluster down after a loss of power. A silent node is passed over after a second |
+| Ask at once | A returning node does not know the nodes that were added meanwhile. They call twice a second, so it waits a second first, except in a new shard |
+| Ask before every election that counts an unsure vote | Built first. It would delay the failover beside a benched voter, and one sure voter already shows that no order was obeyed |
+| Give way to any other lineage that has a leader | Our first proposal. After a loss of power the true lineage would then give way to its own ancestor, if that had started sooner |
+| Let the later order always win | One wrong clock would let a returning replica void weeks of payments |
+| **Where the count and the date disagree, neither wins an election beside the other** | Chosen. The side that serves goes on, and `status` asks for an empty disk. Two sides that both serve are still decided by the count |
 
-What is then left is a true pair. Every voter returns after a loss of power, and no other node answers. Either nothing happened meanwhile, and the manual promises that the shard serves,
-or a node that is now out of reach was forced. The voters' disks are the same in both. Waiting for every node would let one dead node, of any shard, keep the whole cluster down after a loss of power.
-`ReturningNodesTest` has that pair and both avoidable losses.
+The operator now erases a replica only while no running replica of the present lineage can be asked, or once its status asks for that. An abandoned copy returns in 11% of the seeds.
+The third rule is gone. One seed in 2,150 then ended in the listed 503 (62000724), which `Stranding` accepts only if orders have parted and the ledger lists it. It judges the answers, since the books cannot be read.
+
+Two things are left. An earlier survivor whose order a wrong clock dated later looks exactly like the present one. And a returning node's cluster map still outranks the present one if its shard 0 was forced more often.
+That lost nothing in the seeds, and we did not script it with a growth.
+
+The rest is a true pair. Every voter returns after a loss of power, and no other node answers. Either nothing happened meanwhile, and the manual promises that the shard serves,
+or a node that is now out of reach was forced. The voters' disks are the same in both.
+`ReturningNodesTest` pins that pair, and demands that both other losses stay mended.
 
 ## A stop during which the clocks go back
 

@@ -245,7 +245,7 @@ A reviewer that wrote none of them, a model, read the changes to existing tests 
 
 | Change | Verdict |
 |---|---|
-| The operator erases a returning replica | **It hides losses that the product could avoid**, and applies in 40% of the seeds of losses. [The refutation](indistinguishable-histories.md#lost-nodes-that-return-with-their-data) has the rules, and `ReturningNodesTest` pins the losses |
+| The operator erases a returning replica | **It hid two losses that the product could avoid**, and applied in 40% of the seeds of losses. [The refutation](indistinguishable-histories.md#lost-nodes-that-return-with-their-data) has the fix, and what is left of the excuse |
 | `Aftermath` takes a 503 for a 402 | It was wider than its reason. The account must now show held funds. Nothing showed that the debit stayed unpaid if no funds were available, so the balance is now read again |
 | A list that finds no account is given up | It hides nothing. It fails a seed that lost no write, and every account is opened again and read at the end |
 | `ReshapingTest.anOrderWaitsForANewShardThatRunsThoughTheMapDoesNotShowIt` is gone | As strict. It demanded a wait that the product no longer needs, and checked no money. Its successor in `ForcedGrowthTest` plays the history that the wait was for, with a balance. `ReplacedSurvivorTest` still demands the wait for a founded shard |
@@ -254,7 +254,10 @@ A reviewer that wrote none of them, a model, read the changes to existing tests 
 | The judge of orders knows of earlier orders, a loss's partition, a leader that has yet to serve and a brief leap | As strict. Each accepts a refusal only while its reason is true, and a leap must now be on the ordered node |
 | The bait, and the survivor of a half-founded shard that returns with its data | Stricter |
 | The split of `JudgeTest`, and `LonePort` | No assertion changed |
-| `Survivors` demands only the committed entries that the shard still had | It hides no loss. What is due is taken from the shard's last log before any order, so cutting an entry of that log still fails, and a copy that was never overruled owes what it did before. It is wider than its reason, since it also spares a rival that an order at version 6 overruled |
+| `Survivors` demands only the committed entries that the shard still had | It hides no loss. What is due is taken from the shard's last log before any order, so cutting an entry of that log still fails, and a copy that was never overruled owes what it did before. It was wider than its reason, so a copy at version 6 owes all its committed entries again |
+| `Survivors` demands obedience only of a copy that knows a tick after the moves of 0.3.0 | It hides no loss. Earlier copies are still offered, and every check of money follows if one is obeyed. It gives up the demand to obey a copy that stopped before that tick, which is the rule's stated price. The tick makes the two failed seeds play differently, so `OldMovesTest` alone holds that history |
 
 One history is outside those stories, which have only one order of an older release, and comes from reading alone. That release forces a survivor, a retry pays on another shard, and it then forces a rival that has the first payment.
 A third copy with that payment in its tail is cut there, though the shard last served with it and with the entries after it. The key had then been paid twice, which is [a listed limit](../docs/mending.md#limits).
+
+The reviewer then wrote `Stranding` and the narrower erasing in `Rescue`, which nobody else has checked. `Stranding` is a new excuse: it ends a seed in which the old operator would have erased a replica and gone on to read the books.

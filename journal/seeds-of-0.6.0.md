@@ -29,7 +29,7 @@ Each cause has been mended, unless its row says otherwise. A change makes a seed
 | Seeds | In | Cause |
 |---|---|---|
 | 30160322, 30210927 | The product | A half-founded shard was not asked when a rival survivor was forced. It remembered the lost forced quorum, and the mending never ended. Since fbb08339 such a shard remembers only its own |
-| 38180138 | The product, [as a review showed](indistinguishable-histories.md#lost-nodes-that-return-with-their-data) | **An acknowledged write was lost.** After two forced quorums, two lost nodes ran with their data from before both, and the first survivor with an empty disk. They elected a leader, which answered for 0.2 s before the later lineage overruled it. The runbook forbids starting lost nodes with old data. The product is unchanged: the simulated operator now gives such a node an empty disk |
+| 38180138 | The product, [as a review showed](indistinguishable-histories.md#lost-nodes-that-return-with-their-data) | **An acknowledged write was lost.** After two forced quorums, two lost nodes ran with their data from before both, and the first survivor with an empty disk. They elected a leader, which answered for 0.2 s before the later lineage overruled it. The runbook forbids starting lost nodes with old data. At first only the simulated operator changed, to give such a node an empty disk |
 | 30220003, 38240106 | The judge of orders | It missed a forced quorum whose survivor never served |
 | 30900362 | The judge | It did not know of an earlier fault's order, which still bound a peer. It then missed a refusal that only the answer's file had |
 | 33010164, 33010187, 33050341 | The judge | An unread order was set aside with its replica, and the refusal before it was taken for its own |
