@@ -1,6 +1,7 @@
 package org.payledger.server.audit;
 
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +57,7 @@ final class Inspection {
     private final int shard;
     private final long mark;
     private final Set<Integer> uncompared = new ConcurrentSkipListSet<>();
-    private volatile KeyCheck keys = new KeyCheck(Long.MAX_VALUE);
+    private volatile KeyCheck keys;
     private final RepeatedKeys repeats;
     private volatile boolean mended;
     private volatile long keyHorizon;
@@ -76,8 +77,12 @@ final class Inspection {
         findings = known.fresh();
         shard = known.shard();
         mark = known.mark();
-        repeats = new RepeatedKeys(
-                site.findingsFile(shard).resolveSibling("results-" + peers.self() + "-" + shard + "-" + job));
+        keys = new KeyCheck(Long.MAX_VALUE, scratch("keys"));
+        repeats = new RepeatedKeys(scratch("results"));
+    }
+
+    private Path scratch(String kind) {
+        return site.findingsFile(shard).resolveSibling(kind + "-" + peers.self() + "-" + shard + "-" + job);
     }
 
     /** Where the replica's own findings stood when this began. */
@@ -99,7 +104,10 @@ final class Inspection {
 
     boolean closeIfAbandoned() {
         boolean abandoned = abandoned();
-        if (abandoned) repeats.close();
+        if (abandoned) {
+            repeats.close();
+            keys.close();
+        }
         return abandoned;
     }
 
@@ -113,7 +121,7 @@ final class Inspection {
             // What is written meanwhile is only sampled, or the check might never catch up with it.
             Sample sample = new Sample(site.sampledRecords(), fromView(StoreView::lastPosition));
             patiently(() -> site.checkLog(shard).join()).ifPresent(findings::addLogDamage);
-            keys = new KeyCheck(surelyRetainedAfter(keyHorizon));
+            keys = new KeyCheck(surelyRetainedAfter(keyHorizon), scratch("keys"));
             Rights rights = new Rights(site, findings, true);
             Pass pass = new Pass(findings, rights, patiently(() -> site.checkFiles(shard).join()), sample,
                     (_, position, time, cause) -> keys.observe(position, time, cause));
@@ -205,8 +213,9 @@ final class Inspection {
     }
 
     void conclude(long latestHorizon, Executor workers) {
-        start(workers, () -> inView(
-                view -> keys.conclude(view, surelyRetainedAfter(Math.max(keyHorizon, latestHorizon)), findings)));
+        start(workers, () -> keys.forEachUnclaimed(positions -> inView(
+                view -> keys.name(view, positions, surelyRetainedAfter(Math.max(keyHorizon, latestHorizon)),
+                        findings))));
     }
 
     /**

@@ -1,14 +1,20 @@
 package org.payledger.server.audit;
 
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.payledger.codec.Codec;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.shard.keys.ClaimRow;
@@ -21,23 +27,33 @@ import org.payledger.ledger.store.Table;
  * Shows that no key was paid twice. A key has one claim, on its slot's owner, and a claim leads to at most one
  * transaction. So it is enough that some claim leads to every keyed transaction: a second payment would be left over.
  * Only a mending can give a key more claims, which {@link RepeatedKeys} sees through.
- * This holds one bit for each of a shard's records whose key is still retained.
+ * This notes the position of each transaction whose key is retained, and of each that a claim leads to, in {@link Piles}.
  */
-final class KeyCheck {
+final class KeyCheck implements AutoCloseable {
     private static final Codec<KeyResult> RESULT = Codec.of(KeyResult.class);
     /** A claim is sent as the key of its result, and then its slot. */
     private static final int RESULT_KEY_BYTES = 24;
     private static final int SENT_BYTES = RESULT_KEY_BYTES + Character.BYTES;
-    private static final int PAGE_BITS = 20;
+    /** The notes on a page of so many bits of positions share a pile. */
+    private static final int PAGE_BITS = 16;
+    private static final int NOTES_PER_PILE = 1 << 22;
     private static final int MAX_NAMED = 100;
+    /** A note is a position above one of the three kinds below. */
+    private static final int NOTE_BITS = 2;
+    private static final int KEYED = 0;
+    private static final int CLAIMED = 1;
+    private static final int TAKEN_BACK = 2;
 
     private final long retainedAfter;
-    private final TreeMap<Long, BitSet> unclaimed = new TreeMap<>();
+    private final Piles notes;
     private long keyed;
+    private int named;
 
     /** Checks the transactions later than a time. */
-    KeyCheck(long retainedAfter) {
+    KeyCheck(long retainedAfter, Path scratch) {
         this.retainedAfter = retainedAfter;
+        notes = new Piles(scratch, Long.BYTES, NOTES_PER_PILE,
+                note -> note.getLong(note.position()) >>> (NOTE_BITS + PAGE_BITS));
     }
 
     /** Makes a parcel of each claim that a shard owns: the key of the result that it allows, for the executing shard. */
@@ -60,7 +76,7 @@ final class KeyCheck {
                 false;
         };
         if (!needsKey || time <= retainedAfter) return;
-        set(position);
+        note(position, KEYED);
         keyed++;
     }
 
@@ -73,27 +89,47 @@ final class KeyCheck {
         long[] positions = IntStream.range(0, resultKeys.length / SENT_BYTES)
                 .mapToObj(i -> Arrays.copyOfRange(resultKeys, i * SENT_BYTES, (i + 1) * SENT_BYTES))
                 .sorted(Arrays::compareUnsigned).mapToLong(claim -> positionOf(view, claim)).toArray();
-        synchronized (this) {
-            for (long position : positions) {
-                BitSet page = unclaimed.get(position >> PAGE_BITS);
-                if (page != null) page.clear(bit(position));
-            }
+        for (long position : positions) {
+            if (position > 0 && position <= view.lastPosition()) note(position, CLAIMED);
         }
     }
 
-    /** Takes back a transaction whose key has made a later one. It follows the last {@link #match}. */
-    synchronized void takeBack(long position) {
-        set(position);
+    /** Takes back a transaction whose key has made a later one. */
+    void takeBack(long position) {
+        note(position, TAKEN_BACK);
+    }
+
+    /** Gives the positions that no claim has led to, a page at a time. */
+    void forEachUnclaimed(Consumer<long[]> visitor) {
+        notes.forEachPile(pile -> {
+            Map<Long, BitSet> pages = new TreeMap<>();
+            pile.forEach(bytes -> {
+                long note = bytes.getLong();
+                pages.computeIfAbsent(note >>> (NOTE_BITS + PAGE_BITS), _ -> new BitSet())
+                        .set((int) note & ((1 << (NOTE_BITS + PAGE_BITS)) - 1));
+            });
+            pages.forEach((page, known) -> {
+                long[] left = known.stream().filter(bit -> isUnclaimed(known, bit))
+                        .mapToLong(bit -> page << PAGE_BITS | bit >>> NOTE_BITS).distinct().toArray();
+                if (left.length > 0 && named < MAX_NAMED) visitor.accept(left);
+            });
+        });
+    }
+
+    private static boolean isUnclaimed(BitSet known, int bit) {
+        int note = bit & ((1 << NOTE_BITS) - 1);
+        return note == TAKEN_BACK || (note == KEYED && !known.get(bit - note + CLAIMED));
     }
 
     /** Leaves out what is no later than a time, since those keys may have expired while the check ran. */
-    synchronized void conclude(StoreReader view, long stillRetainedAfter, Findings findings) {
-        unclaimed.entrySet().stream()
-                .flatMapToLong(page -> page.getValue().stream().mapToLong(bit -> page.getKey() << PAGE_BITS | bit))
+    void name(StoreReader view, long[] unclaimed, long stillRetainedAfter, Findings findings) {
+        List<Recorded> left = LongStream.of(unclaimed)
                 .mapToObj(position -> JournalReader.recordAt(view, findings.shard(), position))
-                .filter(Objects::nonNull).filter(recorded -> recorded.time() > stillRetainedAfter).limit(MAX_NAMED)
-                .forEach(recorded -> findings.addTransaction(Finding.Kind.KEY, recorded,
-                        "is not the result of any key, so it may be a key's second payment"));
+                .filter(Objects::nonNull).filter(recorded -> recorded.time() > stillRetainedAfter)
+                .limit(MAX_NAMED - named).toList();
+        named += left.size();
+        left.forEach(recorded -> findings.addTransaction(Finding.Kind.KEY, recorded,
+                "is not the result of any key, so it may be a key's second payment"));
     }
 
     /** That of the transaction that a claim led to on this shard, or 0. */
@@ -107,11 +143,12 @@ final class KeyCheck {
         return row == null ? 0 : ClaimRow.CODEC.decode(row).positionFor(sent.getLong());
     }
 
-    private void set(long position) {
-        unclaimed.computeIfAbsent(position >> PAGE_BITS, _ -> new BitSet()).set(bit(position));
+    private void note(long position, int note) {
+        notes.add(ByteBuffer.allocate(Long.BYTES).putLong(0, position << NOTE_BITS | note));
     }
 
-    private static int bit(long position) {
-        return (int) position & ((1 << PAGE_BITS) - 1);
+    @Override
+    public void close() {
+        notes.close();
     }
 }
