@@ -113,7 +113,7 @@ paths:
   /v1/payments:
     post:
       operationId: createPayment
-      summary: Move money from a customer to a merchant and the fee account
+      summary: Move money from a customer or a card to merchants and the fee account
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
       requestBody:
@@ -207,6 +207,8 @@ paths:
                 payment: {type: string}
                 amount: {$ref: '#/components/schemas/Amount'}
                 refund: {$ref: '#/components/schemas/Key', description: The refund's id. Generated if absent.}
+                merchant: {$ref: '#/components/schemas/AccountId', description: Refunds that merchant's split alone. It needs `refund`.}
+                allow_owed: {$ref: '#/components/schemas/AllowOwed'}
                 metadata: {$ref: '#/components/schemas/Metadata'}
       responses:
         '201':
@@ -221,6 +223,7 @@ paths:
                   id: {type: string}
                   payment: {type: string}
                   amount: {type: integer, format: int64}
+                  merchant: {type: string}
                   metadata: {$ref: '#/components/schemas/Metadata'}
                   transaction: {type: string}
                   created: {$ref: '#/components/schemas/Time'}
@@ -246,6 +249,8 @@ paths:
                 from: {type: string}
                 to: {type: string}
                 amount: {$ref: '#/components/schemas/Amount'}
+                allow_owed: {$ref: '#/components/schemas/AllowOwed', description: Only to a `fees:` or `processor:` account.}
+                up_to: {type: boolean, description: 'Moves the lesser of `amount` and what is available. The answer has the `amount` that it moved, even when it is minimal.'}
                 currency: {$ref: '#/components/schemas/Currency'}
                 metadata: {$ref: '#/components/schemas/Metadata'}
       responses:
@@ -307,6 +312,7 @@ paths:
               title: ReversalRequest
               required: [transaction]
               properties:
+                allow_owed: {$ref: '#/components/schemas/AllowOwed'}
                 transaction: {type: string}
                 metadata: {$ref: '#/components/schemas/Metadata'}
       responses:
@@ -316,7 +322,7 @@ paths:
   /v1/holds:
     post:
       operationId: createHold
-      summary: Reserve a customer's funds for a merchant
+      summary: Reserve a customer's funds for a merchant, or note a card's authorisation
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
       requestBody:
@@ -327,8 +333,10 @@ paths:
               type: object
               additionalProperties: false
               title: HoldRequest
-              required: [customer, merchant, amount, currency]
+              description: It needs `customer` unless it has `processor`. A card's hold reserves nothing.
+              required: [merchant, amount, currency]
               properties:
+                processor: {$ref: '#/components/schemas/Processor'}
                 customer: {$ref: '#/components/schemas/AccountId'}
                 merchant: {$ref: '#/components/schemas/AccountId'}
                 amount: {$ref: '#/components/schemas/Amount'}
@@ -362,8 +370,10 @@ paths:
               type: object
               additionalProperties: false
               title: Capture
-              required: [amount, fee]
+              description: It has either `fee` or `splits`.
+              required: [amount]
               properties:
+                splits: {$ref: '#/components/schemas/Splits'}
                 amount: {$ref: '#/components/schemas/Amount'}
                 fee: {$ref: '#/components/schemas/AmountOrZero'}
                 metadata: {$ref: '#/components/schemas/Metadata'}
@@ -1324,6 +1334,25 @@ components:
       maxProperties: 20
       propertyNames: {minLength: 1, maxLength: 64}
       additionalProperties: {type: string, maxLength: 500}
+    Processor:
+      type: string
+      pattern: '^[a-z0-9_-]{1,32}$'
+      description: The money comes from `processor:<name>:<currency>`, and is pending until the processor confirms it.
+    AllowOwed: {type: boolean, description: It is never refused for lack of funds. What an account lacks appears on its `owed:` account.}
+    Split:
+      type: object
+      additionalProperties: false
+      required: [merchant, amount, fee]
+      properties:
+        merchant: {$ref: '#/components/schemas/AccountId'}
+        amount: {$ref: '#/components/schemas/Amount'}
+        fee: {$ref: '#/components/schemas/AmountOrZero'}
+    Splits:
+      type: array
+      description: Different merchants, whose amounts add up to the payment's.
+      minItems: 1
+      maxItems: 64
+      items: {$ref: '#/components/schemas/Split'}
     AccountRequest:
       type: object
       additionalProperties: false
@@ -1336,11 +1365,11 @@ components:
         credit_limit: {$ref: '#/components/schemas/AmountOrZero'}
     Account:
       type: object
-      description: A read with `as_of` has that time in place of `held`, `owed` and `available`. Only reads have the `_text` fields.
+      description: A read with `as_of` has that time in place of `held`, `owed`, `pending` and `available`. Only reads have the `_text` fields.
       required: [id, kind, currency, balance, credit_limit, sub_accounts]
       properties:
         id: {type: string}
-        kind: {type: string, enum: [customer, merchant, fees, funding, disputes, owed]}
+        kind: {type: string, enum: [customer, merchant, fees, funding, disputes, owed, processor]}
         currency: {$ref: '#/components/schemas/Currency'}
         balance: {$ref: '#/components/schemas/Sum'}
         balance_text: {$ref: '#/components/schemas/IntegerText'}
@@ -1348,7 +1377,9 @@ components:
         held_text: {$ref: '#/components/schemas/IntegerText'}
         owed: {$ref: '#/components/schemas/Sum', description: Debt that later funds repay first.}
         owed_text: {$ref: '#/components/schemas/IntegerText'}
-        available: {$ref: '#/components/schemas/Sum', description: balance + credit_limit - held - owed}
+        pending: {$ref: '#/components/schemas/Sum', description: The part of the balance that processors have yet to confirm.}
+        pending_text: {$ref: '#/components/schemas/IntegerText'}
+        available: {$ref: '#/components/schemas/Sum', description: balance + credit_limit - held - owed - pending}
         available_text: {$ref: '#/components/schemas/IntegerText'}
         credit_limit: {type: integer, format: int64}
         sub_accounts: {type: integer, description: How many shards hold a part of it now.}
@@ -1356,8 +1387,11 @@ components:
     PaymentRequest:
       type: object
       additionalProperties: false
-      required: [customer, merchant, amount, fee, currency]
+      description: It needs `customer` unless it has `processor`, and either `merchant` and `fee` or `splits`.
+      required: [amount, currency]
       properties:
+        processor: {$ref: '#/components/schemas/Processor'}
+        splits: {$ref: '#/components/schemas/Splits'}
         customer: {$ref: '#/components/schemas/AccountId'}
         merchant: {$ref: '#/components/schemas/AccountId'}
         amount: {$ref: '#/components/schemas/Amount'}
@@ -1371,8 +1405,10 @@ components:
       properties:
         id: {type: string}
         status: {type: string, enum: [pending, failed, succeeded]}
-        customer: {type: string}
-        merchant: {type: string}
+        customer: {type: [string, 'null']}
+        merchant: {type: [string, 'null'], description: Null if it has splits.}
+        processor: {type: string}
+        splits: {$ref: '#/components/schemas/Splits'}
         amount: {type: integer, format: int64}
         fee: {type: integer, format: int64}
         currency: {$ref: '#/components/schemas/Currency'}
@@ -1392,6 +1428,7 @@ components:
               id: {type: string}
               amount: {type: integer, format: int64}
               status: {type: string, enum: [succeeded, failed]}
+              merchant: {type: string, description: 'The split that it was asked of, if the payment has several.'}
               processor_id: {type: string, description: "The processor's id, if the refund is listed under another."}
               reported: {type: boolean, description: 'False or absent. It is present until the processor reports a refund that you started, and for one of a charge that has failed.'}
               presumed: {type: boolean, description: 'True or absent. It is present if a refund that you started with no id is taken for this one only because their amounts are equal.'}
@@ -1444,6 +1481,8 @@ components:
         type: {$ref: '#/components/schemas/TransactionType'}
         time: {$ref: '#/components/schemas/Time'}
         entries: {type: array, items: {$ref: '#/components/schemas/Leg'}}
+        pending: {type: array, items: {$ref: '#/components/schemas/Leg'}, description: 'By how much it changes each account''s pending money, if it does.'}
+        processor: {type: string}
         metadata: {$ref: '#/components/schemas/Metadata'}
         payment: {type: string}
         fact:
@@ -1471,8 +1510,9 @@ components:
       properties:
         id: {type: string}
         status: {type: string, enum: [open, captured, voided, expired]}
-        customer: {type: string}
+        customer: {type: [string, 'null']}
         merchant: {type: string}
+        processor: {type: string}
         amount: {type: integer, format: int64}
         currency: {$ref: '#/components/schemas/Currency'}
         metadata: {$ref: '#/components/schemas/Metadata'}
@@ -1493,8 +1533,11 @@ components:
       properties:
         id: {$ref: '#/components/schemas/Key'}
         type: {$ref: '#/components/schemas/FactType'}
-        payment: {type: string}
+        payment: {type: string, description: The id of a payment or of a card's hold.}
         payment_key: {$ref: '#/components/schemas/Key'}
+        charge: {$ref: '#/components/schemas/Key', description: 'The processor''s id of the charge. With it, every type but `payment.failed` needs `amount_captured`.'}
+        amount_captured: {$ref: '#/components/schemas/AmountOrZero', description: The charge's running total.}
+        amount_reinstated: {$ref: '#/components/schemas/AmountOrZero', description: The dispute's running total. It needs `charge`.}
         refund: {$ref: '#/components/schemas/Key'}
         dispute: {$ref: '#/components/schemas/Key'}
         amount: {$ref: '#/components/schemas/Amount'}

@@ -233,4 +233,12 @@ public final class Decoder {
         at += length;
         return at - length;
     }
+
+    /** Whether the record that comes next, or one that it starts with, has a {@link Since} component. */
+    public boolean hasAdditions() {
+        int start = position();
+        boolean marked = skipIf(Additions.MARK) && skipIf(0);
+        rewind(start);
+        return marked;
+    }
 }

@@ -1,6 +1,7 @@
 package org.payledger.codec;
 
 import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A signed integer of 128 bits, for sums of amounts. A journal has fewer than 2^48 records and an amount is below 2^63,
@@ -56,6 +57,11 @@ public record Exact(long high, long low) implements Comparable<Exact> {
 
     static int signum(long high, long low) {
         return high < 0 ? -1 : (high | low) == 0 ? 0 : 1;
+    }
+
+    /** Null in place of zero, for an addition that must leave a record's bytes as they were. */
+    public @Nullable Exact orNull() {
+        return signum() == 0 ? null : this;
     }
 
     public boolean fitsLong() {

@@ -42,6 +42,7 @@ import org.payledger.ledger.gateway.orders.FutureOutcome;
 import org.payledger.ledger.gateway.orders.KeyedRequests;
 import org.payledger.ledger.gateway.orders.Submitter;
 import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Ids;
@@ -127,9 +128,16 @@ public final class Gateway {
      * since another node may have heard of the switch first, and taken the same request.
      */
     public <T> void requireSwitchedOn(Class<T> type, T request) {
-        int version = switchedOn.getAsInt();
-        int needed = version == ALL_SWITCHED_ON ? 0 : Codec.of(type).versionOf(request);
-        if (needed > version) {
+        if (clusterVersion() == ALL_SWITCHED_ON) return;
+        boolean namesProcessor = request instanceof Order order
+                && order.accounts().stream().anyMatch(Accounts::isProcessor);
+        int needed = Math.max(Codec.of(type).versionOf(request), namesProcessor ? VERSION_6 : 0);
+        requireVersion(needed);
+    }
+
+    /** The same for what only its caller knows to need a version. */
+    public void requireVersion(int needed) {
+        if (needed > clusterVersion()) {
             throw new Unavailable("the request uses a feature of cluster version " + needed
                     + ", which is off until an operator runs `payledger cluster finalize`", false);
         }

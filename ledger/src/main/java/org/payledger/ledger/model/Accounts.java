@@ -1,5 +1,6 @@
 package org.payledger.ledger.model;
 
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The names of built-in accounts. No other account's id contains a colon. */
@@ -8,6 +9,8 @@ public final class Accounts {
     private static final String FUNDING = "funding:";
     private static final String DISPUTES = "disputes:";
     private static final String OWED = "owed:";
+    private static final String PROCESSOR = "processor:";
+    private static final Pattern PROCESSOR_NAME = Pattern.compile("[a-z0-9_-]{1,32}");
 
     private Accounts() {}
 
@@ -27,8 +30,25 @@ public final class Accounts {
         return OWED + account;
     }
 
-    public static boolean isFunding(String account) {
-        return account.startsWith(FUNDING);
+    public static String processor(String name, String currency) {
+        return PROCESSOR + name + ":" + currency;
+    }
+
+    public static boolean isProcessorName(String name) {
+        return PROCESSOR_NAME.matcher(name).matches();
+    }
+
+    public static boolean isProcessor(String account) {
+        return account.startsWith(PROCESSOR);
+    }
+
+    public static boolean isFees(String account) {
+        return account.startsWith(FEES);
+    }
+
+    /** Whether the account stands for money outside the ledger, so that any shard may debit it without rights. */
+    public static boolean isSource(String account) {
+        return account.startsWith(FUNDING) || isProcessor(account);
     }
 
     public static boolean isOwed(String account) {
@@ -45,8 +65,14 @@ public final class Accounts {
         return isOwed(account) ? account.substring(OWED.length()) : account;
     }
 
-    /** The definition of a fees, funding or disputes account. The caller has checked that its currency exists. */
+    /** The definition of a fees, funding, disputes or processor account. The caller has checked that its currency exists. */
     public static @Nullable AccountDefinition builtIn(String account) {
+        if (isProcessor(account)) {
+            int end = account.lastIndexOf(':');
+            return end >= PROCESSOR.length() && isProcessorName(account.substring(PROCESSOR.length(), end))
+                    ? new AccountDefinition(account, AccountKind.PROCESSOR, account.substring(end + 1), 0, 0)
+                    : null;
+        }
         int currencyAt = account.indexOf(':') + 1;
         AccountKind kind = switch (account.substring(0, currencyAt)) {
             case FEES -> AccountKind.FEES;

@@ -3,10 +3,16 @@ package org.payledger.ledger.model;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Added;
+import org.payledger.codec.Since;
 import org.payledger.codec.Tag;
 
 /** Why a transaction was written. */
 public sealed interface Cause {
+    /** By how much a record about an earlier card payment changes each account's pending money. Null if it changes none. */
+    default @Nullable List<Leg> pending() {
+        return null;
+    }
+
     /** Names an earlier transaction of the same shard, in few bytes. See {@link Recorded#resolve}. */
     record Earlier(long positions, long micros, @Added long keyPrefix) {}
 
@@ -14,39 +20,77 @@ public sealed interface Cause {
     @Tag(1)
     record Opening() implements Cause {}
 
-    /** Entries: customer, merchant, fees. See {@link PaymentTerms}. */
+    /**
+     * Entries: the payer, each merchant, fees, and an entry of zero for a card payment's customer. See {@link PaymentTerms}.
+     *
+     * @param splitFees each merchant's part of the fees, if the caller gave splits
+     * @param asked a capture's own metadata, if it took some from its hold
+     */
     @Tag(2)
-    record Payment(Metadata metadata, @Nullable Earlier hold) implements Cause {
-        /** The index of the merchant's entry. */
+    record Payment(Metadata metadata, @Nullable Earlier hold, @Since(6) @Nullable String processor,
+            @Since(6) @Nullable List<Long> splitFees, @Since(6) @Nullable Metadata asked) implements Cause {
+        /** The index of the first merchant's entry. */
         public static final int MERCHANT = 1;
+
+        public Payment(Metadata metadata, @Nullable Earlier hold) {
+            this(metadata, hold, null, null, null);
+        }
+
+        /** The index of the entry of {@code fees:}. Every other is in its account's history, even if it is zero. */
+        public int feesEntry() {
+            return MERCHANT + (splitFees == null ? 1 : splitFees.size());
+        }
     }
 
-    /** Entries: from, to. */
+    /**
+     * Entries: from, to.
+     *
+     * @param upTo the amount that was asked for, if it was allowed to move less
+     */
     @Tag(3)
-    record Transfer(Metadata metadata) implements Cause {}
+    record Transfer(Metadata metadata, @Since(6) @Nullable IfShort ifShort,
+            @Since(6) @Nullable Long upTo) implements Cause {
+        public Transfer(Metadata metadata) {
+            this(metadata, null, null);
+        }
+    }
 
     @Tag(4)
     record Legs(Metadata metadata) implements Cause {}
 
     /** A fact that changed what is known of a payment. It has entries only if it moved money. */
     @Tag(5)
-    record Notification(Earlier payment, Fact fact) implements Cause {}
+    record Notification(Earlier payment, Fact fact, @Since(6) @Nullable List<Leg> pending) implements Cause {
+        public Notification(Earlier payment, Fact fact) {
+            this(payment, fact, null);
+        }
+    }
 
     @Tag(6)
-    record Refund(Earlier payment, String refund, long amount, Metadata metadata) implements Cause {}
+    record Refund(Earlier payment, String refund, long amount, Metadata metadata, @Since(6) @Nullable List<Leg> pending,
+            @Since(6) @Nullable IfShort ifShort, @Since(6) @Nullable String merchant) implements Cause {
+        public Refund(Earlier payment, String refund, long amount, Metadata metadata) {
+            this(payment, refund, amount, metadata, null, null, null);
+        }
+    }
 
-    /** No entries: a hold reserves spending rights and moves no money. */
+    /** No entries: a hold moves no money. It reserves spending rights, unless it is a card's. See {@link Order.Hold}. */
     @Tag(7)
-    record Hold(String customer, String merchant, long amount, String currency, long expires, Metadata metadata)
-            implements
-                Cause {}
+    record Hold(String customer, String merchant, long amount, String currency, long expires, Metadata metadata,
+            @Since(6) @Nullable String processor) implements Cause {
+        /** The account that its capture debits. */
+        public String payer() {
+            return processor == null ? customer : Accounts.processor(processor, currency);
+        }
+    }
 
     /** A hold was voided, or expired. */
     @Tag(8)
     record HoldEnd(Earlier hold, Hold terms, boolean expired) implements Cause {}
 
     @Tag(9)
-    record Reversal(Earlier reverses, boolean ofTransfer, Metadata metadata) implements Cause {}
+    record Reversal(Earlier reverses, boolean ofTransfer, Metadata metadata,
+            @Since(6) @Nullable IfShort ifShort) implements Cause {}
 
     /** An account was lent what a fact took beyond its funds. Entries: {@code owed:}, then the account. */
     @Tag(10)
@@ -68,5 +112,5 @@ public sealed interface Cause {
 
     /** Like {@link Notification}, for a notice that names a charge. */
     @Tag(40)
-    record Reported(Earlier payment, Notice notice) implements Cause {}
+    record Reported(Earlier payment, Notice notice, @Since(6) @Nullable List<Leg> pending) implements Cause {}
 }

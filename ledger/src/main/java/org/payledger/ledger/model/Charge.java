@@ -1,20 +1,38 @@
 package org.payledger.ledger.model;
 
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Since;
+
 /**
  * One attempt by a processor to collect a payment, as an event describes it. An event may leave any number out, as 0.
  *
  * @param account the processor's account that made it; empty for the platform's own
  * @param id empty if the event names none, which then means whichever charge of that account collected the payment
- * @param amount what was authorised
+  * @param amount what was authorised
  * @param captured the total that has been collected, which only grows
  * @param created when the processor made it, in microseconds
  * @param trusted whether the account is known to speak for this payment. Another may only have the same key by chance
+ * @param ownFormat present if a notice in the ledger's own format named it. It is then in the payment's currency, and has no age
  */
 public record Charge(String account, String id, String currency, long amount, long captured, long created,
-        boolean trusted) {
+        boolean trusted, @Since(6) @Nullable Boolean ownFormat) {
+    public Charge(String account, String id, String currency, long amount, long captured, long created,
+            boolean trusted) {
+        this(account, id, currency, amount, captured, created, trusted, null);
+    }
+
     public Charge {
         Checks.requireAmount(amount, 0, "a charge's amount");
         Checks.requireAmount(captured, 0, "a charge's captured amount");
+    }
+
+    /** As a notice in the ledger's own format describes one. */
+    public static Charge own(String id, long captured) {
+        return new Charge("", id, "", 0, captured, 0, true, true);
+    }
+
+    public boolean hasOwnFormat() {
+        return ownFormat != null;
     }
 
     public boolean isSameAs(Charge other) {
@@ -32,7 +50,7 @@ public record Charge(String account, String id, String currency, long amount, lo
                 ? Math.max(created, other.created)
                 : Math.min(created, other.created);
         return new Charge(account, id, currency, Math.max(amount, other.amount), Math.max(captured, other.captured),
-                earliest, trusted || other.trusted);
+                earliest, trusted || other.trusted, ownFormat);
     }
 
     /** Its name, for an operator. */

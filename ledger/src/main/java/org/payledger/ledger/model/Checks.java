@@ -1,5 +1,7 @@
 package org.payledger.ledger.model;
 
+import org.jspecify.annotations.Nullable;
+
 /** Checks that are always on. */
 public final class Checks {
     /** The largest amount of one request: what every JSON parser can hold exactly. */
@@ -26,5 +28,10 @@ public final class Checks {
     public static void requireFee(long amount, long fee) {
         requireAmount(amount, 1, "amount");
         require(fee >= 0 && fee <= amount, "fee must be from 0 to amount");
+    }
+
+    static void requirePayer(@Nullable String processor, boolean hasCustomer) {
+        require(processor != null || hasCustomer, "customer or processor is required");
+        require(processor == null || Accounts.isProcessorName(processor), "processor must be 1 to 32 of a-z 0-9 _ -");
     }
 }

@@ -69,6 +69,11 @@ public final class Ids {
         return HexFormat.of().toHexDigits(key.prefix());
     }
 
+    /** The id of a payment or of a hold, either of which a notice may name, or else null. */
+    public @Nullable TransactionId parseNotified(String text) {
+        return parse(text.startsWith(HOLD) ? HOLD : PAYMENT, text);
+    }
+
     /** The id, whatever its prefix, or null if this ledger did not issue it. */
     public @Nullable TransactionId parse(String text) {
         return parse(text.substring(0, text.indexOf('_') + 1), text);

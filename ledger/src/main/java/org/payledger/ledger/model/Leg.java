@@ -1,6 +1,8 @@
 package org.payledger.ledger.model;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** An amount for one account. Credits are positive. */
 public record Leg(String account, String currency, long amount) {
@@ -16,5 +18,16 @@ public record Leg(String account, String currency, long amount) {
             if (net != 0) return false;
         }
         return true;
+    }
+
+    /** For each account whose amount differs, its amount in one list less that in another. Each names it at most once. */
+    public static List<Leg> difference(List<Leg> legs, List<Leg> less) {
+        Map<String, Leg> net = new LinkedHashMap<>();
+        legs.forEach(leg -> net.put(leg.account, leg));
+        for (Leg leg : less) {
+            Leg first = net.get(leg.account);
+            net.put(leg.account, new Leg(leg.account, leg.currency, (first == null ? 0 : first.amount) - leg.amount));
+        }
+        return net.values().stream().filter(leg -> leg.amount != 0).toList();
     }
 }

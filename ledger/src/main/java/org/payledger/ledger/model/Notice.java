@@ -1,6 +1,7 @@
 package org.payledger.ledger.model;
 
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Since;
 import org.payledger.codec.Tag;
 
 /**
@@ -21,6 +22,16 @@ public sealed interface Notice {
             case Refund refund -> refund.charge;
             case Dispute dispute -> dispute.charge;
         };
+    }
+
+    /** Whether it says that the processor has taken money, as a refund or a dispute implies too. */
+    default boolean collects() {
+        return !(this instanceof Processing || this instanceof Failed
+                || (this instanceof Plain plain && plain.fact.type() == Fact.Type.PAYMENT_FAILED));
+    }
+
+    default boolean isDispute() {
+        return this instanceof Dispute || (this instanceof Plain plain && plain.fact.type().isDispute());
     }
 
     /** The notice in a few words, for an operator. */
@@ -46,17 +57,25 @@ public sealed interface Notice {
 
     /** The charge has collected its {@link Charge#captured} amount. */
     @Tag(3)
-    record Captured(Charge charge) implements Notice {
+    record Captured(Charge charge, @Since(6) @Nullable Long time) implements Notice {
+        public Captured(Charge charge) {
+            this(charge, null);
+        }
+
         @Override
         public String describe() {
-            return "payment.succeeded" + (charge.captured() == 0 ? "" : " for " + charge.captured()) + " in "
-                    + charge.currency() + " by " + charge.describe();
+            return "payment.succeeded" + (charge.captured() == 0 ? "" : " for " + charge.captured())
+                    + (charge.hasOwnFormat() ? "" : " in " + charge.currency()) + " by " + charge.describe();
         }
     }
 
     /** The charge has ended with nothing collected, even if it was reported as captured. Another may yet succeed. */
     @Tag(4)
-    record Failed(Charge charge) implements Notice {
+    record Failed(Charge charge, @Since(6) @Nullable Long time) implements Notice {
+        public Failed(Charge charge) {
+            this(charge, null);
+        }
+
         @Override
         public String describe() {
             return "payment.failed in " + charge.describe();
@@ -75,7 +94,8 @@ public sealed interface Notice {
 
         @Override
         public String describe() {
-            return fact.describe() + " " + charge.currency() + " of " + charge.describe();
+            return fact.describe() + (charge.hasOwnFormat() ? "" : " " + charge.currency()) + " of "
+                    + charge.describe();
         }
     }
 
@@ -89,7 +109,8 @@ public sealed interface Notice {
 
         @Override
         public String describe() {
-            return fact.describe() + " " + charge.currency() + " of " + charge.describe();
+            return fact.describe() + (charge.hasOwnFormat() ? "" : " " + charge.currency()) + " of "
+                    + charge.describe();
         }
     }
 }

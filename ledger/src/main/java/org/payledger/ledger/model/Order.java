@@ -2,8 +2,11 @@ package org.payledger.ledger.model;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Since;
 import org.payledger.codec.Tag;
 
 /**
@@ -18,21 +21,36 @@ public sealed interface Order {
             case Release release -> release.hold;
             case Refund refund -> refund.payment;
             case Reversal reversal -> reversal.transaction;
-            case Payment _,Transfer _,Legs _,Hold _ -> null;
+            case Payment _,Sale _,Transfer _,Legs _,Hold _ -> null;
         };
     }
 
     /** The same order with another {@link #subject}. */
     default Order about(TransactionId other) {
         return switch (this) {
-            case Capture capture -> new Capture(other, capture.amount, capture.fee, capture.metadata);
+            case Capture capture -> new Capture(other, capture.amount, capture.fee, capture.metadata, capture.splits);
             case Release _ -> new Release(other);
-            case Refund refund -> new Refund(other, refund.refund, refund.amount, refund.metadata);
-            case Reversal reversal -> new Reversal(other, reversal.metadata);
-            case Payment _,Transfer _,Legs _,Hold _ -> this;
+            case Refund refund ->
+                new Refund(other, refund.refund, refund.amount, refund.metadata, refund.ifShort, refund.merchant);
+            case Reversal reversal -> new Reversal(other, reversal.metadata, reversal.ifShort);
+            case Payment _,Sale _,Transfer _,Legs _,Hold _ -> this;
         };
     }
 
+    /** The accounts that it names itself. */
+    default List<String> accounts() {
+        Stream<@Nullable String> named = switch (this) {
+            case Payment payment -> Stream.of(payment.customer, payment.merchant);
+            case Sale sale -> Stream.concat(Stream.of(sale.customer), sale.splits.stream().map(Split::merchant));
+            case Transfer transfer -> Stream.of(transfer.from, transfer.to);
+            case Legs legs -> legs.legs.stream().map(Leg::account);
+            case Hold hold -> Stream.of(hold.customer, hold.merchant);
+            case Capture _,Release _,Refund _,Reversal _ -> Stream.empty();
+        };
+        return named.filter(Objects::nonNull).filter(account -> !account.isEmpty()).toList();
+    }
+
+    /** From a customer's funds to one merchant. Any other payment is a {@link Sale}. */
     @Tag(1)
     record Payment(String customer, String merchant, long amount, long fee, String currency, Metadata metadata)
             implements
@@ -42,8 +60,27 @@ public sealed interface Order {
         }
     }
 
+    /**
+     * A payment by card, or to several merchants. See {@link PaymentTerms}.
+     */
+    @Tag(9)
+    @Since(6)
+    record Sale(List<Split> splits, boolean itemized, @Nullable String processor, @Nullable String customer,
+            String currency, Metadata metadata) implements Order {
+        public Sale {
+            Split.requireValid(splits);
+            Checks.require(itemized || splits.size() == 1, "only splits may name several merchants");
+            Checks.requirePayer(processor, customer != null);
+        }
+    }
+
     @Tag(2)
-    record Transfer(String from, String to, long amount, String currency, Metadata metadata) implements Order {
+    record Transfer(String from, String to, long amount, String currency, Metadata metadata,
+            @Since(6) @Nullable IfShort ifShort) implements Order {
+        public Transfer(String from, String to, long amount, String currency, Metadata metadata) {
+            this(from, to, amount, currency, metadata, null);
+        }
+
         public Transfer {
             Checks.requireAmount(amount, 1, "amount");
             Checks.require(!Accounts.isInternal(from), "from may not be a disputes: or owed: account");
@@ -69,24 +106,44 @@ public sealed interface Order {
         }
     }
 
-    /** Reserves a customer's funds for a later payment. */
+    /**
+     * Reserves a customer's funds for a later payment, or with a processor notes that a card was authorised.
+     *
+     * @param customer empty if a card's hold names none
+     */
     @Tag(4)
     record Hold(String customer, String merchant, long amount, String currency, long expiresInSeconds,
-            Metadata metadata) implements Order {
+            Metadata metadata, @Since(6) @Nullable String processor) implements Order {
         public static final long MAX_SECONDS = 366 * 86_400;
+
+        public Hold(String customer, String merchant, long amount, String currency, long expiresInSeconds,
+                Metadata metadata) {
+            this(customer, merchant, amount, currency, expiresInSeconds, metadata, null);
+        }
 
         public Hold {
             Checks.requireAmount(amount, 1, "amount");
             Checks.require(expiresInSeconds >= 1 && expiresInSeconds <= MAX_SECONDS,
                     "expires_in must be from 1 to " + MAX_SECONDS);
+            if (processor != null) Checks.requirePayer(processor, !customer.isEmpty());
         }
     }
 
     /** Ends a hold with a payment of all or part of it. */
     @Tag(5)
-    record Capture(TransactionId hold, long amount, long fee, Metadata metadata) implements Order {
+    record Capture(TransactionId hold, long amount, long fee, Metadata metadata,
+            @Since(6) @Nullable List<Split> splits) implements Order {
+        public Capture(TransactionId hold, long amount, long fee, Metadata metadata) {
+            this(hold, amount, fee, metadata, null);
+        }
+
         public Capture {
             Checks.requireFee(amount, fee);
+            if (splits != null) {
+                Split.requireValid(splits);
+                Checks.require(Split.amountOf(splits) == amount && Split.feeOf(splits) == fee,
+                        "the amounts of splits must add up to amount");
+            }
         }
     }
 
@@ -94,11 +151,20 @@ public sealed interface Order {
     @Tag(6)
     record Release(TransactionId hold) implements Order {}
 
-    /** A refund that the merchant starts. With an empty {@code refund}, the ledger makes up the refund's id. */
+    /**
+     * A refund that the merchant starts. With an empty {@code refund}, the ledger makes up the refund's id.
+     *
+     * @param merchant present if it is of that merchant's split alone
+     */
     @Tag(7)
-    record Refund(TransactionId payment, String refund, long amount, Metadata metadata) implements Order {
+    record Refund(TransactionId payment, String refund, long amount, Metadata metadata,
+            @Since(6) @Nullable IfShort ifShort, @Since(6) @Nullable String merchant) implements Order {
         /** A look-up lists every refund of its payment, so a caller may not add to them without end. */
         public static final int MAX_PER_PAYMENT = 1000;
+
+        public Refund(TransactionId payment, String refund, long amount, Metadata metadata) {
+            this(payment, refund, amount, metadata, null, null);
+        }
 
         public Refund {
             Checks.requireAmount(amount, 1, "amount");
@@ -107,5 +173,10 @@ public sealed interface Order {
 
     /** Posts the opposite of a transfer or a transaction of several legs. */
     @Tag(8)
-    record Reversal(TransactionId transaction, Metadata metadata) implements Order {}
+    record Reversal(TransactionId transaction, Metadata metadata,
+            @Since(6) @Nullable IfShort ifShort) implements Order {
+        public Reversal(TransactionId transaction, Metadata metadata) {
+            this(transaction, metadata, null);
+        }
+    }
 }

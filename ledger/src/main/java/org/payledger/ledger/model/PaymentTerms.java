@@ -1,29 +1,85 @@
 package org.payledger.ledger.model;
 
-import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
 
-/** A payment as it was made, and the function from its facts to its money. */
-public record PaymentTerms(String customer, String merchant, long amount, long fee, String currency) {
-    /** The payment's net for each of its four accounts. They sum to zero. */
-    public record Shares(long customer, long merchant, long fees, long disputes) {
-        public Shares minus(Shares other) {
-            return new Shares(customer - other.customer, merchant - other.merchant, fees - other.fees,
-                    disputes - other.disputes);
-        }
+/**
+ * A payment as it was made, and the function from its facts to its money.
+ *
+ * @param processor present for a card payment, whose money comes from that processor's account
+ * @param customer absent only from a card payment
+ * @param itemized whether the caller gave splits, and not one merchant
+ */
+public record PaymentTerms(@Nullable String processor, @Nullable String customer, List<Split> splits, boolean itemized,
+        String currency) {
+    /** The payment's net for each of its accounts. They sum to zero. */
+    public record Shares(long payer, List<Long> merchants, long fees, long disputes) {}
+
+    public PaymentTerms(String customer, String merchant, long amount, long fee, String currency) {
+        this(null, customer, List.of(new Split(merchant, amount, fee)), false, currency);
     }
 
     public static PaymentTerms of(Order.Payment order) {
         return new PaymentTerms(order.customer(), order.merchant(), order.amount(), order.fee(), order.currency());
     }
 
-    /** Reads the terms from a payment's entries. */
+    public static PaymentTerms of(Order.Sale order) {
+        return new PaymentTerms(order.processor(), order.customer(), order.splits(), order.itemized(),
+                order.currency());
+    }
+
+    /** Reads the terms from a payment's record. */
     public static PaymentTerms of(Recorded payment) {
-        List<Entry> entries = payment.entries();
-        Entry customer = entries.get(0);
-        return new PaymentTerms(customer.account(), entries.get(1).account(), -customer.amount(),
-                entries.get(2).amount(), customer.currency());
+        return of((Cause.Payment) payment.cause(), payment.entries());
+    }
+
+    private static PaymentTerms of(Cause.Payment cause, List<Entry> entries) {
+        int feesAt = cause.feesEntry();
+        List<Long> fees = cause.splitFees();
+        Split[] splits = new Split[feesAt - Cause.Payment.MERCHANT];
+        for (int i = 0; i < splits.length; i++) {
+            Entry merchant = entries.get(Cause.Payment.MERCHANT + i);
+            long fee = fees == null ? entries.get(feesAt).amount() : fees.get(i);
+            splits[i] = new Split(merchant.account(), merchant.amount() + fee, fee);
+        }
+        Entry payer = entries.getFirst();
+        String customer = cause.processor() == null
+                ? payer.account()
+                : entries.size() > feesAt + 1 ? entries.getLast().account() : null;
+        return new PaymentTerms(cause.processor(), customer, List.of(splits), fees != null, payer.currency());
+    }
+
+    /** The one order that asks for these terms, so that equal requests have equal fingerprints. */
+    public Order order(Metadata metadata) {
+        return processor == null && !itemized
+                ? new Order.Payment(payer(), splits.getFirst().merchant(), amount(), fee(), currency, metadata)
+                : new Order.Sale(splits, itemized, processor, customer, currency, metadata);
+    }
+
+    /** The account that the money comes from. */
+    public String payer() {
+        return processor == null ? Objects.requireNonNull(customer) : Accounts.processor(processor, currency);
+    }
+
+    /** Null if the payment is itemized. */
+    public @Nullable String merchant() {
+        return itemized ? null : splits.getFirst().merchant();
+    }
+
+    public long amount() {
+        return Split.amountOf(splits);
+    }
+
+    public long fee() {
+        return Split.feeOf(splits);
+    }
+
+    /** The index of a merchant's split, or -1. */
+    public int splitOf(String merchant) {
+        return splits.stream().map(Split::merchant).toList().indexOf(merchant);
     }
 
     public Shares shares(Facts facts) {
@@ -31,40 +87,58 @@ public record PaymentTerms(String customer, String merchant, long amount, long f
     }
 
     public Shares shares(PaymentTotals totals) {
-        Deductions sums = totals.deductions();
-        long returned = totals.status() == Facts.Status.FAILED
-                ? amount
-                : Math.min(amount, totals.uncaptured() + capped(sums.refunded()) + capped(sums.lost()));
-        long held = Math.min(amount - returned, capped(sums.open()));
-        long undone = returned + held;
-        long feeKept = undone == 0
-                ? fee
-                : fee - BigInteger.valueOf(fee).multiply(BigInteger.valueOf(undone)).divide(BigInteger.valueOf(amount))
-                        .longValueExact();
-        return new Shares(returned - amount, amount - undone - feeKept, feeKept, held);
+        long[] undone = undone(totals);
+        Long[] merchants = new Long[undone.length];
+        long fees = 0;
+        for (int i = 0; i < undone.length; i++) {
+            long kept = splits.get(i).feeKept(undone[i]);
+            merchants[i] = splits.get(i).amount() - undone[i] - kept;
+            fees += kept;
+        }
+        return new Shares(returned(totals) - amount(), List.of(merchants), fees, disputed(totals));
     }
 
-    /** Customer, merchant and fees, even if zero, and then disputes unless it is zero. */
+    /** How much of each split has gone back to the payer, or is held for disputes. */
+    public long[] undone(PaymentTotals totals) {
+        return Apportionment.of(returned(totals) + disputed(totals), splits, totals.deductions());
+    }
+
+    private long returned(PaymentTotals totals) {
+        Deductions sums = totals.deductions();
+        return totals.status() == Facts.Status.FAILED
+                ? amount()
+                : Math.min(amount(), totals.uncaptured() + capped(sums.refunded()) + capped(sums.lost()));
+    }
+
+    private long disputed(PaymentTotals totals) {
+        return Math.min(amount() - returned(totals), capped(totals.deductions().open()));
+    }
+
+    /** The payer, each merchant and fees, even if zero, and then disputes unless it is zero. */
     public List<Leg> legs(Shares shares) {
-        Leg first = new Leg(customer, currency, shares.customer);
-        Leg second = new Leg(merchant, currency, shares.merchant);
-        Leg third = new Leg(Accounts.fees(currency), currency, shares.fees);
-        return shares.disputes == 0
-                ? List.of(first, second, third)
-                : List.of(first, second, third, new Leg(Accounts.disputes(currency), currency, shares.disputes));
+        List<Leg> legs = new ArrayList<>(splits.size() + 3);
+        legs.add(new Leg(payer(), currency, shares.payer));
+        for (int i = 0; i < splits.size(); i++)
+            legs.add(new Leg(splits.get(i).merchant(), currency, shares.merchants.get(i)));
+        legs.add(new Leg(Accounts.fees(currency), currency, shares.fees));
+        if (shares.disputes != 0) legs.add(new Leg(Accounts.disputes(currency), currency, shares.disputes));
+        return legs;
     }
 
     /** The entries that take the payment from some totals to others. */
     public List<Leg> change(PaymentTotals from, PaymentTotals to) {
-        Shares before = shares(from);
-        Shares after = shares(to);
-        return after.equals(before)
-                ? List.of()
-                : legs(after.minus(before)).stream().filter(leg -> leg.amount() != 0).toList();
+        return Leg.difference(legs(shares(to)), legs(shares(from)));
+    }
+
+    /** What each account has of a card payment that its processor has yet to confirm. */
+    public List<Leg> pending(PaymentTotals totals) {
+        if (processor == null || totals.status() != Facts.Status.PENDING) return List.of();
+        return legs(shares(totals)).subList(Cause.Payment.MERCHANT, splits.size() + 2).stream()
+                .filter(leg -> leg.amount() != 0).toList();
     }
 
     /** A sum of refunds or disputes, up to the payment's amount. */
     public long capped(Exact sum) {
-        return sum.fitsLong() ? Math.min(amount, sum.longValueExact()) : amount;
+        return sum.fitsLong() ? Math.min(amount(), sum.longValueExact()) : amount();
     }
 }

@@ -21,9 +21,10 @@ public record PaymentView(PaymentTotals totals, @Nullable Charge charge, List<Li
      *        was made on a charge that has failed, and so counts for nothing
      * @param ended present for the latter
      * @param presumed present if a request with no id is taken for this refund only because their amounts are equal
+     * @param split the one that a refund was asked of, if the payment has several
      */
     public record Line(Fact fact, String processorId, boolean reported, long reinstated,
-            @Since(5) @Nullable Ended ended, @Since(6) @Nullable Presumed presumed) {
+            @Since(5) @Nullable Ended ended, @Since(6) @Nullable Presumed presumed, @Since(6) @Nullable Integer split) {
         public enum Ended {
             WITH_ITS_CHARGE
         }
@@ -33,11 +34,15 @@ public record PaymentView(PaymentTotals totals, @Nullable Charge charge, List<Li
         }
 
         public Line(Fact fact, String processorId, boolean reported, long reinstated) {
-            this(fact, processorId, reported, reinstated, null, null);
+            this(fact, processorId, reported, reinstated, null, null, null);
         }
 
         public Line asPresumed() {
-            return new Line(fact, processorId, reported, reinstated, ended, Presumed.BY_AMOUNT);
+            return new Line(fact, processorId, reported, reinstated, ended, Presumed.BY_AMOUNT, split);
+        }
+
+        public Line of(@Nullable Integer named) {
+            return new Line(fact, processorId, reported, reinstated, ended, presumed, named);
         }
 
         /** The id that it was reported under, if it has been. */

@@ -13,12 +13,15 @@ public final class RecordHead {
     public long time;
     public long keyPrefix;
     public boolean isPayment;
+    /** Whether its cause has anything that a later cluster version added, as that of a card payment does. */
+    public boolean hasAdditions;
     public boolean isReported;
     public boolean isHold;
     private boolean isSeal;
 
     public RecordHead read(Decoder in) {
         isPayment = in.skipIf(ShortRecords.PAYMENT);
+        hasAdditions = false;
         isReported = false;
         isHold = false;
         isSeal = false;
@@ -32,6 +35,7 @@ public final class RecordHead {
         time = first < 0 ? ~first : first;
         int cause = in.readByte();
         isPayment = cause == PAYMENT;
+        hasAdditions = in.hasAdditions();
         isReported = cause == REPORTED;
         isHold = cause == HOLD;
         isSeal = cause == SEAL;

@@ -1,6 +1,7 @@
 package org.payledger.ledger.model;
 
 import java.util.List;
+import java.util.Objects;
 
 /** A transaction and its place. */
 public record Recorded(int shard, long position, Transaction transaction) {
@@ -23,5 +24,13 @@ public record Recorded(int shard, long position, Transaction transaction) {
     public TransactionId resolve(Cause.Earlier earlier) {
         return TransactionId.of(shard, position - earlier.positions(), time() - earlier.micros(),
                 earlier.keyPrefix());
+    }
+
+    /** By how much it changes each account's pending money. */
+    public List<Leg> pending() {
+        if (cause() instanceof Cause.Payment payment) {
+            return payment.processor() == null ? List.of() : PaymentTerms.of(this).pending(PaymentTotals.NONE);
+        }
+        return Objects.requireNonNullElse(cause().pending(), List.of());
     }
 }

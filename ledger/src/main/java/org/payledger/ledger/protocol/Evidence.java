@@ -42,6 +42,11 @@ public sealed interface Evidence {
     @Tag(6)
     record Exhausted(String account) implements Evidence {}
 
+    /** During this request, a gather took back every lost grant and reached every part. It comes with that gather's yields. */
+    @Tag(10)
+    @Since(6)
+    record Swept(String account) implements Evidence {}
+
     /** Comes first. All that the command brings from other shards was learned at this time or later. */
     @Tag(8)
     record Dated(long since) implements Evidence {

@@ -162,8 +162,9 @@ public final class FrameCheck {
             case Evidence.Yield yielded -> counters(yielded.counters());
             case Evidence.Grant grant -> counters(grant.counters());
             case Evidence.Solvency solvency -> amount(solvency.inflow());
-            case Evidence.Unknown _,Evidence.Bound _,Evidence.Exhausted _,Evidence.Dated _,Evidence.Amended _ -> {
-            }
+            case Evidence.Unknown _,Evidence.Bound _,Evidence.Exhausted _,Evidence.Swept _,Evidence.Dated _,Evidence.Amended _ ->
+                {
+                }
         }
     }
 
@@ -216,7 +217,9 @@ public final class FrameCheck {
     }
 
     private static void sums(Sums sums) {
-        List.of(sums.credits(), sums.debits(), sums.reserved(), sums.released()).forEach(FrameCheck::sum);
+        List.of(sums.credits(), sums.debits(), sums.reserved(), sums.released(), sums.pending())
+                .forEach(FrameCheck::sum);
+        amount(sums.undone());
     }
 
     private static void counters(Counters counters) {

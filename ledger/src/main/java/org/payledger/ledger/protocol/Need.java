@@ -13,10 +13,16 @@ import org.payledger.codec.Since;
  * @param counters the part's
  * @param home present if the shard is the account's home
  * @param rank present if its transaction debits several accounts, and so takes turns with its rivals
+ * @param upTo present if the debit takes as much of this amount as there is. It is then refused only as a debit of 1
  */
 public record Need(String account, long debit, Exact missing, boolean forced, Counters counters,
-        @Nullable HomeView home, @Since(5) @Nullable Rank rank) {
+        @Nullable HomeView home, @Since(5) @Nullable Rank rank, @Since(6) @Nullable Long upTo) {
+    public Need(String account, long debit, Exact missing, boolean forced, Counters counters, @Nullable HomeView home,
+            @Nullable Rank rank) {
+        this(account, debit, missing, forced, counters, home, rank, null);
+    }
+
     public Need ranked(@Nullable Rank place) {
-        return new Need(account, debit, missing, forced, counters, home, place);
+        return new Need(account, debit, missing, forced, counters, home, place, upTo);
     }
 }

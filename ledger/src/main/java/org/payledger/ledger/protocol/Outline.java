@@ -2,8 +2,10 @@ package org.payledger.ledger.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Exact;
+import org.payledger.codec.Since;
 import org.payledger.ledger.model.AccountKind;
 
 /**
@@ -13,9 +15,10 @@ import org.payledger.ledger.model.AccountKind;
  * @param parts how many there are, the home among them
  * @param active how many of them must be visited
  * @param route their stops, encoded, since a gateway may only pass them on
+ * @param storedPending like {@code balance}, but null in place of zero
  */
 public record Outline(AccountKind kind, String currency, Home home, Exact balance, Exact held, int parts, int active,
-        byte[] route) {
+        byte[] route, @Since(6) @Nullable Exact storedPending) {
     private static final Codec<Route> ROUTES = Codec.of(Route.class);
     private static final byte[] NO_ROUTE = new byte[0];
 
@@ -37,7 +40,12 @@ public record Outline(AccountKind kind, String currency, Home home, Exact balanc
             }
         }
         return new Outline(view.kind(), view.currency(), view.home(), known.balance(), known.held().subtract(expired),
-                view.links().size() + 1, stops.size(), stops.isEmpty() ? NO_ROUTE : ROUTES.encode(new Route(stops)));
+                view.links().size() + 1, stops.size(), stops.isEmpty() ? NO_ROUTE : ROUTES.encode(new Route(stops)),
+                known.pending().orNull());
+    }
+
+    public Exact pending() {
+        return storedPending == null ? Exact.ZERO : storedPending;
     }
 
     public List<Stop> stops() {
@@ -45,8 +53,8 @@ public record Outline(AccountKind kind, String currency, Home home, Exact balanc
     }
 
     /** With the sums of the active parts added, so that no stop is left. */
-    public Outline completed(Exact activeBalance, Exact activeHeld) {
+    public Outline completed(Exact activeBalance, Exact activeHeld, Exact activePending) {
         return new Outline(kind, currency, home, balance.add(activeBalance), held.add(activeHeld), parts, active,
-                NO_ROUTE);
+                NO_ROUTE, pending().add(activePending).orNull());
     }
 }

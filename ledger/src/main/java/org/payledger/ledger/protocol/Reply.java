@@ -163,7 +163,7 @@ public sealed interface Reply {
     @Tag(61)
     record Shares(List<Share> shares) implements Reply {
         /** What a read of a balance needs from a {@link Part}. */
-        public record Share(Exact balance, Exact held, Counters counters) {}
+        public record Share(Exact balance, Exact held, Counters counters, @Since(6) @Nullable Exact pending) {}
     }
 
     @Tag(18)

@@ -13,9 +13,11 @@ import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.RecordHead;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.ShortRecords;
@@ -217,6 +219,19 @@ final class ReadSet {
             case Order.Transfer transfer -> {
                 addAccount(transfer.from(), transfer.amount());
                 addAccount(transfer.to());
+                if (transfer.ifShort() != null) addAccount(Accounts.owed(transfer.from()));
+                if (transfer.ifShort() == IfShort.MOVE_LESS) addAccount(transfer.from(), ALL);
+            }
+            case Order.Sale sale -> {
+                PaymentTerms terms = PaymentTerms.of(sale);
+                addAccount(terms.payer(), terms.amount());
+                sale.accounts().forEach(this::addAccount);
+                addAccount(Accounts.fees(sale.currency()));
+            }
+            case Order.Hold hold when hold.processor() != null -> {
+                hold.accounts().forEach(this::addAccount);
+                addAccount(Accounts.processor(hold.processor(), hold.currency()));
+                addAccount(Accounts.fees(hold.currency()));
             }
             case Order.Hold hold -> {
                 addAccount(hold.customer(), hold.amount());
@@ -224,6 +239,9 @@ final class ReadSet {
                 holdersDebits.putIfAbsent(hold.customer(), hold.amount());
             }
             case Order.Legs legs -> legs.legs().forEach(leg -> addAccount(leg.account(), -leg.amount()));
+            case Order.Capture capture when capture.splits() != null -> {
+                return false;
+            }
             default -> {
                 return order.subject() != null && foreseePosting(order.subject().position());
             }
@@ -294,7 +312,8 @@ final class ReadSet {
     /** For a notice about a payment, which names its id or else its key. */
     private boolean foresee(long position, @Nullable TransactionId id, Notice notice) {
         byte[] record = Payments.onlyConfirms(notice) ? rows.record(position) : null;
-        boolean plain = record != null && head.read(new Decoder(record)).isPayment && (id == null || head.isNamedBy(id))
+        boolean plain = record != null && head.read(new Decoder(record)).isPayment && !head.hasAdditions
+                && (id == null || head.isNamedBy(id))
                 && position > outlook.overduePosition() && sequel(position) == null;
         return plain || (foreseePosting(position) && areCasesResident());
     }
@@ -310,6 +329,7 @@ final class ReadSet {
             if (!store.isResident(Table.ACCOUNTS)) addAccount(Accounts.owed(entry.account()));
         }
         if (earlier.cause() instanceof Cause.Hold hold) {
+            if (hold.processor() != null) return false;
             List.of(hold.customer(), hold.merchant(), Accounts.fees(hold.currency())).forEach(this::addAccount);
             rows.add(Table.DEADLINES, TwoAges.rowOf(hold, position));
         } else if (earlier.cause() instanceof Cause.Payment) {

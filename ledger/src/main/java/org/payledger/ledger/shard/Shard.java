@@ -148,7 +148,8 @@ public final class Shard {
         recount = new Recount(rows, header);
         book = new AccountBook(store, header, ownedSlots);
         jumps = new ClockJumps(header, number < genesis.shards());
-        holds = new Holds(store, header, book, journal, jumps);
+        cases = new Cases(number, genesis, store, rules, header);
+        holds = new Holds(store, header, book, journal, jumps, cases);
         History history = new History(store, journal);
         postings = new Postings(store, header, ownedSlots, book, journal, history, holds);
         spans = new SubAccounts(rules, header, ownedSlots, book, postings, holds);
@@ -158,10 +159,9 @@ public final class Shard {
         fences = new Fences(store, header, keys);
         lost = new LostClaims(store, header, ownedSlots, fences, new Registers(store));
         implied = new ImpliedClaims(ownedSlots, journal, keys, fences);
-        cases = new Cases(number, genesis, store, rules, header);
         overdue = new OverduePayments(store, rules, header, journal, cases);
         payments = new Payments(store, header, journal, postings, cases, overdue,
-                new OldPayments(header, journal, postings, cases, overdue));
+                new OldPayments(header, journal, postings, cases, overdue), holds.notices);
         oldParked = new OldParkedFacts(store, header, cases);
         KeyUses uses = new KeyUses(store, rules, header);
         backfill = new Backfill(store, header, journal, keys, uses, payments);

@@ -395,7 +395,8 @@ final class NoticeOrderTest {
         PaymentTerms.Shares shares = PaymentTerms.of(payment).shares(view.totals());
         End end = new End(view, ledger.balance("shop"), ledger.balance("disputes:USD"),
                 ledger.open().stream().map(listed -> listed.raised().detail()).sorted().toList());
-        assertThat(List.of(end.merchant, end.disputes)).containsExactly(shares.merchant(), shares.disputes());
+        assertThat(List.of(end.merchant, end.disputes)).containsExactly(shares.merchants().getFirst(),
+                shares.disputes());
         assertThat(view.totals().deductions()).as("the sums of what %s lists", steps).isEqualTo(Deductions.of(
                 sum(view, Fact.Type.REFUND_SUCCEEDED),
                 sum(view, Fact.Type.DISPUTE_LOST),

@@ -43,7 +43,8 @@ final class FactsTest {
                         ? new Fact(Fact.Type.valueOf(words[0]), "", 0)
                         : new Fact(Fact.Type.valueOf(words[0]), words[1], Long.parseLong(words[2])))
                 .toList();
-        assertThat(TERMS.shares(join(parsed))).isEqualTo(new PaymentTerms.Shares(customer, merchant, fees, disputes));
+        assertThat(TERMS.shares(join(parsed)))
+                .isEqualTo(new PaymentTerms.Shares(customer, List.of(merchant), fees, disputes));
     }
 
     @Property(seed = "2")
@@ -61,15 +62,16 @@ final class FactsTest {
         PaymentTerms terms = new PaymentTerms("ann", "shop", Math.max(one, other), Math.min(one, other), "USD");
         PaymentTerms.Shares shares = terms.shares(join(facts));
         assertThat(Leg.balanced(terms.legs(shares))).isTrue();
-        assertThat(shares.customer()).isBetween(-terms.amount(), 0L);
-        assertThat(List.of(shares.merchant(), shares.fees(), shares.disputes())).allMatch(share -> share >= 0);
+        assertThat(shares.payer()).isBetween(-terms.amount(), 0L);
+        assertThat(List.of(shares.merchants().getFirst(), shares.fees(), shares.disputes()))
+                .allMatch(share -> share >= 0);
     }
 
     @Test
     void sumsOfTheLargestFactsDoNotWrap() {
         Facts facts = join(IntStream.range(0, 3000)
                 .mapToObj(i -> new Fact(Fact.Type.REFUND_SUCCEEDED, "r" + i, Checks.MAX_AMOUNT)).toList());
-        assertThat(TERMS.shares(facts)).isEqualTo(new PaymentTerms.Shares(0, 0, 0, 0));
+        assertThat(TERMS.shares(facts)).isEqualTo(new PaymentTerms.Shares(0, List.of(0L), 0, 0));
     }
 
     @Provide

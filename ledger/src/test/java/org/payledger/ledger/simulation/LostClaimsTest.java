@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -19,6 +20,7 @@ import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fingerprints;
 import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Leg;
@@ -28,6 +30,7 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.Split;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Reply;
@@ -83,6 +86,23 @@ final class LostClaimsTest {
         done.keySet().forEach(key -> assertThat(world.await(gateway.submit(key, other)))
                 .isEqualTo(new Outcome.Refused<>(Refusal.of(Refusal.Reason.IDEMPOTENCY_KEY_REUSED), false)));
         submit(payment);
+    }
+
+    @Test
+    void everyKindOfCardOrderIsReplayedAfterItsClaimIsLost() {
+        world.follow(RuleVersion.V0_6);
+        List<Split> splits = List.of(new Split(shop, 40, 1));
+        TransactionId paid = submit(new Order.Sale(splits, false, "acme", ann, USD, NOTE));
+        submit(new Order.Sale(splits, true, null, ann, USD, NOTE));
+        submit(new Order.Refund(paid, "re_own", 10, NOTE, IfShort.OWE, shop));
+        submit(new Order.Reversal(submit(new Order.Transfer(ann, "fees:USD", 5, USD, NOTE, IfShort.OWE)), NOTE,
+                IfShort.OWE));
+        submit(new Order.Capture(submit(new Order.Hold(ann, shop, 50, USD, 600, NOTE, "acme")), 40, 1, Metadata.NONE,
+                splits));
+        submit(new Order.Transfer(ann, "funding:USD", 5_000_000, USD, NOTE, IfShort.MOVE_LESS));
+        force();
+        tend();
+        assertReplayed();
     }
 
     @ParameterizedTest

@@ -64,6 +64,7 @@ final class AccountRoutes {
                 .digits(view.balance());
         Sum.HELD.write(json, view.held());
         Sum.OWED.write(json, view.owed());
+        Sum.PENDING.write(json, view.pending());
         Sum.AVAILABLE.write(json, view.available());
         json.endObject();
     }

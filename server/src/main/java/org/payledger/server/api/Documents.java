@@ -18,6 +18,7 @@ import org.payledger.ledger.model.PaymentTotals;
 import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.Split;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.http.JsonWriter;
 import org.payledger.server.http.JsonWriter.Name;
@@ -78,7 +79,7 @@ final class Documents {
     }
 
     /** The {@code id} of the document that {@link #created} writes. */
-    static String createdId(Ids ids, Recorded recorded) {
+    private static String createdId(Ids ids, Recorded recorded) {
         return switch (recorded.cause()) {
             case Cause.Refund refund -> refund.refund();
             case Cause.HoldEnd end -> ids.format(Ids.HOLD, recorded.resolve(end.hold()));
@@ -88,6 +89,15 @@ final class Documents {
 
     static void minimal(JsonWriter json, String id) {
         json.startObject().name(ID).value(id).endObject();
+    }
+
+    /** Only the ledger knows the amount of a transfer that may move less than was asked for. */
+    static void minimal(JsonWriter json, Ids ids, Recorded recorded) {
+        json.startObject().name(ID).value(createdId(ids, recorded));
+        if (recorded.cause() instanceof Cause.Transfer transfer && transfer.upTo() != null) {
+            json.name(AMOUNT).value(recorded.entries().getLast().amount());
+        }
+        json.endObject();
     }
 
     static void minimal(JsonWriter json, Ids ids, Receipt receipt) {
@@ -119,23 +129,46 @@ final class Documents {
             case FAILED -> "failed";
             case SUCCEEDED -> "succeeded";
         });
-        json.name(CUSTOMER).ascii(terms.customer());
-        json.name(MERCHANT).ascii(terms.merchant());
+        accountOrNull(json.name(CUSTOMER), terms.customer());
+        accountOrNull(json.name(MERCHANT), terms.merchant());
+        processor(json, terms.processor());
         json.name(AMOUNT).value(terms.amount());
         json.name(FEE).value(terms.fee());
+        if (terms.itemized()) splits(json, terms.splits());
         json.name(CURRENCY).ascii(terms.currency());
         metadata(json, metadata);
         json.name(CREATED).ascii(Times.ascii(time));
         json.name(AMOUNT_REFUNDED).value(terms.capped(totals.deductions().refunded()));
         json.name(AMOUNT_DISPUTED).value(terms.capped(totals.deductions().disputed()));
         FactDocuments.binding(json, terms, view);
-        FactDocuments.lines(json.name(REFUNDS), view, true);
-        FactDocuments.lines(json.name(DISPUTES), view, false);
+        FactDocuments.lines(json.name(REFUNDS), terms, view, true);
+        FactDocuments.lines(json.name(DISPUTES), terms, view, false);
         json.name(ENTRIES).startArray();
         for (Leg leg : terms.legs(terms.shares(totals))) {
             entry(json, leg.account(), leg.amount()).endObject();
         }
         json.endArray().endObject();
+    }
+
+    private static void splits(JsonWriter json, List<Split> splits) {
+        json.name("splits").startArray();
+        for (Split split : splits) {
+            json.startObject().name(MERCHANT).ascii(split.merchant()).name(AMOUNT).value(split.amount()).name(FEE)
+                    .value(split.fee()).endObject();
+        }
+        json.endArray();
+    }
+
+    private static void accountOrNull(JsonWriter json, @Nullable String account) {
+        if (account == null) {
+            json.value((String) null);
+        } else {
+            json.ascii(account);
+        }
+    }
+
+    private static void processor(JsonWriter json, @Nullable String processor) {
+        if (processor != null) json.field("processor", processor);
     }
 
     static void transfer(JsonWriter json, Ids ids, Recorded recorded) {
@@ -158,6 +191,7 @@ final class Documents {
         json.name(ID).value(refund.refund());
         json.field("payment", paymentOf(ids, recorded));
         json.name(AMOUNT).value(refund.amount());
+        if (refund.merchant() != null) json.name(MERCHANT).ascii(refund.merchant());
         metadata(json, refund.metadata());
         json.field("transaction", ids.format(recorded));
         json.name(CREATED).value(Times.format(recorded.time()));
@@ -173,8 +207,9 @@ final class Documents {
             case Sequel.Released released -> released.expired() ? "expired" : "voided";
             case null, default -> "open";
         });
-        json.name(CUSTOMER).ascii(terms.customer());
+        accountOrNull(json.name(CUSTOMER), terms.customer().isEmpty() ? null : terms.customer());
         json.name(MERCHANT).ascii(terms.merchant());
+        processor(json, terms.processor());
         json.name(AMOUNT).value(terms.amount());
         json.name(CURRENCY).ascii(terms.currency());
         metadata(json, terms.metadata());
@@ -190,12 +225,16 @@ final class Documents {
         json.startObject();
         json.name(ID).value(ids.format(recorded));
         summary(json, ids, recorded);
-        json.name(ENTRIES).startArray();
-        for (Entry entry : recorded.entries()) {
-            entry(json, entry.account(), entry.amount()).name(CURRENCY).ascii(entry.currency())
-                    .endObject();
-        }
-        json.endArray();
+        legs(json.name(ENTRIES), recorded.entries().stream()
+                .map(entry -> new Leg(entry.account(), entry.currency(), entry.amount())).toList());
+        List<Leg> pending = recorded.pending();
+        if (!pending.isEmpty()) legs(json.name("pending"), pending);
+        processor(json, switch (recorded.cause()) {
+            case Cause.Payment payment -> payment.processor();
+            case Cause.Hold hold -> hold.processor();
+            case Cause.HoldEnd end -> end.terms().processor();
+            default -> null;
+        });
         Metadata metadata = metadataOf(recorded.cause());
         if (!metadata.labels().isEmpty()) metadata(json, metadata);
         switch (recorded.cause()) {
@@ -207,7 +246,7 @@ final class Documents {
             case Cause.Hold _ -> json.field("hold", ids.format(recorded));
             case Cause.HoldEnd end ->
                 json.field("hold", ids.format(Ids.HOLD, recorded.resolve(end.hold())));
-            case Cause.Payment(Metadata _, Cause.Earlier hold) when hold != null ->
+            case Cause.Payment(_, Cause.Earlier hold, _, _, _) when hold != null ->
                 json.field("hold", ids.format(Ids.HOLD, recorded.resolve(hold)));
             case Cause.Reversal reversal ->
                 json.field("reverses",
@@ -217,6 +256,12 @@ final class Documents {
             }
         }
         json.endObject();
+    }
+
+    private static void legs(JsonWriter json, List<Leg> legs) {
+        json.startArray();
+        legs.forEach(leg -> entry(json, leg.account(), leg.amount()).name(CURRENCY).ascii(leg.currency()).endObject());
+        json.endArray();
     }
 
     /** A statement's row. */

@@ -18,7 +18,7 @@ final class FactDocuments {
     }
 
     /** A payment's refunds, or else its disputes. */
-    static void lines(JsonWriter json, PaymentView view, boolean refunds) {
+    static void lines(JsonWriter json, PaymentTerms terms, PaymentView view, boolean refunds) {
         json.startArray();
         for (PaymentView.Line line : view.lines()) {
             Fact part = line.fact();
@@ -31,6 +31,7 @@ final class FactDocuments {
                 case DISPUTE_LOST -> "lost";
                 case DISPUTE_WON -> "won";
             });
+            if (line.split() != null) json.field("merchant", terms.splits().get(line.split()).merchant());
             optional(json, "processor_id", line.processorId());
             optional(json, "amount_reinstated", line.reinstated());
             if (!line.reported() && line.fact().type() != Fact.Type.REFUND_FAILED) json.field("reported", false);

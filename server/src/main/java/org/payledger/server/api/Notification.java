@@ -1,6 +1,7 @@
 package org.payledger.server.api;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -8,6 +9,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.notices.Delivery;
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Notice;
@@ -17,11 +20,11 @@ import org.payledger.server.http.Fields;
 /**
  * A notice and the payment that it is about.
  *
- * @param payment the payment's idempotency key if {@code byKey}, or else its id
+ * @param payment the payment's idempotency key if {@code byKey}, or else its id. A card's hold stands for its capture
  */
 public record Notification(String payment, boolean byKey, Notice notice) {
     private static final Fields.Names FIELDS = new Fields.Names("id", "type", "payment", "payment_key", "refund",
-            "dispute", "amount", "timestamp");
+            "dispute", "amount", "timestamp", "charge", "amount_captured", "amount_reinstated");
     private static final Map<String, Fact.Type> TYPES = Arrays.stream(Fact.Type.values())
             .collect(Collectors.toUnmodifiableMap(Fact.Type::apiName, Function.identity()));
     private static final String TYPE_RULE = Arrays.stream(Fact.Type.values()).map(Fact.Type::apiName)
@@ -31,7 +34,7 @@ public record Notification(String payment, boolean byKey, Notice notice) {
     public static Notification read(Fields body) {
         body.only(FIELDS);
         Syntax.key(body, "id");
-        Notice notice = new Notice.Plain(fact(body),
+        Notice notice = notice(body, fact(body),
                 body.has("timestamp") ? Times.parse(body.string("timestamp"), "timestamp") : 0);
         boolean byKey = body.has("payment_key");
         if (body.has("payment") == byKey) throw body.invalid("payment", "or 'payment_key' is required, and not both");
@@ -54,8 +57,31 @@ public record Notification(String payment, boolean byKey, Notice notice) {
     CompletableFuture<Delivery> deliver(Gateway gateway, BooleanSupplier wanted) {
         gateway.requireSwitchedOn(Notice.class, notice);
         if (byKey) return gateway.notifyByKey(payment, notice, wanted);
-        TransactionId id = gateway.ids().parse(Ids.PAYMENT, payment);
+        TransactionId id = gateway.ids().parseNotified(payment);
+        if (id != null && payment.startsWith(Ids.HOLD)) gateway.requireVersion(Gateway.VERSION_6);
         return id == null ? gateway.notifyUnknown(payment, notice) : gateway.notify(id, notice, wanted);
+    }
+
+    private static Notice notice(Fields body, Fact fact, long time) {
+        forbid(body, "amount_reinstated", !fact.type().isDispute());
+        if (!body.has("charge")) {
+            for (String amount : List.of("amount_captured", "amount_reinstated")) {
+                if (body.has(amount)) throw body.invalid(amount, "needs 'charge'");
+            }
+            return new Notice.Plain(fact, time);
+        }
+        // With no total, a refund or a dispute of a partial capture would confirm the whole payment.
+        Charge charge = Charge.own(Syntax.key(body, "charge"), fact.equals(Fact.FAILED)
+                ? body.integer("amount_captured", 0, Checks.MAX_AMOUNT, 0)
+                : Syntax.amount(body, "amount_captured", 1));
+        Long known = time == 0 ? null : time;
+        return switch (fact.type()) {
+            case PAYMENT_FAILED -> new Notice.Failed(charge, known);
+            case PAYMENT_SUCCEEDED -> new Notice.Captured(charge, known);
+            case REFUND_SUCCEEDED, REFUND_FAILED -> new Notice.Refund(charge, fact, "", time);
+            case DISPUTE_OPENED, DISPUTE_LOST, DISPUTE_WON ->
+                new Notice.Dispute(charge, fact, body.integer("amount_reinstated", 0, Checks.MAX_AMOUNT, 0), time);
+        };
     }
 
     private static Fact fact(Fields body) {

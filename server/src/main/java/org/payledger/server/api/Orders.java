@@ -8,14 +8,19 @@ import static org.payledger.server.api.Syntax.party;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.Ids;
+import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.Split;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.http.Fields;
 import org.payledger.server.http.Problem;
@@ -26,7 +31,7 @@ enum Orders {
     REFUND("/v1/refunds"), HOLD("/v1/holds"), CAPTURE("/v1/holds/{id}/capture"), VOID("/v1/holds/{id}/void");
 
     private static final Fields.Names PAYMENT_FIELDS = new Fields.Names("customer", "merchant", "amount", "fee",
-            "currency", "metadata");
+            "currency", "metadata", "processor", "splits");
     private static final Fields.Names ACCOUNT_FIELDS = new Fields.Names("id", "kind", "currency", "opening_balance",
             "credit_limit");
     private static final long DEFAULT_HOLD_SECONDS = TimeUnit.DAYS.toSeconds(7);
@@ -80,41 +85,105 @@ enum Orders {
         return switch (this) {
             case PAYMENT -> {
                 body.only(PAYMENT_FIELDS);
+                if (body.has("processor") || body.has("splits")) yield sale(body);
                 yield new Order.Payment(party(body, "customer"), party(body, "merchant"), amount(body, "amount", 1),
                         amount(body, "fee", 0), currency(body), metadata(body));
             }
             case TRANSFER -> {
-                body.only("from", "to", "amount", "currency", "metadata");
+                body.only("from", "to", "amount", "currency", "metadata", "allow_owed", "up_to");
                 yield new Order.Transfer(account(body, "from"), account(body, "to"), amount(body, "amount", 1),
-                        currency(body), metadata(body));
+                        currency(body), metadata(body), ifTransferIsShort(body));
             }
             case LEGS -> new Order.Legs(legs(body.only("legs", "metadata").array("legs")), metadata(body));
             case REVERSAL -> {
-                String transaction = body.only("transaction", "metadata").string("transaction");
-                yield new Order.Reversal(orMissing(ids.parse(transaction), transaction), metadata(body));
+                String transaction = body.only("transaction", "metadata", "allow_owed").string("transaction");
+                yield new Order.Reversal(orMissing(ids.parse(transaction), transaction), metadata(body), ifShort(body));
             }
             case REFUND -> {
-                String payment = body.only("payment", "amount", "refund", "metadata").string("payment");
+                String payment = body.only("payment", "amount", "refund", "metadata", "allow_owed", "merchant")
+                        .string("payment");
+                if (body.has("merchant") && !body.has("refund"))
+                    throw body.invalid("merchant", "needs 'refund', the refund's id");
                 yield new Order.Refund(orMissing(ids.parse(Ids.PAYMENT, payment), payment),
-                        body.has("refund") ? Syntax.key(body, "refund") : "", amount(body, "amount", 1),
-                        metadata(body));
+                        body.has("refund") ? Syntax.key(body, "refund") : "", amount(body, "amount", 1), metadata(body),
+                        ifShort(body), body.has("merchant") ? party(body, "merchant") : null);
             }
             case HOLD -> {
-                body.only("customer", "merchant", "amount", "currency", "expires_in", "metadata");
-                yield new Order.Hold(party(body, "customer"), party(body, "merchant"), amount(body, "amount", 1),
+                body.only("customer", "merchant", "amount", "currency", "expires_in", "metadata", "processor");
+                yield new Order.Hold(Objects.requireNonNullElse(customer(body), ""), party(body, "merchant"),
+                        amount(body, "amount", 1),
                         currency(body), body.integer("expires_in", 1, Order.Hold.MAX_SECONDS, DEFAULT_HOLD_SECONDS),
-                        metadata(body));
+                        metadata(body), processor(body));
             }
             case CAPTURE -> {
-                body.only("amount", "fee", "metadata");
+                body.only("amount", "fee", "metadata", "splits");
+                List<Split> splits = body.has("splits") ? splits(body) : null;
                 yield new Order.Capture(orMissing(ids.parse(Ids.HOLD, id), id), amount(body, "amount", 1),
-                        amount(body, "fee", 0), metadata(body));
+                        splits == null ? amount(body, "fee", 0) : Split.feeOf(splits), metadata(body), splits);
             }
             case VOID -> {
                 body.only();
                 yield new Order.Release(orMissing(ids.parse(Ids.HOLD, id), id));
             }
         };
+    }
+
+    private static Order sale(Fields body) {
+        List<Split> splits = body.has("splits") ? splits(body) : List.of(split(body));
+        return new PaymentTerms(processor(body), customer(body), splits, body.has("splits"), currency(body))
+                .order(metadata(body));
+    }
+
+    private static @Nullable String processor(Fields body) {
+        if (!body.has("processor")) return null;
+        String name = body.string("processor");
+        if (!Accounts.isProcessorName(name)) throw body.invalid("processor", "must be 1 to 32 of a-z 0-9 _ -");
+        return name;
+    }
+
+    /** Only a card needs none. */
+    private static @Nullable String customer(Fields body) {
+        return body.has("processor") && !body.has("customer") ? null : party(body, "customer");
+    }
+
+    private static List<Split> splits(Fields body) {
+        for (String field : List.of("merchant", "fee")) {
+            if (body.has(field)) throw body.invalid(field, "may not be given with 'splits'");
+        }
+        List<?> elements = body.array("splits");
+        if (elements.isEmpty() || elements.size() > Split.MAX)
+            throw body.invalid("splits", "must number from 1 to " + Split.MAX);
+        List<Split> splits = new ArrayList<>();
+        for (Object element : elements) {
+            String name = "splits[" + splits.size() + "]";
+            splits.add(split(Fields.item(element, name).within(name).only("merchant", "amount", "fee")));
+        }
+        if (Split.amountOf(splits) != amount(body, "amount", 1))
+            throw body.invalid("splits", "must have amounts that add up to 'amount'");
+        return splits;
+    }
+
+    private static Split split(Fields fields) {
+        return new Split(party(fields, "merchant"), amount(fields, "amount", 1), amount(fields, "fee", 0));
+    }
+
+    private static @Nullable IfShort ifShort(Fields body) {
+        return body.flag("allow_owed", false) ? IfShort.OWE : null;
+    }
+
+    private static @Nullable IfShort ifTransferIsShort(Fields body) {
+        IfShort owes = ifShort(body);
+        if (body.flag("up_to", false)) {
+            if (owes != null) throw body.invalid("up_to", "may not be given with 'allow_owed'");
+            if (Accounts.isSource(body.string("from"))) {
+                throw body.invalid("up_to", "needs a 'from' with a limit, which funding: and processor: accounts lack");
+            }
+            return IfShort.MOVE_LESS;
+        }
+        if (owes != null && !Accounts.isFees(body.string("to")) && !Accounts.isProcessor(body.string("to"))) {
+            throw body.invalid("allow_owed", "needs a 'to' that is a fees: or processor: account");
+        }
+        return owes;
     }
 
     private static List<Leg> legs(List<?> elements) {

@@ -73,7 +73,8 @@ final class Precedents {
         Stream<Use> named = switch (order) {
             case Order.Payment payment -> both(payment.customer(), payment.merchant(), payment.currency());
             case Order.Transfer transfer -> both(transfer.from(), transfer.to(), transfer.currency());
-            case Order.Hold hold -> both(hold.customer(), hold.merchant(), hold.currency());
+            case Order.Sale sale -> sale.accounts().stream().map(account -> new Use(account, sale.currency()));
+            case Order.Hold hold -> hold.accounts().stream().map(account -> new Use(account, hold.currency()));
             case Order.Legs legs -> legs.legs().stream().map(leg -> new Use(leg.account(), leg.currency()));
             case Order.Capture _,Order.Release _,Order.Refund _,Order.Reversal _ -> Stream.empty();
         };

@@ -137,7 +137,7 @@ final class TransactionRoutes {
     private static Page<Tracked> inRole(Page<Tracked> page, String account, boolean merchant) {
         if (page.data().isEmpty()) return page;
         PaymentTerms terms = PaymentTerms.of(page.data().getFirst().recorded());
-        if (account.equals(merchant ? terms.merchant() : terms.customer())) return page;
+        if (merchant ? terms.splitOf(account) >= 0 : account.equals(terms.customer())) return page;
         throw Refusals.problem(new Refusal(Refusal.Reason.WRONG_ACCOUNT_KIND, account));
     }
 

@@ -7,7 +7,7 @@ import org.payledger.ledger.store.Slice;
 
 /** A number in an account's row that is a plain sum over the journal. */
 enum Figure {
-    CREDITS("credits"), DEBITS("debits"), RESERVED("holds placed"), RELEASED("holds ended"),
+    CREDITS("credits"), DEBITS("debits"), RESERVED("holds placed"), RELEASED("holds ended"), PENDING("pending money"),
     /** Each entry adds its distance from the one before, so the sum is right only if they form one unbroken list. */
     LAST_POSITION("last entry's position");
 
@@ -45,6 +45,7 @@ enum Figure {
             case DEBITS -> row.sums().debits();
             case RESERVED -> row.sums().reserved();
             case RELEASED -> row.sums().released();
+            case PENDING -> row.sums().pending();
             case LAST_POSITION -> Exact.valueOf(row.lastPosition());
         };
     }

@@ -13,6 +13,7 @@ import org.payledger.codec.Encoder;
 import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.model.Total;
@@ -162,11 +163,16 @@ final class JournalReader {
         // The legs come first, since another read of the view may overwrite their ids.
         for (int i = 0; i < record.legCount(); i++) {
             JournalRecord.Leg leg = record.leg(i);
-            if (leg.amount == 0 && !(i == Cause.Payment.MERCHANT && cause instanceof Cause.Payment)) continue;
+            if (leg.amount == 0 && !(cause instanceof Cause.Payment payment && i != payment.feesEntry())) continue;
             sink.select(leg.account, leg.currency);
             sink.add(leg.amount > 0 ? Figure.CREDITS : Figure.DEBITS, leg.amount > 0 ? leg.amount : -leg.amount);
             sink.add(Figure.LAST_POSITION, leg.back == 0 ? position : leg.back);
+            if (i > 0 && cause instanceof Cause.Payment payment && payment.processor() != null)
+                sink.add(Figure.PENDING, leg.amount);
         }
+        List<Leg> pending = cause.pending();
+        if (pending != null)
+            pending.forEach(change -> add(change.account(), change.currency(), Figure.PENDING, change.amount(), sink));
         unfinished = cause;
         holdCounted = false;
         checkInView(view, cause, sink);
@@ -220,11 +226,15 @@ final class JournalReader {
     }
 
     private static void add(Cause.Hold hold, Figure figure, Figure.Sink sink) {
-        byte[] id = hold.customer().getBytes(UTF_8);
-        Slice customer = new Slice();
-        customer.set(id, 0, id.length);
-        sink.select(customer, hold.currency());
-        sink.add(figure, hold.amount());
+        if (hold.processor() == null) add(hold.customer(), hold.currency(), figure, hold.amount(), sink);
+    }
+
+    private static void add(String account, String currency, Figure figure, long amount, Figure.Sink sink) {
+        byte[] text = account.getBytes(UTF_8);
+        Slice id = new Slice();
+        id.set(text, 0, text.length);
+        sink.select(id, currency);
+        sink.add(figure, amount);
     }
 
     private void report(StoreReader view, Finding.Kind kind, String detail) {

@@ -59,7 +59,13 @@ final class JournalRecord {
         long first = in.readLong();
         in.readAdded(first);
         time = first < 0 ? ~first : first;
-        cause = in.skipIf(PAYMENT) ? readPayment() : CAUSE.read(in);
+        int start = in.position();
+        if (in.skipIf(PAYMENT) && !in.hasAdditions()) {
+            cause = readPayment();
+        } else {
+            in.rewind(start);
+            cause = CAUSE.read(in);
+        }
     }
 
     private Cause readPayment() {

@@ -68,7 +68,7 @@ final class Rights {
 
     /** Makes the checks that need no other row. */
     void checkAlone(StoredAccount row) {
-        if (row.kind != AccountKind.FUNDING && row.kind != AccountKind.OWED && row.overdraft().signum() > 0) {
+        if (!row.kind.unlimited() && row.overdraft().signum() > 0) {
             report(row.name(), "is overdrawn by " + row.overdraft());
         }
         if (row.atHome && row.links == 0 && row.hasMovedRights()) reportCounters(row);

@@ -57,7 +57,7 @@ final class Sequels {
                     expect(view, here, payment.hold(), "captured",
                             sequel -> sequel instanceof Sequel.Captured by && by.payment().position() == here);
                 }
-                if (isSampled(view, here)) checkKinds(view, here);
+                if (isSampled(view, here)) checkKinds(view, here, payment);
             }
             default -> {
             }
@@ -89,11 +89,13 @@ final class Sequels {
         }
     }
 
-    private void checkKinds(StoreReader view, long position) {
+    private void checkKinds(StoreReader view, long position, Cause.Payment cause) {
         Recorded payment = recordOf(view, findings.shard(), position);
-        if (payment == null || payment.entries().size() <= Cause.Payment.MERCHANT) return;
-        checkKind(view, payment.entries().getFirst().account(), AccountKind.CUSTOMER);
-        checkKind(view, payment.entries().get(Cause.Payment.MERCHANT).account(), AccountKind.MERCHANT);
+        if (payment == null || payment.entries().size() < cause.feesEntry()) return;
+        checkKind(view, payment.entries().getFirst().account(),
+                cause.processor() == null ? AccountKind.CUSTOMER : AccountKind.PROCESSOR);
+        payment.entries().subList(Cause.Payment.MERCHANT, cause.feesEntry())
+                .forEach(merchant -> checkKind(view, merchant.account(), AccountKind.MERCHANT));
     }
 
     private void checkKind(StoreReader view, String account, AccountKind kind) {

@@ -9,12 +9,14 @@ import org.payledger.codec.Exacts;
 import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.protocol.Counters;
+import org.payledger.ledger.protocol.Sums;
 import org.payledger.ledger.shard.accounts.AccountRow;
 import org.payledger.ledger.shard.accounts.ShortAccountRow;
 import org.payledger.ledger.store.Slice;
 
 /** Reads what the audit needs from the bytes of one {@link AccountRow} after another, and allocates nothing. */
 final class StoredAccount {
+    private static final Codec<Sums> SUMS = Codec.of(Sums.class);
     private static final int SLOT_BYTES = Character.BYTES;
     private static final int AT_HOME = Codec.tagOf(AccountRow.AtHome.class);
     private static final int AWAY = Codec.tagOf(AccountRow.Away.class);
@@ -26,6 +28,7 @@ final class StoredAccount {
     private static final int DEBITS = Figure.DEBITS.ordinal();
     private static final int RESERVED = Figure.RESERVED.ordinal();
     private static final int RELEASED = Figure.RELEASED.ordinal();
+    private static final int PENDING = Figure.PENDING.ordinal();
     private static final int GIVEN = Figure.ALL.size();
     private static final int RECEIVED = GIVEN + 1;
     private static final int SCRATCH = RECEIVED + 1;
@@ -106,7 +109,17 @@ final class StoredAccount {
         if (atHome) sums.read(row, SCRATCH, SCRATCH + 1);
         links = atHome ? row.readInt() : 0;
         if (atHome) row.readInt();
-        sums.read(row, CREDITS, RELEASED);
+        if (row.hasAdditions()) {
+            Sums stored = SUMS.read(row);
+            sums.set(CREDITS, stored.credits());
+            sums.set(DEBITS, stored.debits());
+            sums.set(RESERVED, stored.reserved());
+            sums.set(RELEASED, stored.released());
+            sums.set(PENDING, stored.pending());
+        } else {
+            sums.read(row, CREDITS, RELEASED);
+            sums.set(PENDING, 0);
+        }
         era = row.readInt();
         sums.read(row, GIVEN, RECEIVED);
         sums.set(Figure.LAST_POSITION.ordinal(), row.readLong());
@@ -120,6 +133,7 @@ final class StoredAccount {
         sums.setDifference(SCRATCH, DEBITS, CREDITS);
         sums.addDifference(SCRATCH, RESERVED, RELEASED);
         sums.addDifference(SCRATCH, GIVEN, RECEIVED);
+        sums.add(SCRATCH, sums.high(PENDING), sums.low(PENDING));
         sums.add(SCRATCH, -creditLimit);
         return sums.signum(SCRATCH) > 0 ? sums.get(SCRATCH) : Exact.ZERO;
     }

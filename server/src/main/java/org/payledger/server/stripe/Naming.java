@@ -15,6 +15,7 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PaymentView;
+import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.api.Notification;
@@ -134,15 +135,23 @@ final class Naming {
     @Nullable
     TransactionId likelyPayment() {
         PaymentName name = file.name;
-        return ids.parse(Ids.PAYMENT,
+        return ids.parseNotified(
                 name != null && file.payment.isEmpty() ? resolve(name, Long.MAX_VALUE) : file.payment);
     }
 
     /** The payment that an id names, or the one that has taken its place since a restore. */
     Optional<Tracked> find(String payment) {
-        TransactionId id = ids.parse(Ids.PAYMENT, payment);
+        TransactionId id = ids.parseNotified(payment);
         if (id == null) return Optional.empty();
-        return ledger.call(gateway -> gateway.find(id)).join().filter(Naming::isPayment);
+        return ledger.call(gateway -> gateway.find(id)).join().flatMap(this::paymentOf);
+    }
+
+    /** A card's hold stands for its capture. */
+    private Optional<Tracked> paymentOf(Tracked found) {
+        if (isCardHold(found) && found.sequel() instanceof Sequel.Captured(TransactionId capture)) {
+            return ledger.call(gateway -> gateway.find(capture)).join();
+        }
+        return Optional.of(found).filter(Naming::isPayment);
     }
 
     /** The file's payment as it is now. */
@@ -152,7 +161,7 @@ final class Naming {
 
     /** Whether a name is an id that the ledger never issued, or a key that it has refused. */
     boolean meansNone(PaymentName name) {
-        return name.byKey() ? isRefusedKey(name) : ids.parse(Ids.PAYMENT, name.text()) == null;
+        return name.byKey() ? isRefusedKey(name) : ids.parseNotified(name.text()) == null;
     }
 
     private boolean rename(PaymentName first, PaymentName name, String payment) {
@@ -216,7 +225,7 @@ final class Naming {
 
     /** Whether a name is the key that made a payment. Its id shows that even once the key has expired. */
     private boolean madeBy(PaymentName name, String payment) {
-        TransactionId id = ids.parse(Ids.PAYMENT, payment);
+        TransactionId id = ids.parseNotified(payment);
         return name.byKey() && id != null && id.keyPrefix() == KeyHash.of(Hashes.sha256(), name.text()).prefix();
     }
 
@@ -226,15 +235,17 @@ final class Naming {
     }
 
     /**
-     * The id of the payment that a name means, or empty. A key that has been used before means only a payment that is bound
+     * The id of the payment that a name means, or of a card's hold that has no capture, or else empty. A key that has been used before means only a payment that is bound
      * to this very charge. The notices of a charge that is not bound name the key, and the ledger judges them.
      */
     private String resolve(PaymentName name, long chargeTime) {
-        if (!name.byKey()) return ids.parse(Ids.PAYMENT, name.text()) == null ? "" : present(name.text());
+        if (!name.byKey()) return ids.parseNotified(name.text()) == null ? "" : present(name.text());
         var outcome = ledger.call(gateway -> gateway.findByKey(name.text())).join().orElse(null);
-        if (!(outcome instanceof Outcome.Applied<Tracked>(Tracked found, _)) || !isPayment(found)) return "";
+        if (!(outcome instanceof Outcome.Applied<Tracked>(Tracked made, _)) || !(isPayment(made) || isCardHold(made)))
+            return "";
+        Tracked found = paymentOf(made).orElse(made);
         boolean means = hasThisCharge(found)
-                || (found.recorded().time() - ledger.gateway().rules().windowMicros() <= chargeTime
+                || (made.recorded().time() - ledger.gateway().rules().windowMicros() <= chargeTime
                         && !ledger.call(gateway -> gateway.hasEndedUse(name.text())).join());
         return means ? ids.format(found.recorded()) : "";
     }
@@ -242,6 +253,10 @@ final class Naming {
     private boolean hasThisCharge(Tracked payment) {
         Charge bound = payment.view().charge();
         return bound != null && !file.id.isEmpty() && bound.id().equals(file.id);
+    }
+
+    private static boolean isCardHold(Tracked found) {
+        return found.recorded().cause() instanceof Cause.Hold hold && hold.processor() != null;
     }
 
     private static boolean isPayment(Tracked found) {

@@ -79,7 +79,7 @@ record Recollection(BackgroundGateway ledger, Naming naming, ChargeFile file) {
         do {
             Page<Recorded> page = timeline(payment, cursor);
             for (Recorded later : page.data()) {
-                if (later.cause() instanceof Cause.Notification(_, Fact fact)
+                if (later.cause() instanceof Cause.Notification(_, Fact fact, _)
                         && fact.type() == Fact.Type.REFUND_FAILED) {
                     failures.putIfAbsent(fact.id(), later.time());
                 }

@@ -107,7 +107,7 @@ class ApiTest {
     void accountsAreIdempotentById() {
         String body = "{'id':'new','kind':'customer','currency':'JPY','opening_balance':7,'credit_limit':3}";
         Answer first = node.post("/v1/accounts", body);
-        assertThat(node.get("/v1/accounts/new").body().replaceAll(",\"\\w+_text\":\"\\d+\"", ""))
+        assertThat(node.get("/v1/accounts/new").body().replaceAll(",\"\\w+_text\":\"\\d+\"|,\"pending\":0", ""))
                 .isEqualTo(first.body());
         node.keyed("/v1/transfers", "t", "{'from':'new','to':'funding:JPY','amount':10,'currency':'JPY'}");
         assertReplays(first, node.post("/v1/accounts", body));

@@ -96,7 +96,7 @@ public final class TestNode implements AutoCloseable {
         FakeProcessor.await(() -> get("/v1/api_keys").status() == 200);
     }
 
-    Answer post(String target, String body) {
+    public Answer post(String target, String body) {
         return call("POST", target, body, bearer(ROOT_KEY));
     }
 

@@ -40,6 +40,7 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.Split;
 import org.payledger.ledger.protocol.HomeView;
 import org.payledger.ledger.protocol.Link;
 import org.payledger.ledger.protocol.Mended;
@@ -157,6 +158,31 @@ class DamageTest {
         forgetOpenSubAccounts();
         assertThat(rig.verify().findings()).isNotEmpty()
                 .allSatisfy(finding -> assertThat(finding.sentence()).contains("for retired"));
+    }
+
+    @Test
+    void pendingMoneyThatTheJournalDoesNotBearOutIsNamed() {
+        List<Split> whole = List.of(new Split("m", 100, 100));
+        Recorded confirmed = submit(new Order.Sale(whole, true, "acme", "c0", "USD", NONE));
+        submit(new Order.Refund(confirmed.id(), "", 10, NONE));
+        rig.call(gateway -> gateway.notify(confirmed.id(), Fact.SUCCEEDED));
+        Recorded hold = submit(new Order.Hold("", "m", 50, "USD", 600, NONE, "acme"));
+        int shard = submit(new Order.Capture(hold.id(), 40, 0, NONE)).shard();
+        assertClean();
+
+        Codec<AccountRow> codec = Codec.of(AccountRow.class);
+        for (int node = 0; node < rig.nodes.size(); node++) {
+            change(node, shard, store -> {
+                AccountRow row = codec.decode(Objects.requireNonNull(store.get(Table.ACCOUNTS, RowKeys.account("m"))));
+                Sums sums = new Sums(row.sums().credits(), row.sums().debits(), row.sums().reserved(),
+                        row.sums().released());
+                store.put(Table.ACCOUNTS, RowKeys.account("m"),
+                        codec.encode(new AccountRow(row.kind(), row.currency(), row.role(),
+                                sums, row.counters(), row.lastPosition(), row.lastTime(), row.unmarked())));
+            });
+        }
+        assertThat(rig.verify().findings()).isNotEmpty()
+                .allSatisfy(finding -> assertThat(finding.sentence()).contains("pending money"));
     }
 
     @Test

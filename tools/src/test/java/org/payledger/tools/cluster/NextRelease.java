@@ -36,18 +36,18 @@ final class NextRelease {
         var release = new NextRelease(Files.createDirectories(directory));
         String reference = ", " + SINCE + "(" + version + ")" + TEXT + "reference)";
         release.edit("ledger", "shard/state/RuleVersion", "(V0_2, [^;]*);", "$1, NEXT;");
-        release.edit("ledger", "model/Order", "(record Transfer\\([^)]*)\\)([^{]*\\{)", "$1" + reference + "$2"
-                + "public Transfer(String f, String t, long a, String c, Metadata m) { this(f, t, a, c, m, null); }");
-        release.edit("ledger", "model/Cause", "(record Transfer\\([^)]*)\\)([^{]*\\{)",
-                "$1" + reference + "$2 public Transfer(Metadata m) { this(m, null); }");
+        release.edit("ledger", "model/Order", "(record Transfer\\(.*?ifShort)\\)([^{]*\\{)", "$1" + reference + "$2"
+                + "public Transfer(String f, String t, long a, String c, Metadata m, IfShort s) { this(f, t, a, c, m, s, null); }");
+        release.edit("ledger", "model/Cause", "(record Transfer\\(.*?upTo)\\)([^{]*\\{)",
+                "$1" + reference + "$2 public Transfer(Metadata m, IfShort s, Long u) { this(m, s, u, null); }");
         release.edit("ledger", "shard/orders/Orders",
-                "case Order.Transfer order ->(.*?Cause.Transfer\\(order.metadata\\(\\))",
+                "case Order.Transfer order ->(.*?new Cause.Transfer\\(.*?: null)",
                 "case Order.Transfer order -> header.follows(RuleVersion.NEXT) && order.amount() == " + UNLUCKY
                         + " ? Reply.Refused.of(Refusal.Reason.NOT_REVERSIBLE) : $1, order.reference()");
         release.edit("server", "api/Orders", "(only\\(\"from\", \"to\")(.*?new Order.Transfer\\(.*?)\\);",
                 "$1, \"reference\"$2, body.has(\"reference\") ? body.string(\"reference\") : null);");
         release.edit("server", "api/Documents", "(void transfer\\(.*?startObject\\(\\);)",
-                "$1 if (recorded.cause() instanceof Cause.Transfer(_, String reference) && reference != null)"
+                "$1 if (recorded.cause() instanceof Cause.Transfer(_, _, _, String reference) && reference != null)"
                         + " json.field(\"reference\", reference);");
         release.edit("server", "cluster/NodeReport", "(record Replica\\([^{]*)\\) \\{",
                 "$1, " + SINCE + "(value = " + version + ", ignorable = true)" + TEXT + "hint) {"

@@ -34,6 +34,7 @@ final class BareRun {
         diary.note(plan.toString());
         ledger = new BareShards(plan, scheduler, diary);
         traffic = new Traffic(ledger, plan.stories());
+        traffic.addCardsIfDue(seed);
         sequels = new Sequels(ledger, traffic.callers, random);
     }
 

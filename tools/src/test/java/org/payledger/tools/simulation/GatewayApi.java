@@ -13,11 +13,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Invalid;
 import org.payledger.ledger.gateway.calls.Unavailable;
@@ -29,14 +31,17 @@ import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Ids;
+import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Refusal.Reason;
+import org.payledger.ledger.model.Split;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.tools.chaos.history.Operation;
@@ -108,7 +113,13 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
     /** This is the way that the API takes, on which a retry joins the attempt that it repeats. */
     private CompletableFuture<Outcome<Recorded>> submit(Operation.Keyed keyed) {
         var outcome = new CompletableFuture<Outcome<Recorded>>();
-        gateway.submit(keyed.key(), order(keyed), new Submitter() {
+        Order order = order(keyed);
+        try {
+            gateway.requireSwitchedOn(Order.class, order);
+        } catch (Unavailable notFinalized) {
+            return CompletableFuture.failedFuture(notFinalized);
+        }
+        gateway.submit(keyed.key(), order, new Submitter() {
             @Override
             public boolean isWaiting() {
                 return wanted.getAsBoolean();
@@ -134,25 +145,37 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
 
     private Order order(Operation.Keyed keyed) {
         Metadata none = Metadata.NONE;
+        IfShort ifShort = keyed.funds().movesLess()
+                ? IfShort.MOVE_LESS
+                : keyed.funds() == Operation.Funds.OWE ? IfShort.OWE : null;
         return switch (keyed) {
-            case Operation.Pay pay -> new Order.Payment(pay.customer(), pay.merchant(), pay.amount(), pay.fee(),
-                    pay.currency(),
-                    pay.note() == null ? none : new Metadata(List.of(new Metadata.Label("note", pay.note()))));
+            case Operation.Pay pay -> new PaymentTerms(pay.processor(),
+                    pay.customer().isEmpty() ? null : pay.customer(),
+                    Objects.requireNonNullElseGet(splits(pay.splits()),
+                            () -> List.of(new Split(pay.merchant(), pay.amount(), pay.fee()))),
+                    !pay.splits().isEmpty(), pay.currency())
+                    .order(pay.note() == null ? none : new Metadata(List.of(new Metadata.Label("note", pay.note()))));
             case Operation.Transfer move ->
-                new Order.Transfer(move.from(), move.to(), move.amount(), move.currency(), none);
+                new Order.Transfer(move.from(), move.to(), move.amount(), move.currency(), none, ifShort);
             case Operation.MultiLeg multi -> new Order.Legs(
                     multi.legs().stream().map(leg -> new Leg(leg.account(), leg.currency(), leg.amount())).toList(),
                     none);
-            case Operation.Reverse reverse -> new Order.Reversal(id(reverse.transaction()), none);
+            case Operation.Reverse reverse -> new Order.Reversal(id(reverse.transaction()), none, ifShort);
             case Operation.Refund refund ->
                 new Order.Refund(id(refund.payment()), requireNonNullElse(refund.refund(), ""),
-                        refund.amount(), none);
+                        refund.amount(), none, ifShort, refund.merchant());
             case Operation.PlaceHold hold -> new Order.Hold(hold.customer(), hold.merchant(), hold.amount(),
-                    hold.currency(), hold.expiresInSeconds(), none);
+                    hold.currency(), hold.expiresInSeconds(), none, hold.processor());
             case Operation.Capture capture ->
-                new Order.Capture(id(capture.hold()), capture.amount(), capture.fee(), none);
+                new Order.Capture(id(capture.hold()), capture.amount(), capture.fee(), none, splits(capture.splits()));
             case Operation.VoidHold end -> new Order.Release(id(end.hold()));
         };
+    }
+
+    private static @Nullable List<Split> splits(List<Views.Split> given) {
+        return given.isEmpty()
+                ? null
+                : given.stream().map(split -> new Split(split.merchant(), split.amount(), split.fee())).toList();
     }
 
     private CompletableFuture<Delivery> deliver(Operation.Notify notify) {

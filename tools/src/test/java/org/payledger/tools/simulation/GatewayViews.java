@@ -69,8 +69,13 @@ record GatewayViews(Ids ids) {
         return new Views.Payment(ids.format(payment.recorded()), word(totals.status()), terms.customer(),
                 terms.merchant(), terms.amount(), terms.fee(), terms.currency(),
                 terms.capped(totals.deductions().refunded()), terms.capped(totals.deductions().disputed()),
-                parts(view, true), parts(view, false), terms.legs(terms.shares(totals)).stream()
-                        .map(leg -> new Views.Entry(leg.account(), leg.amount(), leg.currency())).toList());
+                parts(terms, view, true), parts(terms, view, false), terms.legs(terms.shares(totals)).stream()
+                        .map(leg -> new Views.Entry(leg.account(), leg.amount(), leg.currency())).toList(),
+                terms.processor(),
+                terms.itemized()
+                        ? terms.splits().stream()
+                                .map(split -> new Views.Split(split.merchant(), split.amount(), split.fee())).toList()
+                        : null);
     }
 
     Views.Hold hold(Tracked hold) {
@@ -105,8 +110,9 @@ record GatewayViews(Ids ids) {
         };
         Cause.Notification notice = switch (cause) {
             case Cause.Notification plain -> plain;
-            case Cause.Reported(var payment, Notice.Refund refund) -> new Cause.Notification(payment, refund.fact());
-            case Cause.Reported(var payment, Notice.Dispute dispute) -> new Cause.Notification(payment, dispute.fact());
+            case Cause.Reported(var payment, Notice.Refund refund, _) -> new Cause.Notification(payment, refund.fact());
+            case Cause.Reported(var payment, Notice.Dispute dispute, _) ->
+                new Cause.Notification(payment, dispute.fact());
             case Cause.Reported captured -> new Cause.Notification(captured.payment(), Fact.SUCCEEDED);
             default -> null;
         };
@@ -117,7 +123,8 @@ record GatewayViews(Ids ids) {
                         ? ids.format(Ids.PAYMENT, row.resolve(notice.payment()))
                         : null,
                 notice != null ? fact(notice.fact()) : null,
-                cause instanceof Cause.HoldEnd end ? ids.format(Ids.HOLD, row.resolve(end.hold())) : null);
+                cause instanceof Cause.HoldEnd end ? ids.format(Ids.HOLD, row.resolve(end.hold())) : null, row.pending()
+                        .stream().map(leg -> new Views.Entry(leg.account(), leg.amount(), leg.currency())).toList());
     }
 
     private static org.payledger.tools.chaos.history.Fact fact(Fact fact) {
@@ -125,11 +132,12 @@ record GatewayViews(Ids ids) {
                 fact.type().isRefund() ? fact.id() : null, fact.type().isDispute() ? fact.id() : null, fact.amount());
     }
 
-    private static List<Views.Part> parts(PaymentView view, boolean refunds) {
+    private static List<Views.Part> parts(PaymentTerms terms, PaymentView view, boolean refunds) {
         return view.lines().stream().filter(line -> line.fact().type().isRefund() == refunds)
                 .map(line -> new Views.Part(line.fact().id(), line.fact().amount(),
                         line.fact().type().apiName().replaceFirst(".*\\.", "").replace("opened", "open"),
-                        line.presumed() != null))
+                        line.presumed() != null,
+                        line.split() == null ? null : terms.splits().get(line.split()).merchant()))
                 .toList();
     }
 

@@ -29,12 +29,14 @@ final class Run {
     private final Nemesis nemesis;
     private final RandomGenerator random;
 
-    private Run(Function<RandomGenerator, Plan> planner, Simulation simulation, Diary diary) {
+    private Run(long seed, Function<RandomGenerator, Plan> planner, Simulation simulation, Diary diary) {
         random = simulation.scheduler().random().split();
         Plan plan = planner.apply(random);
         diary.note(plan.toString());
         cluster = new Cluster(simulation, plan, diary);
         traffic = new Traffic(cluster);
+        traffic.addCardsIfDue(seed);
+
         backups = new Backups(cluster);
         audits = new Audits(cluster);
         nemesis = new Nemesis(cluster, traffic, backups);
@@ -54,7 +56,7 @@ final class Run {
             Consumer<History> evidence) {
         var simulation = new Simulation(seed);
         return Diary.keep(seed, simulation.scheduler(), log,
-                diary -> new Run(planner, simulation, diary).play(log, evidence));
+                diary -> new Run(seed, planner, simulation, diary).play(log, evidence));
     }
 
     static Result of(long seed) {

@@ -36,6 +36,13 @@ final class SimulationTest {
     }
 
     @Test
+    void keepsEveryPromiseWithCardPaymentsSplitsAndPayoutsOfWhatIsAvailable() {
+        List<Run.Result> results = LongStream.range(0, 8).parallel()
+                .mapToObj(turn -> Run.of(Traffic.FIRST_SEED_WITH_CARDS + turn)).toList();
+        assertThat(results).allSatisfy(result -> assertThat(result.attempts()).isPositive());
+    }
+
+    @Test
     void aSeedReplaysExactly() {
         List<Run.Result> results = LongStream.of(4, 5, 4, 5).parallel().mapToObj(Run::of).toList();
         assertThat(results.subList(0, 2)).isEqualTo(results.subList(2, 4));

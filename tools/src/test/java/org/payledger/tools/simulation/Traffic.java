@@ -16,6 +16,7 @@ import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.ReadAccount;
 import org.payledger.tools.chaos.history.Operation.Transfer;
 import org.payledger.tools.chaos.history.Views;
+import org.payledger.tools.chaos.load.Cards;
 import org.payledger.tools.chaos.load.Population;
 import org.payledger.tools.chaos.load.Processors;
 import org.payledger.tools.chaos.load.Races;
@@ -27,6 +28,8 @@ import org.payledger.tools.chaos.load.Tangles;
 
 /** What the callers of one run ask for: a seed's own choice of the fault test's stories, and then everything again. */
 final class Traffic {
+    static final long FIRST_SEED_WITH_CARDS = 1_000_000_000;
+
     final Callers callers;
     final Tangles tangles;
 
@@ -87,6 +90,12 @@ final class Traffic {
             stories.add(new Story(1 + stories.stream().mapToInt(Story::weight).sum() / 8,
                     all.get(random.nextInt(all.size())).tell()));
         }
+    }
+
+    /** Only the seeds from {@link #FIRST_SEED_WITH_CARDS} on tell these stories, so that every earlier seed stays what it was. */
+    void addCardsIfDue(long seed) {
+        if (seed >= FIRST_SEED_WITH_CARDS && ledger.rules().finalized())
+            stories.addAll(new Cards(callers, people, random).stories());
     }
 
     void openAccounts() {

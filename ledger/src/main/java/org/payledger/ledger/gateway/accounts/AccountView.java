@@ -7,17 +7,19 @@ import org.payledger.ledger.protocol.Outline;
 
 /** An account as it is now. {@code owed} is its debt, which is not negative. */
 public record AccountView(AccountDefinition definition, BigInteger balance, BigInteger held, BigInteger owed,
-        int subAccounts) {
+        BigInteger pending, int subAccounts) {
     static AccountView of(String id, Outline completed) {
         Home home = completed.home();
         return new AccountView(
                 new AccountDefinition(id, completed.kind(), completed.currency(), home.openingBalance(),
                         home.creditLimit()),
                 completed.balance().toBigInteger(), completed.held().toBigInteger(), home.debt().toBigInteger(),
+                completed.pending().toBigInteger(),
                 completed.parts());
     }
 
     public BigInteger available() {
-        return balance.add(BigInteger.valueOf(definition.creditLimit())).subtract(held).subtract(owed);
+        return balance.add(BigInteger.valueOf(definition.creditLimit())).subtract(held).subtract(owed)
+                .subtract(pending);
     }
 }

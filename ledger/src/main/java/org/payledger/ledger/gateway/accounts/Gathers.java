@@ -63,6 +63,7 @@ final class Gathers {
         boolean urgent;
         boolean forDebit;
         boolean repeated;
+        boolean sweeps;
 
         Round(HomeView home, Exact missing) {
             leastMissing = missing;
@@ -84,7 +85,7 @@ final class Gathers {
         private CompletableFuture<Boolean> rested = completedFuture(true);
 
         void saw(SubAccountsView span, boolean repeated) {
-            Exact now = span.sums().debits().add(span.sums().reserved()).subtract(span.home().home().repaid());
+            Exact now = span.sums().spent().subtract(span.home().home().repaid());
             if (!now.equals(spent)) futile = 0;
             else if (repeated) futile++;
             spent = now;
@@ -127,6 +128,22 @@ final class Gathers {
         return round.gathered;
     }
 
+    /**
+     * A gather for a debit that takes whatever there is. It shares none, since it must take back every grant that the home
+     * had given when the debit came, and must reach every part unless fewer have the whole amount.
+     */
+    CompletableFuture<Gathered> sweep(Need need, long upTo, HomeView home, long since) {
+        Round round = new Round(home, need.missing());
+        round.missing = need.missing().max(Exact.valueOf(upTo).add(home.home().debt()));
+        round.overdue = home.links();
+        round.since = since;
+        round.rank = null;
+        round.forDebit = true;
+        round.repeated = true;
+        round.sweeps = true;
+        return collect(round, new Series());
+    }
+
     private void startNext(String id) {
         Round round = waiting.remove(id);
         if (round == null) {
@@ -153,7 +170,7 @@ final class Gathers {
 
     private CompletableFuture<Gathered> collect(Round round, Series series) {
         Yields yields = new Yields(round);
-        if (!round.repeated) calls.after(PATIENCE_MILLIS, yields::losePatience);
+        if (!round.repeated || round.sweeps) calls.after(PATIENCE_MILLIS, yields::losePatience);
         Futures.all(round.home.activeLinks(), yields::ask).whenComplete(yields::end);
         return yields.whole.thenCompose(parts -> {
             List<Evidence> evidence = new ArrayList<>(yields.evidence);
@@ -165,6 +182,7 @@ final class Gathers {
             // A debit that takes turns needs the bound to get one.
             if ((enough && round.rank == null) || !round.forDebit)
                 return completedFuture(new Gathered(evidence, Exact.ZERO));
+            if (round.sweeps) evidence.add(new Evidence.Swept(round.home.id()));
             return spans.read(round.home.id()).thenApply(second -> {
                 evidence.add(new Evidence.Bound(round.home.id(), second.orElseThrow().spendableAtMost(first)));
                 return new Gathered(evidence, parts.get().stream().map(Reply.Part::doubted).filter(Objects::nonNull)

@@ -66,8 +66,9 @@ public final class Invitations {
     private static @Nullable String payee(Order order) {
         return switch (order) {
             case Order.Payment payment -> payment.merchant();
+            case Order.Sale sale -> sale.splits().getFirst().merchant();
             case Order.Hold hold -> hold.merchant();
-            case Order.Transfer transfer -> Accounts.isFunding(transfer.from()) ? null : transfer.to();
+            case Order.Transfer transfer -> Accounts.isSource(transfer.from()) ? null : transfer.to();
             case Order.Legs _,Order.Capture _,Order.Release _,Order.Refund _,Order.Reversal _ -> null;
         };
     }

@@ -170,12 +170,15 @@ public final class PrerequisiteFetcher {
         private CompletableFuture<List<Evidence>> gather(Need need, HomeView home, @Nullable Exact doubtedAtHome) {
             HomeView before = gatheredFor.put(home.id(), home);
             if (before != null) gatheredTwice.add(home.id());
-            return gathers.gather(need, home, before, since).thenApply(gathered -> {
-                if (!need.forced() && gathered.wouldRefuseInDoubt(need.debit(), doubtedAtHome))
-                    throw new Unavailable(
-                            need.account() + " has enough only if a hold has expired, and the time is in doubt", false);
-                return Stream.concat(gathered.evidence().stream(), leaveToBorrow(need).stream()).toList();
-            });
+            Long upTo = need.upTo();
+            return (upTo == null ? gathers.gather(need, home, before, since) : gathers.sweep(need, upTo, home, since))
+                    .thenApply(gathered -> {
+                        if (!need.forced() && gathered.wouldRefuseInDoubt(need.debit(), doubtedAtHome))
+                            throw new Unavailable(
+                                    need.account() + " has enough only if a hold has expired, and the time is in doubt",
+                                    false);
+                        return Stream.concat(gathered.evidence().stream(), leaveToBorrow(need).stream()).toList();
+                    });
         }
 
         /**

@@ -46,12 +46,12 @@ public record SubAccountsView(HomeView home, List<Visited> parts) {
      * @param earlier a view that was complete before this one began
      */
     Exact spendableAtMost(SubAccountsView earlier) {
-        Exact most = home.sums().balance().subtract(home.sums().held()).subtract(home.home().debt())
+        Exact most = home.sums().balance().subtract(home.sums().held()).subtract(home.sums().pending())
+                .subtract(home.home().debt())
                 .add(Exact.valueOf(home.home().creditLimit()));
         for (Visited part : parts) {
             Sums before = part.link.frozen() != null ? part.sums : earlier.sumsOn(part.link.shard());
-            most = most.add(part.sums.credits()).add(part.sums.released()).subtract(before.debits())
-                    .subtract(before.reserved());
+            most = most.add(part.sums.earned()).subtract(before.spent());
         }
         return most;
     }

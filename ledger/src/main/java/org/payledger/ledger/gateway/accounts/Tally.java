@@ -84,6 +84,7 @@ final class Tally {
     private void add(Outline home) {
         Exact balance = Exact.ZERO;
         Exact held = Exact.ZERO;
+        Exact pending = Exact.ZERO;
         for (Outline.Stop stop : stops) {
             Reply.Shares.Share share = stop.shard() < shares.length ? shares[stop.shard()] : null;
             if (share == null || !stop.counters().agreeWith(share.counters())) {
@@ -92,8 +93,9 @@ final class Tally {
             }
             balance = balance.add(share.balance());
             held = held.add(share.held());
+            if (share.pending() != null) pending = pending.add(share.pending());
         }
-        result.complete(Optional.of(home.completed(balance, held)));
+        result.complete(Optional.of(home.completed(balance, held, pending)));
     }
 
     /** If the home gave rights after it was read, as a busy merchant's often does, reading it alone is usually enough. */

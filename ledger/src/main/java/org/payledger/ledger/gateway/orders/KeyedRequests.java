@@ -380,12 +380,14 @@ public final class KeyedRequests {
                 : reply;
     }
 
-    /** Any shard could execute an order that has a payer. The payer's home is the one that needs no other's help. */
+    /** Any shard could execute an order that has a payer. The payer's home is the one that needs no other's help. A card
+     * payment with no customer spends nobody's rights, so it runs on its key's shard, in one step.
+    */
     private int executor(Order order, int keysShard) {
         String payer = payerOf(order);
         if (payer == null) {
-            TransactionId subject = Objects.requireNonNull(order.subject());
-            return lostIds.isReachable(subject) ? subject.shard() : keysShard;
+            TransactionId subject = order.subject();
+            return subject != null && lostIds.isReachable(subject) ? subject.shard() : keysShard;
         }
         return calls.shardOf(SlotMap.slotOf(payer));
     }
@@ -393,10 +395,11 @@ public final class KeyedRequests {
     static @Nullable String payerOf(Order order) {
         return switch (order) {
             case Order.Payment payment -> payment.customer();
-            case Order.Transfer transfer -> Accounts.isFunding(transfer.from()) ? transfer.to() : transfer.from();
-            case Order.Legs(List<Leg> legs, _) -> legs.stream().filter(leg -> !Accounts.isFunding(leg.account()))
+            case Order.Transfer transfer -> Accounts.isSource(transfer.from()) ? transfer.to() : transfer.from();
+            case Order.Legs(List<Leg> legs, _) -> legs.stream().filter(leg -> !Accounts.isSource(leg.account()))
                     .min(Comparator.comparingLong(Leg::amount)).orElse(legs.getFirst()).account();
-            case Order.Hold hold -> hold.customer();
+            case Order.Sale sale -> sale.customer();
+            case Order.Hold hold -> hold.customer().isEmpty() ? null : hold.customer();
             case Order.Capture _,Order.Release _,Order.Refund _,Order.Reversal _ -> null;
         };
     }

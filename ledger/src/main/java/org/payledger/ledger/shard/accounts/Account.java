@@ -23,6 +23,7 @@ import org.payledger.ledger.shard.state.RowKeys;
 public final class Account {
     private static final int AT_HOME = Codec.tagOf(AccountRow.AtHome.class);
     private static final int AWAY = Codec.tagOf(AccountRow.Away.class);
+    private static final Codec<Sums> SUMS = Codec.of(Sums.class);
     private static final AccountKind[] KINDS = AccountKind.values();
     private static final AccountRow.Phase[] PHASES = AccountRow.Phase.values();
 
@@ -35,8 +36,10 @@ public final class Account {
     private static final int RELEASED = 5;
     private static final int GIVEN = 6;
     private static final int RECEIVED = 7;
-    private static final int STORED_BALANCE = 8;
-    private static final int SCRATCH = 9;
+    private static final int PENDING = 8;
+    private static final int UNDONE = 9;
+    private static final int STORED_BALANCE = 10;
+    private static final int SCRATCH = 11;
 
     /** The next account with the same hash, in {@link AccountBook}. */
     @Nullable
@@ -152,7 +155,13 @@ public final class Account {
         } else {
             throw new MalformedException("an account has an unknown role");
         }
-        sums.read(in, CREDITS, RELEASED);
+        if (in.hasAdditions()) {
+            load(SUMS.read(in));
+        } else {
+            sums.read(in, CREDITS, RELEASED);
+            sums.set(PENDING, 0);
+            sums.set(UNDONE, 0);
+        }
         era = in.readInt();
         sums.read(in, GIVEN, RECEIVED);
         lastPosition = in.readLong();
@@ -160,10 +169,19 @@ public final class Account {
         unmarked = in.readInt();
     }
 
+    private void load(Sums stored) {
+        sums.set(CREDITS, stored.credits());
+        sums.set(DEBITS, stored.debits());
+        sums.set(RESERVED, stored.reserved());
+        sums.set(RELEASED, stored.released());
+        sums.set(PENDING, stored.pending());
+        sums.set(UNDONE, stored.undone());
+    }
+
     /** Writes its row as a {@link ShortAccountRow} if that can hold it, and otherwise in full. */
     void write(Encoder out) {
         boolean fits = creditLimit == 0 && era == 0 && (!atHome || links == 0) && sums.areZero(BORROWED, REPAID)
-                && sums.areZero(RESERVED, RECEIVED) && sums.fitsLong(CREDITS) && sums.fitsLong(DEBITS);
+                && sums.areZero(RESERVED, UNDONE) && sums.fitsLong(CREDITS) && sums.fitsLong(DEBITS);
         if (!fits) {
             writeFull(out);
             return;
@@ -194,7 +212,11 @@ public final class Account {
             out.writeLong(epoch);
             out.writeLong(since);
         }
-        sums.write(out, CREDITS, RELEASED);
+        if (sums.areZero(PENDING, UNDONE)) {
+            sums.write(out, CREDITS, RELEASED);
+        } else {
+            SUMS.write(out, sums());
+        }
         out.writeInt(era);
         sums.write(out, GIVEN, RECEIVED);
         out.writeLong(lastPosition);
@@ -284,12 +306,19 @@ public final class Account {
     }
 
     public Sums sums() {
-        return new Sums(get(CREDITS), get(DEBITS), get(RESERVED), get(RELEASED));
+        return new Sums(get(CREDITS), get(DEBITS), get(RESERVED), get(RELEASED),
+                Sums.Unconfirmed.of(get(PENDING), get(UNDONE)));
     }
 
     /** Credits a positive amount, or debits a negative one. */
     void post(long amount) {
         add(amount > 0 ? CREDITS : DEBITS, Math.abs(amount));
+    }
+
+    /** Changes its pending money, in a transaction whose entry for it was of some amount. The rest of that was confirmed money. */
+    void pend(long change, long entry) {
+        add(PENDING, change);
+        add(UNDONE, Math.max(0, -entry) - Math.max(0, change - entry));
     }
 
     void reserve(long amount) {
@@ -327,6 +356,10 @@ public final class Account {
         return sums.exceeds(BORROWED, REPAID);
     }
 
+    public boolean hasPending() {
+        return sums.signum(PENDING) != 0;
+    }
+
     /** Whether any of its holds is open. */
     public boolean holds() {
         return sums.exceeds(RESERVED, RELEASED);
@@ -357,7 +390,8 @@ public final class Account {
         sums.setDifference(SCRATCH, DEBITS, CREDITS);
         sums.add(SCRATCH, debit);
         if (creditLimit != 0) sums.add(SCRATCH, -creditLimit);
-        if (!sums.areZero(RESERVED, RECEIVED)) {
+        if (!sums.areZero(RESERVED, PENDING)) {
+            sums.add(SCRATCH, sums.high(PENDING), sums.low(PENDING));
             sums.addDifference(SCRATCH, RESERVED, RELEASED);
             sums.addDifference(SCRATCH, GIVEN, RECEIVED);
         }

@@ -51,7 +51,7 @@ final class AccountHolds<V> {
     }
 
     private byte[] key(Recorded hold, long time) {
-        return key(kind, ((Cause.Hold) hold.cause()).customer(), time, hold.position());
+        return key(kind, ((Cause.Hold) hold.cause()).payer(), time, hold.position());
     }
 
     private static byte[] prefix(byte[] kind, String account) {

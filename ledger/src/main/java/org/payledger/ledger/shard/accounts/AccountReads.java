@@ -54,7 +54,7 @@ public final class AccountReads {
         if (!in.skipIf(OUTLINE_OF)) return false;
         int length = in.readLength();
         Account home = book.find(in.array(), in.skip(length), length);
-        if (home == null || !ownedSlots.owns(home.slot()) || !home.isWhole() || home.holds()) {
+        if (home == null || !ownedSlots.owns(home.slot()) || !home.isWhole() || home.holds() || home.hasPending()) {
             in.rewind(start);
             return false;
         }

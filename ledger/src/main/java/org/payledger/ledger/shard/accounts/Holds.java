@@ -13,6 +13,7 @@ import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.cases.Cases;
 import org.payledger.ledger.shard.journal.Journal;
 import org.payledger.ledger.shard.state.Ageing;
 import org.payledger.ledger.shard.state.Header;
@@ -31,6 +32,8 @@ import org.payledger.ledger.store.Table;
 public final class Holds {
     private static final int EXPIRIES_PER_ENTRY = 5000;
 
+    public final HoldNotices notices;
+
     private final Rows<Rows.Present> deadlines;
     private final Header header;
     private final AccountBook book;
@@ -45,7 +48,8 @@ public final class Holds {
     private boolean mayBeOpen = true;
     private boolean placedSinceTick;
 
-    public Holds(Store store, Header header, AccountBook book, Journal journal, ClockJumps jumps) {
+    public Holds(Store store, Header header, AccountBook book, Journal journal, ClockJumps jumps, Cases cases) {
+        notices = new HoldNotices(store, cases);
         deadlines = new Rows<>(store, Table.DEADLINES, Rows.Present.class);
         this.header = header;
         this.book = book;
@@ -99,12 +103,12 @@ public final class Holds {
 
     /** The caller has checked the accounts and the funds. */
     public Recorded place(Order.Hold order) {
-        Account customer = book.get(order.customer());
-        customer.reserve(order.amount());
+        if (order.processor() == null) book.get(order.customer()).reserve(order.amount());
         mayBeOpen = true;
         placedSinceTick = true;
         journal.append(new Cause.Hold(order.customer(), order.merchant(), order.amount(),
-                order.currency(), header.clock + order.expiresInSeconds() * 1_000_000, order.metadata()));
+                order.currency(), header.clock + order.expiresInSeconds() * 1_000_000, order.metadata(),
+                order.processor()));
         Recorded hold = journal.last();
         deadlines.put(deadline(hold), new Rows.Present());
         ages().placed(hold);
@@ -135,14 +139,14 @@ public final class Holds {
 
     public Recorded release(Recorded hold, boolean expired) {
         end(hold, new Sequel.Released(expired));
+        notices.take(hold).forEach(notice -> notices.giveUp(hold, notice));
         journal.append(new Cause.HoldEnd(journal.earlier(hold), (Cause.Hold) hold.cause(), expired));
         return journal.last();
     }
 
     public void end(Recorded hold, Sequel how) {
         Cause.Hold terms = (Cause.Hold) hold.cause();
-        Account customer = book.get(terms.customer());
-        customer.release(terms.amount());
+        if (terms.processor() == null) book.get(terms.customer()).release(terms.amount());
         journal.setSequel(hold, how);
         deadlines.delete(deadline(hold));
         ages().ended(hold);

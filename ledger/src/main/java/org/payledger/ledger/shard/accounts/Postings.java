@@ -2,7 +2,9 @@ package org.payledger.ledger.shard.accounts;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Encoder;
 import org.payledger.codec.Exact;
@@ -127,12 +129,31 @@ public final class Postings {
             if (certain && account.isHome()) {
                 indebting = with(indebting, leg);
             } else {
-                needs = with(needs, need(account, debit, account.missing(debit, repays), isForced));
+                needs = with(needs, need(account, debit, account.missing(debit, repays), isForced, null));
             }
         }
         if (needs != null) return new Reply.Lacking(ownedSlots.shard, needs);
         if (indebting != null) indebting.forEach(leg -> borrowOrRepay(leg, forced));
         return null;
+    }
+
+    /**
+     * For a debit of as much of an amount as the account has. It takes less only if all of the account's rights have come
+     * here, and it does not wait for later credits.
+     *
+     * @param debit posts a debit of the amount that is chosen, with the usual checks
+     */
+    public Reply upTo(Account account, long most, List<Evidence> evidence, LongFunction<Reply> debit) {
+        if (!holds.releaseExpired(account)) return Reply.LATER;
+        Exact spare = account.missing(0, true).negate();
+        if (!account.isHome()) spare = spare.min(solventRights(evidence, account));
+        long amount = spare.min(Exact.valueOf(most)).max(Exact.ZERO).longValueExact();
+        boolean isWhole = account.isHome() && account.atHome().activeLinks() == 0;
+        // A home vouches for another part only with the whole amount, or after a sweep of its own.
+        boolean hasAll = isWhole || !account.isHome() || evidence.contains(new Evidence.Swept(account.id()));
+        if (amount == most || (amount > 0 && hasAll)) return debit.apply(amount);
+        if (amount == 0 && (isWhole || isShort(evidence, account.id(), 1, false))) return debit.apply(1);
+        return new Reply.Lacking(ownedSlots.shard, List.of(need(account, 1, account.missing(most, true), false, most)));
     }
 
     /** Both checks, for accounts of any kind. */
@@ -141,9 +162,29 @@ public final class Postings {
         return unusable != null ? unusable : unfunded(posting, forced, evidence);
     }
 
+    /** The same for a transaction that also changes pending money, which needs no rights and repays no debt. */
+    public @Nullable Reply obstacle(List<Leg> legs, List<Leg> pending, Predicate<Account> forced,
+            List<Evidence> evidence) {
+        if (pending.isEmpty()) return obstacle(legs, forced, evidence);
+        Reply unusable = unusable(posting.of(Stream.concat(legs.stream(), pending.stream()).toList()), List.of(),
+                evidence);
+        return unusable != null ? unusable : unfunded(posting.of(Leg.difference(legs, pending)), forced, evidence);
+    }
+
     public Recorded post(Cause cause, List<Leg> legs) {
-        post(journal.begin(cause), posting.of(legs));
-        return journal.last();
+        posting.of(legs);
+        if (cause instanceof Cause.Payment payment) {
+            for (int i = 0; i < legs.size(); i++)
+                posting.line(i).inHistory |= i != payment.feesEntry();
+        }
+        post(journal.begin(cause), posting);
+        Recorded recorded = journal.last();
+        for (Leg change : recorded.pending()) {
+            long entry = legs.stream().filter(leg -> leg.account().equals(change.account())).mapToLong(Leg::amount)
+                    .sum();
+            book.get(change.account()).pend(change.amount(), entry);
+        }
+        return recorded;
     }
 
     /** Ends the record that the journal has begun with the posting's entries, and returns its position. */
@@ -181,10 +222,10 @@ public final class Postings {
         return position;
     }
 
-    Reply.Lacking.Shortage need(Account account, long debit, Exact missing, boolean forced) {
+    Reply.Lacking.Shortage need(Account account, long debit, Exact missing, boolean forced, @Nullable Long upTo) {
         HomeView home = account.isHome() ? book.view(account, account.balance()) : null;
         return new Reply.Lacking.Shortage(
-                new Need(account.id(), debit, missing, forced, account.counters(), home, null),
+                new Need(account.id(), debit, missing, forced, account.counters(), home, null, upTo),
                 account.sums().earned(), home == null || forced || debit == 0 ? null : doubted(account));
     }
 
@@ -272,10 +313,19 @@ public final class Postings {
             return evidence.stream()
                     .anyMatch(item -> item instanceof Evidence.Grant && item.account().equals(part.id()));
         }
+        return solventRights(evidence, part).compareTo(Exact.valueOf(debit)) >= 0;
+    }
+
+    /** How much of a part's rights this request may spend, since the account had them while it had no debt. */
+    private static Exact solventRights(List<Evidence> evidence, Account part) {
         Exact outflow = part.sums().earned().add(part.counters().received()).subtract(part.rights());
-        return evidence.stream()
-                .anyMatch(item -> item instanceof Evidence.Solvency solvency && item.account().equals(part.id())
-                        && solvency.era() == part.counters().era()
-                        && solvency.inflow().subtract(outflow).compareTo(Exact.valueOf(debit)) >= 0);
+        Exact most = Exact.ZERO;
+        for (Evidence item : evidence) {
+            if (item instanceof Evidence.Solvency solvency && item.account().equals(part.id())
+                    && solvency.era() == part.counters().era()) {
+                most = most.max(solvency.inflow().subtract(outflow));
+            }
+        }
+        return most;
     }
 }

@@ -63,7 +63,7 @@ public final class SubAccounts {
                 case Evidence.Grant grant -> {
                     if (account != null && !account.isHome()) account.receive(grant.counters());
                 }
-                case Evidence.Unknown _,Evidence.Solvency _,Evidence.Bound _,Evidence.Exhausted _,Evidence.Dated _,Evidence.Amended _ ->
+                case Evidence.Unknown _,Evidence.Solvency _,Evidence.Bound _,Evidence.Exhausted _,Evidence.Swept _,Evidence.Dated _,Evidence.Amended _ ->
                     {
                     }
             }
@@ -120,10 +120,13 @@ public final class SubAccounts {
         }
         Exact spare = postings.turns.spare(home, need.rank());
         Exact missing = least.add(need.forced() ? Exact.ZERO : home.debt()).subtract(spare);
-        if (missing.signum() > 0) {
+        boolean takesLess = need.upTo() != null && ask.evidence().contains(new Evidence.Swept(home.id()))
+                && spare.signum() > 0;
+        if (missing.signum() > 0 && !takesLess) {
             postings.turns.await(need, wanted);
             return new Reply.Lacking(ownedSlots.shard,
-                    List.of(postings.need(home, need.debit(), missing, need.forced()).ranked(need.rank())));
+                    List.of(postings.need(home, need.debit(), missing, need.forced(), need.upTo())
+                            .ranked(need.rank())));
         }
         postings.turns.answered(need);
         Counters counters = link.counters().give(wanted.min(spare));
@@ -138,7 +141,7 @@ public final class SubAccounts {
         postings.repay(home);
         boolean worthGathering = home.owes() && home.atHome().activeLinks() > 0 && repay.evidence().isEmpty();
         return worthGathering
-                ? new Reply.Lacking(ownedSlots.shard, List.of(postings.need(home, 0, home.debt(), false)))
+                ? new Reply.Lacking(ownedSlots.shard, List.of(postings.need(home, 0, home.debt(), false, null)))
                 : Reply.OK;
     }
 
@@ -182,7 +185,8 @@ public final class SubAccounts {
             Reply.Part part = part(id);
             Exact held = part.sums().held().signum() == 0 ? Exact.ZERO : holds.held(book.get(id));
             if (held == null) return new Reply.Unswept(id);
-            shares.add(new Reply.Shares.Share(part.sums().balance(), held, part.counters()));
+            shares.add(new Reply.Shares.Share(part.sums().balance(), held, part.counters(),
+                    part.sums().pending().orNull()));
         }
         return new Reply.Shares(shares);
     }
@@ -215,7 +219,7 @@ public final class SubAccounts {
     private boolean idle(AccountRow row) {
         return row.role() instanceof AccountRow.Away away && away.phase() != AccountRow.Phase.RETIRED
                 && (row.kind() == AccountKind.CUSTOMER || row.kind() == AccountKind.MERCHANT)
-                && row.sums().held().signum() == 0
+                && !row.sums().isUnsettled()
                 && header.clock - Math.max(away.since(), row.lastTime()) > rules.idleMicros();
     }
 

@@ -59,7 +59,7 @@ public final class Turns {
             if (isHeldBy(rank) && (reply instanceof Reply.Posted || reply instanceof Reply.Refused)) set(null);
             return reply;
         }
-        List<Share> debits = legs.stream().filter(leg -> leg.amount() < 0 && !Accounts.isFunding(leg.account()))
+        List<Share> debits = legs.stream().filter(leg -> leg.amount() < 0 && !Accounts.isSource(leg.account()))
                 .map(leg -> new Share(leg.account(), Exact.valueOf(-leg.amount()))).toList();
         if (debits.size() < 2) return reply;
         boolean reached = lacking.shortages().stream().allMatch(lack -> hasReached(evidence, lack.need().account()));

@@ -47,7 +47,7 @@ public final class TwoAges implements HoldAges {
 
     /** The key, among the deadlines, of the row that a capture or a look-up of a hold reads. */
     public static byte[] rowOf(Cause.Hold terms, long position) {
-        return AccountHolds.key(RowKeys.HOLDS_BY_EXPIRY, terms.customer(), terms.expires(), position);
+        return AccountHolds.key(RowKeys.HOLDS_BY_EXPIRY, terms.payer(), terms.expires(), position);
     }
 
     boolean hasBegun() {

@@ -99,6 +99,12 @@ public final class Cases {
         return Reply.ABSENT;
     }
 
+    /** For a notice that names a hold on a customer's funds, which no processor knows of. */
+    public Reply unknownPayment(Recorded hold, Notice notice) {
+        raise(new Command.Flag(Case.Kind.UNKNOWN_PAYMENT, ids.format(hold), notice.describe()));
+        return Reply.ABSENT;
+    }
+
     public Reply unmatched(int slot, String key, Notice notice) {
         return flag(slot, new Command.Flag(Case.Kind.UNMATCHED, key, notice.describe()));
     }

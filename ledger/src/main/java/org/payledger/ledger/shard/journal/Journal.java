@@ -90,7 +90,7 @@ public final class Journal {
     public Encoder begin(Cause cause) {
         // Only these can be the subject of a later request.
         boolean nameable = cause instanceof Cause.Transfer || cause instanceof Cause.Legs
-                || cause instanceof Cause.Hold;
+                || cause instanceof Cause.Hold || cause instanceof Cause.Payment;
         begin(nameable ? keyPrefix : KeyHash.NO_PREFIX);
         CAUSES.write(unhashed, cause);
         return unhashed;
@@ -237,9 +237,9 @@ public final class Journal {
         return recorded != null && recorded.cause() instanceof Cause.Payment ? track(recorded) : null;
     }
 
-    /** Whether an id is that of a payment to which nothing has happened. */
+    /** Whether an id is that of a payment to which nothing has happened, and that needs no more than {@link #confirm}. */
     public boolean isUntouchedPayment(TransactionId id) {
-        return has(id) && head.isPayment && !findSequel(id.position());
+        return has(id) && head.isPayment && !head.hasAdditions && !findSequel(id.position());
     }
 
     /** Whether a notice's payment is known to be untouched without reading the store. */

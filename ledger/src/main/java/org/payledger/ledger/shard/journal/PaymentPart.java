@@ -66,6 +66,18 @@ public sealed interface PaymentPart {
     }
 
     /**
+     * Whose refund it is.
+     *
+     * @param split the one that its request named, or {@link #ALL}
+     * @param carriers the processor's ids of the refunds that name it as their request, and have not failed
+     */
+    record Share(int split, List<String> carriers) {
+        public static final int ALL = -1;
+        public static final Share NONE = new Share(ALL, List.of());
+        private static final int MOST_CARRIERS = 16;
+    }
+
+    /**
      * An amount is 0 if nobody has given it.
      *
      * @param asked the amount of the caller's request under this id
@@ -75,31 +87,33 @@ public sealed interface PaymentPart {
      * @param inherited whether an earlier release stored it
      * @param separate whether that release counted it beside a later request, which it then never pairs with
      * @param storedTries null in place of {@link Tries#NONE}
+     * @param share null unless its payment has several splits
      */
     @Tag(1)
     record Refund(String id, int attempt, Request request, long asked, long noticed, long cited, boolean failed,
-            boolean varied, Alias alias, boolean inherited, boolean separate, @Since(5) @Nullable Tries storedTries)
+            boolean varied, Alias alias, boolean inherited, boolean separate, @Since(5) @Nullable Tries storedTries,
+            @Since(6) @Nullable Share share)
             implements
                 PaymentPart {
         public static Refund unknown(String id) {
-            return new Refund(id, NO_CHARGE, Request.NONE, 0, 0, 0, false, false, Alias.NONE, false, false, null);
+            return new Refund(id, NO_CHARGE, Request.NONE, 0, 0, 0, false, false, Alias.NONE, false, false, null, null);
         }
 
         public Refund ask(Request kind, long amount) {
             return new Refund(id, attempt, kind, amount, noticed, cited, failed, varied, alias, inherited, separate,
-                    storedTries);
+                    storedTries, share);
         }
 
         public Refund notice(Fact fact, Alias named) {
             return new Refund(id, attempt, request, asked, Math.max(noticed, fact.amount()), cited,
                     failed || fact.type() == Fact.Type.REFUND_FAILED,
                     varied || (noticed > 0 && noticed != fact.amount()), alias.later(named), inherited,
-                    separate && named.id.isEmpty(), storedTries);
+                    separate && named.id.isEmpty(), storedTries, share);
         }
 
         public Refund cite(long amount) {
             return new Refund(id, attempt, request, asked, noticed, Math.max(cited, amount), failed, varied, alias,
-                    inherited, separate, storedTries);
+                    inherited, separate, storedTries, share);
         }
 
         /** Call it before {@link #cite}, which keeps only the largest amount. */
@@ -127,7 +141,33 @@ public sealed interface PaymentPart {
 
         private Refund with(int first, Tries tries) {
             return new Refund(id, first, request, asked, noticed, cited, failed, varied, alias, inherited, separate,
-                    tries.equals(Tries.NONE) ? null : tries);
+                    tries.equals(Tries.NONE) ? null : tries, share);
+        }
+
+        public Refund naming(int split) {
+            return with(new Share(split, shareOrNone().carriers));
+        }
+
+        /** Notes whether a refund under another id, which names this one as its request, stands. */
+        public Refund carriedBy(String other, boolean stands) {
+            Stream<String> rest = shareOrNone().carriers.stream().filter(carrier -> !carrier.equals(other));
+            return with(new Share(shareOrNone().split, (stands ? Stream.concat(rest, Stream.of(other)) : rest).sorted()
+                    .limit(Share.MOST_CARRIERS).toList()));
+        }
+
+        private Refund with(Share next) {
+            return new Refund(id, attempt, request, asked, noticed, cited, failed, varied, alias, inherited, separate,
+                    storedTries, next);
+        }
+
+        private Share shareOrNone() {
+            return share == null ? Share.NONE : share;
+        }
+
+        /** @param stands false if it is paired with a notice that has failed, which takes the amount off again */
+        private Deductions refunding(long amount, boolean stands) {
+            Deductions sums = Deductions.of(amount, 0, 0);
+            return stands && shareOrNone().split != Share.ALL ? sums.allNaming(shareOrNone().split) : sums;
         }
 
         public Tries tries() {
@@ -168,14 +208,15 @@ public sealed interface PaymentPart {
                 long free = isFree() && alias.id.isEmpty() ? noticed : exists() ? 0 : cited;
                 return new Effect(NO_CHARGE, Deductions.NONE, free > 0 ? free : asked, 0, free > 0 ? 1 : 0);
             }
-            return new Effect(NO_CHARGE, Deductions.of(asked, 0, 0), asked, request == Request.MADE_UP ? 1 : 0, 0);
+            return new Effect(NO_CHARGE, refunding(asked, true), asked, request == Request.MADE_UP ? 1 : 0, 0);
         }
 
         /** By the processor's word too. */
         public Effect asReported() {
             long amount = exists() ? fact().amount() : 0;
             boolean waiting = cited > 0 && exists() && !failed;
-            return new Effect(attempt, Deductions.of(failed ? 0 : amount, 0, 0), amount, waiting ? 1 : 0,
+            return new Effect(attempt, refunding(failed ? 0 : amount, cited == 0 || !shareOrNone().carriers.isEmpty()),
+                    amount, waiting ? 1 : 0,
                     isFree() ? 1 : 0);
         }
 

@@ -460,7 +460,7 @@ public final class Moves {
         book.setLinks(account, List.of());
         account.setCounters(counters);
 
-        boolean holding = account.sums().held().signum() > 0;
+        boolean holding = account.sums().isUnsettled();
         account.setRole(
                 new AccountRow.Away(holding ? AccountRow.Phase.OPEN : AccountRow.Phase.RETIRED, 0, header.clock));
         links.add(new Link(ownedSlots.shard, 0, counters.mirrored(),

@@ -2,7 +2,6 @@ package org.payledger.ledger.shard.orders;
 
 import java.security.MessageDigest;
 import java.util.List;
-import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
@@ -56,7 +55,7 @@ public final class KeyedNotices {
             known = new Reply.Found(journal.track(journal.read(position)));
         }
         return switch (known) {
-            case Reply.Found(Tracked found) when found.recorded().cause() instanceof Cause.Payment
+            case Reply.Found(Tracked found) when Payments.takesNotices(found.recorded())
                     && !reuse.isSuspect(command.notice(), command.listed(), found.recorded()) -> {
                 Reply reply = payments.apply(found, command.notice(), command.evidence());
                 // Aids are for the executing shard alone, so they come only with the claim's time.

@@ -4,12 +4,14 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Recorded;
@@ -44,6 +46,7 @@ public final class Orders {
     private final Postings postings;
     private final Holds holds;
     private final Payments payments;
+    private final Sales sales;
     /** The currency that was last used, and the ids of two of its accounts in UTF-8. */
     private @Nullable String latestCurrency;
     private byte[] fees = {};
@@ -56,6 +59,7 @@ public final class Orders {
         this.postings = postings;
         this.holds = holds;
         this.payments = payments;
+        sales = new Sales(journal, postings, holds, payments);
     }
 
     /** @param disputed whether a dispute waits, so that a payment must also be able to post to {@code disputes:} */
@@ -74,10 +78,11 @@ public final class Orders {
         Rank rank = new Rank(claimTime, command.keyLow);
         return switch (other) {
             case Order.Payment _ -> throw new IllegalStateException("a payment is read in place");
-            case Order.Transfer order -> post(_ -> new Cause.Transfer(order.metadata()),
-                    Postings.move(order.from(), order.to(), order.currency(), order.amount()), rank, evidence);
-            case Order.Legs order -> post(_ -> new Cause.Legs(order.metadata()), order.legs(), rank, evidence);
-            case Order.Hold order -> hold(order, evidence);
+            case Order.Sale order -> sales.sell(order, disputed, evidence);
+            case Order.Transfer order -> transfer(order, rank, evidence);
+            case Order.Legs order -> post(_ -> new Cause.Legs(order.metadata()), order.legs(), null, rank, evidence);
+            case Order.Hold order ->
+                order.processor() == null ? hold(order, evidence) : sales.authorize(order, evidence);
             case Order.Capture order -> holds.whileOpen(order.hold(), hold -> capture(hold, order, disputed, evidence));
             case Order.Release order -> holds.whileOpen(order.hold(),
                     hold -> new Reply.Posted(holds.release(hold, false), false));
@@ -142,6 +147,21 @@ public final class Orders {
         return null;
     }
 
+    private Reply transfer(Order.Transfer order, Rank rank, List<Evidence> evidence) {
+        boolean takesLess = order.ifShort() == IfShort.MOVE_LESS;
+        Cause cause = new Cause.Transfer(order.metadata(), order.ifShort(),
+                takesLess ? Long.valueOf(order.amount()) : null);
+        LongFunction<List<Leg>> legs = amount -> Postings.move(order.from(), order.to(), order.currency(), amount);
+        LongFunction<Reply> move = amount -> post(_ -> cause, legs.apply(amount), order.ifShort(), rank, evidence);
+        if (!takesLess) return move.apply(order.amount());
+        Reply unusable = postings.unusable(postings.begin().of(legs.apply(order.amount())), List.of(), evidence);
+        if (unusable != null) return unusable;
+        Account from = book.get(order.from());
+        return from.kind.unlimited()
+                ? Reply.Refused.of(Refusal.Reason.WRONG_ACCOUNT_KIND, order.from())
+                : postings.upTo(from, order.amount(), evidence, move);
+    }
+
     private Reply hold(Order.Hold order, List<Evidence> evidence) {
         Posting legs = postings.begin()
                 .of(Postings.move(order.customer(), order.merchant(), order.currency(), order.amount()));
@@ -154,6 +174,7 @@ public final class Orders {
         Cause.Hold terms = (Cause.Hold) hold.cause();
         if (holds.isInDoubt(hold)) return new Reply.Leapt();
         if (order.amount() > terms.amount()) return Reply.Refused.of(Refusal.Reason.CAPTURE_EXCEEDS_HOLD);
+        if (terms.processor() != null || order.splits() != null) return sales.capture(hold, order, disputed, evidence);
         Reply obstacle = pay(PaymentOrder.of(new Order.Payment(terms.customer(), terms.merchant(), order.amount(),
                 order.fee(), terms.currency(), order.metadata())), hold, disputed, evidence);
         if (obstacle != null) return obstacle;
@@ -170,19 +191,22 @@ public final class Orders {
         }
         if (journal.track(original).sequel() != null) return Reply.Refused.of(Refusal.Reason.ALREADY_REVERSED);
         boolean ofTransfer = original.cause() instanceof Cause.Transfer;
-        Reply reply = post(next -> new Cause.Reversal(next.earlier(original), ofTransfer, order.metadata()),
+        Reply reply = post(
+                next -> new Cause.Reversal(next.earlier(original), ofTransfer, order.metadata(), order.ifShort()),
                 original.entries().stream()
                         .map(entry -> new Leg(entry.account(), entry.currency(), -entry.amount())).toList(),
-                rank, evidence);
+                order.ifShort(), rank, evidence);
         if (reply instanceof Reply.Posted posted)
             journal.setSequel(original, new Sequel.Reversed(posted.recorded().id()));
         return reply;
     }
 
     /** The cause is made last, because the checks may first post a repayment. */
-    private Reply post(Function<Journal, Cause> cause, List<Leg> legs, Rank rank, List<Evidence> evidence) {
-        Reply obstacle = postings.obstacle(legs, Postings.VOLUNTARY, evidence);
-        return postings.turns.tried(rank, legs, evidence,
-                obstacle != null ? obstacle : new Reply.Posted(postings.post(cause.apply(journal), legs), false));
+    private Reply post(Function<Journal, Cause> cause, List<Leg> legs, @Nullable IfShort ifShort, Rank rank,
+            List<Evidence> evidence) {
+        boolean mayOwe = ifShort == IfShort.OWE;
+        Reply obstacle = postings.obstacle(legs, mayOwe ? Postings.FORCED : Postings.VOLUNTARY, evidence);
+        Reply reply = obstacle != null ? obstacle : new Reply.Posted(postings.post(cause.apply(journal), legs), false);
+        return mayOwe ? reply : postings.turns.tried(rank, legs, evidence, reply);
     }
 }

@@ -146,7 +146,7 @@ public final class Backfill {
                 TransactionId payment = recorded.resolve(reported.payment());
                 if (payments.meansMoreAtVersion5(payment.position(), reported.notice())) {
                     notices.add(new Command.Deliver(payment, reported.notice(), List.of()));
-                } else if (reported.notice() instanceof Notice.Failed(Charge charge) && !charge.id().isEmpty()) {
+                } else if (reported.notice() instanceof Notice.Failed(Charge charge, _) && !charge.id().isEmpty()) {
                     failed.add(charge);
                 }
             }

@@ -14,6 +14,7 @@ import org.payledger.ledger.model.Deductions;
 import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.PaymentState;
 import org.payledger.ledger.model.PaymentState.Attempt;
+import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentTotals;
 import org.payledger.ledger.shard.cases.PaymentCase;
 
@@ -26,11 +27,16 @@ final class Binding {
     private final PaymentState state;
     private final List<Attempt> attempts;
     private final long amount;
+    private final boolean confirmedWhole;
 
-    Binding(PaymentState state, long amount) {
+    Binding(PaymentState state, PaymentTerms terms) {
         this.state = state;
-        this.amount = amount;
+        amount = terms.amount();
         attempts = state.attempts();
+        // Once a charge has collected a card payment, only its charges say how much is confirmed, and whether it has failed.
+        boolean byCharges = terms.processor() != null
+                && attempts.stream().anyMatch(attempt -> attempt.collected() && isTrusted(attempt));
+        confirmedWhole = state.confirmed() && !byCharges;
         bound = attempts.isEmpty() ? NO_CHARGE : choose();
     }
 
@@ -52,7 +58,7 @@ final class Binding {
     }
 
     Facts.Status status() {
-        if (state.confirmed() || bound != NO_CHARGE) return Facts.Status.SUCCEEDED;
+        if (confirmedWhole || bound != NO_CHARGE) return Facts.Status.SUCCEEDED;
         return state.failed() || chargeFailed() ? Facts.Status.FAILED : Facts.Status.PENDING;
     }
 
@@ -78,7 +84,7 @@ final class Binding {
 
     PaymentTotals totals() {
         long captured = captured();
-        return new PaymentTotals(status(), state.confirmed() || captured == 0 ? 0 : Math.max(0, amount - captured),
+        return new PaymentTotals(status(), confirmedWhole || captured == 0 ? 0 : Math.max(0, amount - captured),
                 bound == NO_CHARGE ? state.deductions() : attempts.get(bound).deductions());
     }
 
@@ -137,7 +143,7 @@ final class Binding {
         Charge charge = attempt.charge();
         if (index == bound) {
             long captured = captured();
-            boolean agrees = captured == 0 || captured == amount || (captured < amount && !state.confirmed());
+            boolean agrees = captured == 0 || captured == amount || (captured < amount && !confirmedWhole);
             return agrees
                     ? null
                     : new PaymentCase(Case.Kind.CONTRADICTION,

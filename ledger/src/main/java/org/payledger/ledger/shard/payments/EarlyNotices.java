@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.Fact;
@@ -298,7 +297,8 @@ public final class EarlyNotices {
         }
         long before = journal.lastPosition();
         Reply reply = payments.apply(journal.track(payment), notice, evidence);
-        if (header.follows(RuleVersion.V0_5) && notice instanceof Notice.Failed(Charge charge) && !charge.id().isEmpty()
+        if (header.follows(RuleVersion.V0_5) && notice instanceof Notice.Failed(Charge charge, _)
+                && !charge.id().isEmpty()
                 && journal.lastPosition() > before) {
             parked.failures.note(journal.lastPosition(), charge);
         }
@@ -312,7 +312,7 @@ public final class EarlyNotices {
 
     private @Nullable Recorded paymentOf(Reply reply) {
         if (reply instanceof Reply.Paid paid) return journal.read(paid.position());
-        return reply instanceof Reply.Posted(Recorded made, _) && made.cause() instanceof Cause.Payment ? made : null;
+        return reply instanceof Reply.Posted(Recorded made, _) && Payments.takesNotices(made) ? made : null;
     }
 
     private void pack(KeyHash key, Queue queue, BiConsumer<byte[], Parcel> packer) {
@@ -347,7 +347,7 @@ public final class EarlyNotices {
             return overdue.test(queue.first()) ? new Verdict.Unmatched(overdue) : new Verdict.Wait();
         }
         Recorded made = result instanceof KeyResult.Refused ? null : journal.read(result.position());
-        return made != null && made.cause() instanceof Cause.Payment
+        return made != null && Payments.takesNotices(made)
                 ? new Verdict.Apply(made)
                 : new Verdict.Unmatched(_ -> true);
     }

@@ -87,14 +87,16 @@ public final class KeyReuse {
     /** @param listed the time before which the processor's list puts the notice, or 0 */
     public boolean isSuspect(Notice notice, long listed, Recorded payment) {
         if (!mayHaveForgottenAKey()) return false;
-        long amount = PaymentTerms.of(payment).amount();
+        long amount = amountOf(payment);
+        Charge named = Notice.chargeOf(notice);
+        if (named != null && named.hasOwnFormat() && isStale(listed, payment.time())) return true;
         return switch (notice) {
             case Notice.Plain(Fact fact, long time) ->
                 (fact.amount() > amount && hasRunForAKeysLife()) || isStale(time, payment.time())
                         || isStale(listed, payment.time());
             case Notice.Processing(Charge charge) -> isSuspect(charge, 0, payment);
-            case Notice.Captured(Charge charge) -> isSuspect(charge, 0, payment);
-            case Notice.Failed(Charge charge) -> isSuspect(charge, 0, payment);
+            case Notice.Captured(Charge charge, Long time) -> isSuspect(charge, time == null ? 0 : time, payment);
+            case Notice.Failed(Charge charge, Long time) -> isSuspect(charge, time == null ? 0 : time, payment);
             case Notice.Refund refund -> isSuspect(refund.charge(), refund.time(), payment);
             case Notice.Dispute dispute -> isSuspect(dispute.charge(), dispute.time(), payment);
         };
@@ -122,12 +124,16 @@ public final class KeyReuse {
      */
     private boolean isSuspect(Charge charge, long eventTime, Recorded payment) {
         if (charge.created() == 0) return isStale(eventTime, payment.time());
-        Cause.Earlier hold = ((Cause.Payment) payment.cause()).hold();
-        long amount = PaymentTerms.of(payment).amount();
+        Cause.Earlier hold = payment.cause() instanceof Cause.Payment made ? made.hold() : null;
+        long amount = amountOf(payment);
         boolean sameAmount = charge.amount() == amount || charge.captured() == amount;
         return lead(charge.created(), payment.time() - (hold == null ? 0 : hold.micros())) > (sameAmount
                 ? rules.keyLifeMicros() / 2
                 : rules.windowMicros());
+    }
+
+    private static long amountOf(Recorded payment) {
+        return payment.cause() instanceof Cause.Hold hold ? hold.amount() : PaymentTerms.of(payment).amount();
     }
 
     /** Had such a fact come at once, it would have been given up before the payment came. */

@@ -77,7 +77,8 @@ public final class OldPayments {
         Pairing pairing = order.refund().isEmpty() && known == null && header.ageing.timed()
                 ? payment.pairing().request(id)
                 : payment.pairing();
-        return advance(payment, facts.join(fact), pairing, account -> !account.id().equals(terms.merchant()),
+        return advance(payment, facts.join(fact), pairing,
+                account -> !account.id().equals(terms.splits().getFirst().merchant()),
                 earlier -> new Cause.Refund(earlier, id, order.amount(), order.metadata()), evidence);
     }
 
@@ -105,11 +106,11 @@ public final class OldPayments {
                 boolean asked = requested.contains(id);
                 parts.add(new PaymentPart.Refund(id, NO_CHARGE, asked ? Request.NAMED : Request.NONE,
                         asked ? amount : 0, amount, 0, part.type() == Fact.Type.REFUND_FAILED, varied,
-                        PaymentPart.Alias.NONE, true, awaited.contains(amount) && !standIns.contains(id), null));
+                        PaymentPart.Alias.NONE, true, awaited.contains(amount) && !standIns.contains(id), null, null));
             } else if (!requested.contains(noticeOf.get(id))) {
                 // A stand-in that a caller has since asked for by its id is no longer free, so its pair is left out.
                 parts.add(new PaymentPart.Refund(id, NO_CHARGE, Request.MADE_UP, amount, 0, 0, false, false,
-                        PaymentPart.Alias.NONE, true, false, null));
+                        PaymentPart.Alias.NONE, true, false, null, null));
             }
         }
         return parts;

@@ -101,7 +101,7 @@ public final class OverduePayments {
         slow.delete(row);
         if (header.follows(RuleVersion.V0_5)
                 && journal.sequel(payment.position()) instanceof Sequel.Totalled(PaymentState state, _)) {
-            Binding binding = new Binding(state, PaymentTerms.of(payment).amount());
+            Binding binding = new Binding(state, PaymentTerms.of(payment));
             if (!isSlow(binding)) return;
             long began = binding.underWaySince();
             // A date that is further ahead than the wait is long cannot be believed.
@@ -159,7 +159,7 @@ public final class OverduePayments {
         if (!journal.head(position).isPayment) return false;
         Sequel sequel = journal.sequel(position);
         return sequel == null || (sequel instanceof Sequel.Totalled(PaymentState state, _)
-                && isSilent(new Binding(state, PaymentTerms.of(journal.read(position)).amount())));
+                && isSilent(new Binding(state, PaymentTerms.of(journal.read(position)))));
     }
 
     private static boolean isSilent(Binding binding) {

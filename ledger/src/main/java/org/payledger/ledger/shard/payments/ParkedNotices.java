@@ -10,7 +10,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Digest;
-import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Notice;
@@ -121,8 +120,7 @@ public final class ParkedNotices {
                 arrivals.put(arrivalKey(key, next), page.arrival(index));
             }
             notices.put(noticeKey(key, next++), notice);
-            disputed |= notice instanceof Notice.Dispute
-                    || (notice instanceof Notice.Plain(Fact fact, _) && fact.type().isDispute());
+            disputed |= notice.isDispute();
         }
         long since = hasOwnTimes() || next == queue.next ? queue.since : Math.max(queue.since, page.since());
         queues.put(queueKey(key), new Queue(queue.key, Math.max(queue.claimTime, claimTime), since, header.clock,

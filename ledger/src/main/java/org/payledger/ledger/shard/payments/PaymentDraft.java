@@ -45,6 +45,7 @@ final class PaymentDraft {
     private final PaymentRows rows;
     private final long payment;
     private final boolean version5;
+    private final boolean hasSplits;
     private final int storedParts;
     private final List<Attempt> attempts;
     private final Map<PartId, PaymentPart> changedParts = new LinkedHashMap<>();
@@ -58,7 +59,8 @@ final class PaymentDraft {
     private int failedRefunds;
 
     /** @param version5 whether the entry follows {@code RuleVersion.V0_5} */
-    PaymentDraft(PaymentRows rows, long payment, PaymentState state, boolean version5) {
+    PaymentDraft(PaymentRows rows, long payment, PaymentState state, boolean version5, boolean hasSplits) {
+        this.hasSplits = hasSplits;
         this.version5 = version5;
         this.rows = rows;
         this.payment = payment;
@@ -97,8 +99,8 @@ final class PaymentDraft {
                 if (fact.type().isDispute()) joinDispute(fact, 0, time);
             }
             case Notice.Processing(Charge charge) -> joinAttempt(charge, true, false, false);
-            case Notice.Captured(Charge charge) -> joinAttempt(charge, false, true, false);
-            case Notice.Failed(Charge charge) -> joinAttempt(charge, false, false, true);
+            case Notice.Captured(Charge charge, _) -> joinAttempt(charge, false, true, false);
+            case Notice.Failed(Charge charge, _) -> joinAttempt(charge, false, false, true);
             case Notice.Refund(Charge charge, Fact fact, String request, long time) -> {
                 joinAttempt(charge, false, true, false);
                 joinRefund(fact, request.equals(fact.id()) ? Alias.NONE : new Alias(request, time));
@@ -181,6 +183,10 @@ final class PaymentDraft {
         }
         if (version5 && fact.type() == Fact.Type.REFUND_FAILED && !known.failed()) failedRefunds++;
         put(withFailure(known.notice(fact, alias).under(withThisAttempt(known)), fact));
+        Refund joined = refund(fact.id());
+        if (hasSplits && !joined.alias().id().isEmpty()) {
+            put(refund(joined.alias().id()).carriedBy(fact.id(), !joined.failed()));
+        }
     }
 
     private Refund withFailure(Refund refund, Fact fact) {

@@ -44,13 +44,18 @@ final class PaymentViews {
         Set<String> ids = new HashSet<>();
         listed.forEach(counted -> ids.add(counted.refund.id()));
         Set<String> paidOut = new HashSet<>();
+        Map<String, Integer> splits = new HashMap<>();
         for (PaymentPart part : parts) {
+            if (part instanceof Refund refund && refund.share() != null
+                    && refund.share().split() != PaymentPart.Share.ALL)
+                splits.put(refund.id(), refund.share().split());
             if (part instanceof Refund refund && refund.tries().cancelled() && refund.noticed() > 0 && !refund.failed())
                 paidOut.add(refund.alias().id());
         }
         Set<String> standIns = version6 ? standIns(refunds, presumed) : Set.of();
         for (Counted counted : listed) {
             Line line = line(counted, ids, paidOut);
+            line = line.of(splits.get(line.fact().id()));
             lines.add(standIns.contains(counted.refund.id()) ? line.asPresumed() : line);
         }
         lines.sort(ORDER);
@@ -105,7 +110,7 @@ final class PaymentViews {
             boolean failed = (refund.failed() || refund.noticed() == 0)
                     && !paidOut.contains(refund.id());
             return new Line(new Fact(failed ? Fact.Type.REFUND_FAILED : Fact.Type.REFUND_SUCCEEDED, refund.id(),
-                    counted.effect.amount()), "", false, 0, Line.Ended.WITH_ITS_CHARGE, null);
+                    counted.effect.amount()), "", false, 0, Line.Ended.WITH_ITS_CHARGE, null, null);
         }
         Fact.Type type = counted.reported ? refund.fact().type() : Fact.Type.REFUND_SUCCEEDED;
         return new Line(new Fact(type, renamed ? alias : refund.id(), counted.effect.amount()),

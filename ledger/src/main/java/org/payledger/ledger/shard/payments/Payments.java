@@ -3,15 +3,17 @@ package org.payledger.ledger.shard.payments;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Exact;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Facts;
+import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Notice;
@@ -26,9 +28,11 @@ import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Rank;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.SuccessNotice;
 import org.payledger.ledger.shard.accounts.Account;
+import org.payledger.ledger.shard.accounts.HoldNotices;
 import org.payledger.ledger.shard.accounts.Postings;
 import org.payledger.ledger.shard.cases.Cases;
 import org.payledger.ledger.shard.cases.PaymentCase;
@@ -49,10 +53,15 @@ public final class Payments {
     private static final int MAX_CHARGES = 100;
     private static final int TIMELINE_STRETCH = 16;
 
+    @FunctionalInterface
+    private interface CauseMaker {
+        Cause make(Cause.Earlier payment, @Nullable List<Leg> pending);
+    }
+
     /** A payment as it is stored, with the end of its timeline. */
     private record Stored(Recorded recorded, PaymentTerms terms, PaymentState state, List<Long> recent) {
         Binding binding() {
-            return new Binding(state, terms.amount());
+            return new Binding(state, terms);
         }
     }
 
@@ -64,9 +73,11 @@ public final class Payments {
     private final OldPayments old;
     private final PaymentRows rows;
     private final OldRequests oldRequests;
+    private final HoldNotices holdNotices;
 
     public Payments(Store store, Header header, Journal journal, Postings postings, Cases cases,
-            OverduePayments overdue, OldPayments old) {
+            OverduePayments overdue, OldPayments old, HoldNotices holdNotices) {
+        this.holdNotices = holdNotices;
         this.header = header;
         this.journal = journal;
         this.postings = postings;
@@ -87,18 +98,31 @@ public final class Payments {
         if (onlyConfirms(notice) && header.follows(RuleVersion.V0_4) && journal.isUntouchedPayment(id)) {
             return confirm(id.position());
         }
-        Tracked payment = journal.findPayment(id);
+        Recorded named = journal.find(id);
+        Tracked payment = named != null && takesNotices(named) ? journal.track(named) : null;
+        if (payment == null && named != null && named.cause() instanceof Cause.Hold
+                && header.follows(RuleVersion.V0_6)) {
+            return cases.unknownPayment(named, notice);
+        }
         // Nothing can take the place of an id that has no key, so an operator must hear of its notice.
         if (payment == null && id.keyPrefix() != KeyHash.NO_PREFIX && journal.hasLost(id)) return new Reply.Lost();
         return payment == null ? cases.unknownPayment(id, notice) : apply(payment, notice, evidence);
     }
 
-    /** Replies {@link Reply.Ok} or {@link Reply.Contradicted} once it is done, or else with what the money lacks. */
+    /** Whether it is a payment, or a card's hold, whose notices are about its capture. */
+    public static boolean takesNotices(Recorded recorded) {
+        return recorded.cause() instanceof Cause.Payment || HoldNotices.isCardHold(recorded);
+    }
+
+    /** Applies a notice to what {@link #takesNotices}. Unless it {@link #isDone}, the reply says what the money lacks. */
     public Reply apply(Tracked tracked, Notice notice, List<Evidence> evidence) {
         if (!header.follows(RuleVersion.V0_4) && notice instanceof Notice.Plain(Fact fact, _)) {
             return old.apply(tracked, fact, evidence);
         }
-        if (tracked.sequel() == null && onlyConfirms(notice)) return confirm(tracked.recorded().position());
+        if (!(tracked.recorded().cause() instanceof Cause.Payment made)) return applyToHold(tracked, notice, evidence);
+        if (tracked.sequel() == null && onlyConfirms(notice) && made.processor() == null) {
+            return confirm(tracked.recorded().position());
+        }
         Stored payment = load(tracked);
         boolean misfit = misfit(payment, notice);
         // A fact that 0.3.0 parked may assume other terms. That the payment was collected is true in any case.
@@ -114,18 +138,33 @@ public final class Payments {
                     notice.describe() + " was not applied, as the payment has too many refunds, disputes or charges"));
             return new Reply.Contradicted();
         }
-        Binding after = new Binding(next, payment.terms.amount());
+        Binding after = new Binding(next, payment.terms);
         Reply reply = advance(payment, draft, after, Postings.FORCED,
-                earlier -> notice instanceof Notice.Plain plain
-                        ? new Cause.Notification(earlier, plain.fact().plain())
-                        : new Cause.Reported(earlier, notice),
+                (earlier, pending) -> notice instanceof Notice.Plain plain
+                        ? new Cause.Notification(earlier, plain.fact().plain(), pending)
+                        : new Cause.Reported(earlier, notice, pending),
                 evidence);
         if (!(reply instanceof Reply.Posted || reply instanceof Reply.Ok)) return reply;
         boolean followed = !misfit && (draft.attempt == PaymentPart.NO_CHARGE || after.matterOf(draft.attempt) == null);
         return followed ? Reply.OK : new Reply.Contradicted();
     }
 
-    /** Unlike a fact, this may be refused: it must fit the payment and the merchant's funds. */
+    private Reply applyToHold(Tracked hold, Notice notice, List<Evidence> evidence) {
+        return switch (hold.sequel()) {
+            case null -> holdNotices.keep(hold.recorded(), notice);
+            case Sequel.Captured(TransactionId payment) ->
+                apply(journal.track(journal.read(payment.position())), notice, evidence);
+            default -> holdNotices.giveUp(hold.recorded(), notice);
+        };
+    }
+
+    /** Applies a notice that has waited for a payment, whose own credits pay for it. */
+    public void applyEarly(Recorded payment, Notice notice) {
+        Reply applied = apply(journal.track(payment), notice, List.of());
+        Checks.invariant(isDone(applied), "a new payment can take any notice", applied);
+    }
+
+    /** Unlike a fact, this may be refused: it must fit the payment and its merchants' funds. */
     public Reply refund(Order.Refund order, KeyHash key, long claimTime, List<Evidence> evidence) {
         Tracked tracked = journal.findPayment(order.payment());
         if (tracked == null) return Reply.Refused.of(Refusal.Reason.PAYMENT_NOT_FOUND);
@@ -144,15 +183,30 @@ public final class Payments {
         if (!known.isReported() && payment.state.requests() >= Order.Refund.MAX_PER_PAYMENT) {
             return Reply.Refused.of(Refusal.Reason.TOO_MANY_REFUNDS);
         }
-        draft.put(known.ask(named ? PaymentPart.Request.NAMED : PaymentPart.Request.MADE_UP, order.amount()));
+        PaymentTerms terms = payment.terms;
+        int split = order.merchant() == null ? PaymentPart.Share.ALL : terms.splitOf(order.merchant());
+        if (order.merchant() != null && split < 0) return Reply.Refused.of(Refusal.Reason.REFUND_EXCEEDS_PAYMENT);
+        boolean ofOneAmongMany = order.merchant() != null && terms.splits().size() > 1;
+        PaymentPart.Refund asked = known.ask(named ? PaymentPart.Request.NAMED : PaymentPart.Request.MADE_UP,
+                order.amount());
+        draft.put(ofOneAmongMany ? asked.naming(split) : asked);
         draft.visible = true;
-        Binding after = new Binding(draft.state(), payment.terms.amount());
+        Binding after = new Binding(draft.state(), payment.terms);
         if (before.status() == Facts.Status.FAILED
                 || (after.excess().signum() > 0 && after.excess().compareTo(before.excess()) > 0)) {
             return Reply.Refused.of(Refusal.Reason.REFUND_EXCEEDS_PAYMENT);
         }
+        boolean moves = !after.totals().deductions().refunded().equals(before.totals().deductions().refunded());
+        if (ofOneAmongMany) {
+            // A notice that came first has been taken from all the splits already.
+            Exact needed = moves
+                    ? Exact.valueOf(terms.undone(before.totals())[split] + order.amount())
+                    : after.totals().deductions().naming(split);
+            if (needed.compareTo(Exact.valueOf(terms.splits().get(split).amount())) > 0) {
+                return Reply.Refused.of(Refusal.Reason.REFUND_EXCEEDS_PAYMENT);
+            }
+        }
         if (header.follows(RuleVersion.V0_5)) {
-            boolean moves = !after.totals().deductions().equals(before.totals().deductions());
             // Nothing tells whether a request with no id is the refund that a free notice reported, or one more like it.
             if (!known.isReported() && !moves) return new Reply.Refused(Refusal.MAY_BE_REPORTED, false);
             // Nor whether a notice that stands in for such a request is that one's, or this one's.
@@ -160,8 +214,16 @@ public final class Payments {
                 return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
             }
         }
-        return advance(payment, draft, after, account -> !account.id().equals(payment.terms.merchant()),
-                earlier -> new Cause.Refund(earlier, id, order.amount(), order.metadata()), evidence);
+        boolean mayOwe = order.ifShort() == IfShort.OWE;
+        Reply reply = advance(payment, draft, after, account -> mayOwe || terms.splitOf(account.id()) < 0,
+                (earlier, pending) -> new Cause.Refund(earlier, id, order.amount(), order.metadata(), pending,
+                        order.ifShort(), order.merchant()),
+                evidence);
+        if (mayOwe || terms.splits().size() == 1) return reply;
+        return postings.turns.tried(new Rank(claimTime, key.digest().low()),
+                terms.change(before.totals(), after.totals()).stream().filter(leg -> terms.splitOf(leg.account()) >= 0)
+                        .toList(),
+                evidence, reply);
     }
 
     /** Makes a payment that a query has found fit to be sent. Any other reply passes through. */
@@ -170,7 +232,7 @@ public final class Payments {
             return reply;
         }
         return new Reply.Found(new Tracked(payment,
-                new Sequel.Viewed(PaymentViews.of(new Binding(state, PaymentTerms.of(payment).amount()),
+                new Sequel.Viewed(PaymentViews.of(new Binding(state, PaymentTerms.of(payment)),
                         partsOf(payment.position(), state.parts(), recent), header.follows(RuleVersion.V0_6)))));
     }
 
@@ -184,8 +246,8 @@ public final class Payments {
                 case Cause.Notification notification -> named.add(notification.fact());
                 case Cause.Refund refund ->
                     named.add(new Fact(Fact.Type.REFUND_SUCCEEDED, refund.refund(), refund.amount()));
-                case Cause.Reported(_, Notice.Refund refund) -> named.add(refund.fact());
-                case Cause.Reported(_, Notice.Dispute dispute) -> named.add(dispute.fact());
+                case Cause.Reported(_, Notice.Refund refund, _) -> named.add(refund.fact());
+                case Cause.Reported(_, Notice.Dispute dispute, _) -> named.add(dispute.fact());
                 default -> {
                 }
             }
@@ -208,7 +270,7 @@ public final class Payments {
         if (!(journal.sequel(position) instanceof Sequel.Totalled(PaymentState state, _))) return false;
         return switch (notice) {
             case Notice.Processing _ -> OldRequests.mayBeIn(state)
-                    || new Binding(state, PaymentTerms.of(journal.read(position)).amount()).triesAgain();
+                    || new Binding(state, PaymentTerms.of(journal.read(position))).triesAgain();
             case Notice.Captured _ -> OldRequests.mayBeIn(state);
             default -> false;
         };
@@ -219,8 +281,10 @@ public final class Payments {
         return notice instanceof Notice.Plain(Fact fact, _) && fact.equals(Fact.SUCCEEDED);
     }
 
+    /** A hold keeps a notice, or lists it and says that its payment is absent. */
     public static boolean isDone(Reply applied) {
-        return applied instanceof Reply.Ok || applied instanceof Reply.Contradicted;
+        return applied instanceof Reply.Ok || applied instanceof Reply.Contradicted || applied instanceof Reply.Kept
+                || applied instanceof Reply.Absent;
     }
 
     /** How each id begins that is made up for a key's refund. The rest goes by its claim's time, which a mending may replace. */
@@ -242,7 +306,7 @@ public final class Payments {
     /** Lists a notice that is about other money than the payment's. */
     private boolean misfit(Stored payment, Notice notice) {
         Charge charge = Notice.chargeOf(notice);
-        if (charge != null && !charge.currency().equals(payment.terms.currency())) {
+        if (charge != null && !charge.hasOwnFormat() && !charge.currency().equals(payment.terms.currency())) {
             cases.misfit(payment.recorded, notice.describe());
             return true;
         }
@@ -252,13 +316,15 @@ public final class Payments {
     }
 
     private Reply advance(Stored payment, PaymentDraft draft, Binding after, Predicate<Account> forced,
-            Function<Cause.Earlier, Cause> cause, List<Evidence> evidence) {
+            CauseMaker cause, List<Evidence> evidence) {
         Binding before = payment.binding();
         List<Leg> legs = payment.terms.change(before.totals(), after.totals());
-        Reply obstacle = postings.obstacle(legs, forced, evidence);
+        List<Leg> pending = Leg.difference(payment.terms.pending(after.totals()),
+                payment.terms.pending(before.totals()));
+        Reply obstacle = postings.obstacle(legs, pending, forced, evidence);
         if (obstacle != null) return obstacle;
         Recorded recorded = draft.visible || !legs.isEmpty() || before.status() != after.status()
-                ? postings.post(cause.apply(journal.earlier(payment.recorded)), legs)
+                ? postings.post(cause.make(journal.earlier(payment.recorded), pending.isEmpty() ? null : pending), legs)
                 : null;
         draft.save();
         PaymentState next = draft.state();
@@ -288,7 +354,8 @@ public final class Payments {
     }
 
     private PaymentDraft draft(Recorded payment, PaymentState state) {
-        return new PaymentDraft(rows, payment.position(), state, header.follows(RuleVersion.V0_5));
+        return new PaymentDraft(rows, payment.position(), state, header.follows(RuleVersion.V0_5),
+                ((Cause.Payment) payment.cause()).feesEntry() > Cause.Payment.MERCHANT + 1);
     }
 
     /** A payment that an earlier release gave refunds or disputes is rewritten here, once, with the same money. */

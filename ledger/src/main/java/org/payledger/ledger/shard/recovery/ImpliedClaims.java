@@ -4,12 +4,14 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.Fingerprints;
 import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Order;
@@ -149,26 +151,30 @@ public final class ImpliedClaims {
     private static Order orderOf(Recorded recorded, Digest key) {
         List<Entry> entries = recorded.entries();
         return switch (recorded.cause()) {
-            case Cause.Payment(var metadata, var hold) -> {
+            case Cause.Payment payment -> {
                 PaymentTerms paid = PaymentTerms.of(recorded);
-                yield hold == null
-                        ? new Order.Payment(paid.customer(), paid.merchant(), paid.amount(), paid.fee(),
-                                paid.currency(), metadata)
-                        : new Order.Capture(recorded.resolve(hold), paid.amount(), paid.fee(), metadata);
+                yield payment.hold() == null
+                        ? paid.order(payment.metadata())
+                        : new Order.Capture(recorded.resolve(payment.hold()), paid.amount(), paid.fee(),
+                                Objects.requireNonNullElse(payment.asked(), payment.metadata()),
+                                paid.itemized() ? paid.splits() : null);
             }
-            case Cause.Transfer(var metadata) -> new Order.Transfer(entries.getFirst().account(),
-                    entries.getLast().account(), entries.getLast().amount(), entries.getLast().currency(), metadata);
+            case Cause.Transfer(var metadata, IfShort ifShort, Long upTo) ->
+                new Order.Transfer(entries.getFirst().account(),
+                        entries.getLast().account(), upTo != null ? upTo : entries.getLast().amount(),
+                        entries.getLast().currency(), metadata, ifShort);
             case Cause.Legs(var metadata) -> new Order.Legs(
                     entries.stream().map(entry -> new Leg(entry.account(), entry.currency(), entry.amount())).toList(),
                     metadata);
             case Cause.Hold hold -> new Order.Hold(hold.customer(), hold.merchant(), hold.amount(), hold.currency(),
-                    (hold.expires() - recorded.time()) / 1_000_000, hold.metadata());
+                    (hold.expires() - recorded.time()) / 1_000_000, hold.metadata(), hold.processor());
             case Cause.HoldEnd end -> new Order.Release(recorded.resolve(end.hold()));
-            case Cause.Refund(var payment, String id, long amount, var metadata) -> new Order.Refund(
-                    recorded.resolve(payment), id.startsWith(Payments.madeUpPrefix(key)) ? "" : id, amount,
-                    metadata);
+            case Cause.Refund(var payment, String id, long amount, var metadata, _, IfShort ifShort, String merchant) ->
+                new Order.Refund(
+                        recorded.resolve(payment), id.startsWith(Payments.madeUpPrefix(key)) ? "" : id, amount,
+                        metadata, ifShort, merchant);
             case Cause.Reversal reversal ->
-                new Order.Reversal(recorded.resolve(reversal.reverses()), reversal.metadata());
+                new Order.Reversal(recorded.resolve(reversal.reverses()), reversal.metadata(), reversal.ifShort());
             case Cause.Opening _,Cause.Notification _,Cause.Reported _,Cause.Shortfall _,Cause.Repayment _,Cause.Seal _ ->
                 throw new IllegalStateException("no key leads to " + recorded);
         };

@@ -6,10 +6,12 @@ import static org.payledger.tools.chaos.check.Promise.SNAPSHOTS;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.payledger.tools.chaos.check.Books.Possible;
 import org.payledger.tools.chaos.check.Books.Step;
 import org.payledger.tools.chaos.check.Outcomes.Outcome;
 import org.payledger.tools.chaos.history.Exchange;
+import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.ReadAccount;
 import org.payledger.tools.chaos.history.Views.Account;
 import org.payledger.tools.chaos.history.Window;
@@ -24,10 +26,28 @@ record BalanceCheck(Books books, Lapses lapses, Outcomes outcomes, Findings find
             for (List<Step> steps : books.steps(account)) {
                 long heldBefore = 0;
                 for (Step step : steps) {
-                    if (step.amount() < 0 || step.held() > heldBefore) debit(account, creditLimit, steps, step);
+                    // Pending money comes and goes with its entry, and is never spent.
+                    boolean spends = step.commit().transaction().pending().isEmpty()
+                            ? step.amount() < 0 || step.held() > heldBefore
+                            : step.amount() < step.held() - heldBefore;
+                    if (spends) debit(account, creditLimit, steps, step);
                     heldBefore = step.held();
                 }
             }
+        }
+    }
+
+    /** A transfer that moves less than it may, with no other debit beside it, leaves nothing that came before it. */
+    void nothingLeftBehind(Journal journal) {
+        for (Journal.Commit commit : journal.commits()) {
+            if (!(commit.cause() instanceof Operation.Transfer sweep) || sweep.funds() != Operation.Funds.UP_TO_ALONE
+                    || Amounts.byAccount(commit.transaction().entries()).of(sweep.to()) == sweep.amount())
+                continue;
+            Window open = Objects.requireNonNull(outcomes.byTransaction().get(commit.transaction().id())).window();
+            long own = Amounts.byAccount(commit.transaction().entries()).of(sweep.to());
+            long due = books.during(sweep.from(), new Window(open.start(), open.start()), Step::free).least()
+                    + outcomes.creditLimit(sweep.from());
+            findings.expect(FRESH_READS, own >= due, () -> "it had " + due + " before " + commit);
         }
     }
 

@@ -26,7 +26,7 @@ final class Books {
     /** Up to this many combinations, a read must match one exactly; beyond, it must lie within their bounds. */
     private static final int EXACT_COMBINATIONS = 512;
 
-    /** An account's totals on one partition after a commit that changed its balance by {@code amount}. */
+    /** An account's totals on one partition after a commit that changed its balance by {@code amount}. {@code held} includes its pending money. */
     record Step(Commit commit, long amount, long balance, long held, long owed) {
         /** What the account can spend, apart from its credit limit. */
         long free() {
@@ -77,14 +77,17 @@ final class Books {
                 Amounts posted = Amounts.byAccount(commit.transaction().entries());
                 var held = new Amounts();
                 String ended = endedHold(commit);
-                if (commit.cause() instanceof PlaceHold hold) held.add(hold.customer(), hold.amount());
+                if (commit.cause() instanceof PlaceHold hold) held.add(hold.customer(), hold.reserved());
                 if (ended != null && outcomes.madeBy(ended) instanceof PlaceHold hold && endedHolds.add(ended)) {
-                    held.add(hold.customer(), -hold.amount());
+                    held.add(hold.customer(), -hold.reserved());
                 }
                 Set<String> touched = new HashSet<>(posted.byName().keySet());
                 touched.addAll(held.byName().keySet());
+                List<String> holders = List.copyOf(held.byName().keySet());
+                commit.transaction().pending().forEach(change -> held.add(change.account(), change.amount()));
+                touched.addAll(held.byName().keySet());
                 touched.forEach(account -> append(partition, commit, account, posted, held));
-                held.byName().keySet().forEach(customer -> noteStay(commit, stepsOn(partition, customer)));
+                holders.forEach(customer -> noteStay(commit, stepsOn(partition, customer)));
             }
         }
     }
@@ -104,12 +107,13 @@ final class Books {
     }
 
     static boolean mayBeNegative(String account) {
-        return account.startsWith("funding:") || account.startsWith(OWED);
+        return account.startsWith("funding:") || account.startsWith("processor:") || account.startsWith(OWED);
     }
 
     /** Whether the ledger had to refuse this keyed request's debit if the account could not pay. */
     static boolean isVoluntary(String account, Step step) {
         Operation cause = step.commit().cause();
+        if (cause instanceof Operation.Keyed keyed && keyed.funds() == Operation.Funds.OWE) return false;
         // Of a keyed refund, only the merchant's share is voluntary; the fee account's is taken whatever it holds.
         return cause instanceof Refund ? !account.startsWith("fees:") : !(cause instanceof Capture);
     }

@@ -13,7 +13,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Listed.Matter;
-import org.payledger.tools.chaos.check.PaymentState.Terms;
 import org.payledger.tools.chaos.history.Fact;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.Channel.Stripe;

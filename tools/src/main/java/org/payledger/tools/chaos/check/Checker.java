@@ -29,6 +29,7 @@ public final class Checker {
         var listings = new ListingCheck(journal, books, payments, findings);
 
         balances.neverOverdrawn();
+        balances.nothingLeftBehind(journal);
         new AffordabilityCheck(books, outcomes, findings).run();
         facts.money(journal);
         endings.expiries(journal, outcomes);

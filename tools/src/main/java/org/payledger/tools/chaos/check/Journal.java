@@ -42,6 +42,7 @@ final class Journal {
     private final Payments payments;
     private final Findings findings;
     private final Map<String, Outcome> voids = new HashMap<>();
+    private final Map<String, Long> movedUpTo = new HashMap<>();
     private final Set<String> seen = new HashSet<>();
 
     Journal(List<List<Transaction>> feed, Outcomes outcomes, Payments payments, Findings findings) {
@@ -100,6 +101,10 @@ final class Journal {
     private Commit requested(Transaction transaction, @Nullable Outcome outcome) {
         findings.expect(ONCE, outcome != null, () -> "no client was told of " + transaction);
         if (outcome == null) return new Commit(transaction, null, Window.ANY_TIME);
+        if (outcome.operation() instanceof Transfer transfer && transfer.funds().movesLess()) {
+            long amount = Amounts.byAccount(transaction.entries()).of(transfer.to());
+            movedUpTo.put(transaction.id(), Math.clamp(amount, 1, transfer.amount()));
+        }
         // A refund's entries depend on the payment's earlier facts, so the payment check covers them.
         if (outcome.operation() instanceof Refund refund) {
             once("refund " + payments.names().of(refund) + " of " + refund.payment(), transaction);
@@ -107,6 +112,11 @@ final class Journal {
             findings.expect(DURABLE,
                     Amounts.byAccount(transaction.entries()).equals(effect(transaction.id(), outcome.operation())),
                     () -> "wrong entries for " + outcome + ": " + transaction);
+            Payments.Known made = payments.withId(transaction.id());
+            findings.expect(DURABLE,
+                    Amounts.byAccount(transaction.pending())
+                            .equals(made == null ? new Amounts() : new PaymentState().pending(made.terms())),
+                    () -> "wrong pending money for " + outcome + ": " + transaction);
         }
         return new Commit(transaction, outcome.operation(), outcome.window());
     }
@@ -115,7 +125,8 @@ final class Journal {
     private @Nullable Amounts effect(String id, @Nullable Operation operation) {
         return switch (operation) {
             case OpenAccount open -> moved("funding:" + open.currency(), open.id(), open.openingBalance());
-            case Transfer transfer -> moved(transfer.from(), transfer.to(), transfer.amount());
+            case Transfer transfer ->
+                moved(transfer.from(), transfer.to(), movedUpTo.getOrDefault(id, transfer.amount()));
             case MultiLeg multi -> Amounts.byAccount(multi.legs());
             case PlaceHold _ -> new Amounts();
             case Pay _,Capture _ -> {

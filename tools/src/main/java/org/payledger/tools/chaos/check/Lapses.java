@@ -54,7 +54,7 @@ final class Lapses {
                 long earliest = Math.max(partition.get(Math.max(0, before - 1)).window().start(),
                         placed.window().start()
                                 + Duration.ofSeconds(hold.expiresInSeconds()).minus(EndingCheck.SKEW).toNanos());
-                var lapse = new Lapse(id, hold.amount(), earliest, shown.getOrDefault(id, NEVER),
+                var lapse = new Lapse(id, hold.reserved(), earliest, shown.getOrDefault(id, NEVER),
                         ending == null ? NEVER : ending.window());
                 byHold.put(id, lapse);
                 byAccount.computeIfAbsent(hold.customer(), _ -> new ArrayList<>()).add(lapse);

@@ -38,7 +38,7 @@ final class ListingCheck {
         for (Commit commit : journal.commits()) {
             Payments.Known payment = payments.withId(commit.transaction().id());
             if (payment == null) continue;
-            for (String party : List.of(payment.terms().customer(), payment.terms().merchant())) {
+            for (String party : payment.terms().parties()) {
                 paymentsByParty.computeIfAbsent(party, _ -> new ArrayList<>(1)).add(commit);
             }
         }

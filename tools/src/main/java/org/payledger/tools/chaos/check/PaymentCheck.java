@@ -15,7 +15,6 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Journal.Commit;
 import org.payledger.tools.chaos.check.Outcomes.Outcome;
-import org.payledger.tools.chaos.check.PaymentState.Terms;
 import org.payledger.tools.chaos.check.Payments.Known;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Fact;
@@ -67,20 +66,31 @@ final class PaymentCheck {
         Amounts net = new PaymentState().money(payment.terms());
         factsByPayment.getOrDefault(payment.id(), List.of()).forEach(
                 commit -> commit.transaction().entries().forEach(entry -> net.add(entry.account(), entry.amount())));
+        Amounts pending = new PaymentState().pending(payment.terms());
+        factsByPayment.getOrDefault(payment.id(), List.of()).forEach(
+                commit -> commit.transaction().pending()
+                        .forEach(change -> pending.add(change.account(), change.amount())));
+        findings.expect(FACTS, pending.equals(charges.state().pending(payment.terms())),
+                () -> pending + " is pending for " + charges);
         Amounts expected = charges.state().money(payment.terms());
         findings.expect(FACTS, net.equals(expected),
                 () -> "expected " + expected + ", not " + net + ", for " + charges);
     }
 
     private void apply(Terms terms, PaymentState state, Commit commit) {
-        if (commit.cause() instanceof Refund refund && !commit.transaction().entries().isEmpty()) {
+        if (commit.cause() instanceof Refund refund && !commit.transaction().entries().isEmpty()
+                && (refund.merchant() == null || !state.hasRefund(refund.refund()))) {
             findings.expect(NO_OVERDRAFT, refund.amount() <= terms.amount() - state.returned(terms),
                     () -> "refunded beyond the payment " + terms + ", which was " + state + ": " + commit);
         }
         Amounts change = state.money(terms).negated();
+        Amounts pending = state.pending(terms).negated();
         Fact fact = factOf(commit);
         if (fact != null) state.join(fact);
         state.money(terms).byName().forEach(change::add);
+        state.pending(terms).byName().forEach(pending::add);
+        findings.expect(FACTS, pending.equals(Amounts.byAccount(commit.transaction().pending())),
+                () -> "expected " + pending + " of pending money for " + terms + ": " + commit);
         findings.expect(FACTS, change.equals(Amounts.byAccount(commit.transaction().entries())),
                 () -> "expected " + change + " for " + terms + ": " + commit);
     }

@@ -1,21 +1,18 @@
 package org.payledger.tools.chaos.check;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.history.Fact;
+import org.payledger.tools.chaos.history.Views;
 import org.payledger.tools.chaos.history.Views.Part;
 import org.payledger.tools.chaos.history.Views.Payment;
 
 /** The model of what is known about one payment: each part only rises, and the money is a function of the parts. */
 final class PaymentState {
-    /** What a payment was for. */
-    record Terms(String customer, String merchant, long amount, long fee, String currency) {
-        static Terms of(Payment shown) {
-            return new Terms(shown.customer(), shown.merchant(), shown.amount(), shown.fee(), shown.currency());
-        }
-    }
-
     private static final List<String> PAYMENT_ORDER = List.of("pending", "failed", "succeeded");
     private static final List<String> REFUND_ORDER = List.of("succeeded", "failed");
     private static final List<String> DISPUTE_ORDER = List.of("open", "lost", "won");
@@ -24,6 +21,8 @@ final class PaymentState {
     private long uncaptured;
     private final Map<String, Part> refunds = new HashMap<>();
     private final Map<String, Part> disputes = new HashMap<>();
+    /** The merchant that each refund names, if any. */
+    private final Map<String, String> named = new HashMap<>();
 
     static PaymentState of(Payment shown, RefundNames names) {
         var state = new PaymentState();
@@ -31,6 +30,7 @@ final class PaymentState {
         for (Part part : shown.refunds()) {
             String name = names.of(shown.id(), part.id());
             state.refunds.put(name, new Part(name, part.amount(), part.status()));
+            if (part.merchant() != null) state.named.put(name, part.merchant());
         }
         shown.disputes().forEach(part -> state.disputes.put(part.id(), part));
         return state;
@@ -40,6 +40,7 @@ final class PaymentState {
         String outcome = fact.type().substring(fact.type().indexOf('.') + 1).replace("opened", "open")
                 .replace("requested", "succeeded");
         if (fact.refund() != null) {
+            if (fact.merchant() != null) named.put(fact.refund(), fact.merchant());
             refunds.merge(fact.refund(), new Part(fact.refund(), fact.amount(), outcome),
                     (a, b) -> higher(REFUND_ORDER, a, b));
         } else if (fact.dispute() != null) {
@@ -68,6 +69,10 @@ final class PaymentState {
         uncaptured = amount;
     }
 
+    boolean hasRefund(@Nullable String id) {
+        return refunds.containsKey(id);
+    }
+
     String status() {
         return status;
     }
@@ -91,10 +96,46 @@ final class PaymentState {
     Amounts money(Terms terms) {
         long returned = returned(terms);
         long held = held(terms);
-        long feeKept = terms.fee() - Math.multiplyExact(terms.fee(), returned + held) / terms.amount();
-        return new Amounts().add(terms.customer(), returned - terms.amount()).add("disputes:" + terms.currency(), held)
-                .add("fees:" + terms.currency(), feeKept)
-                .add(terms.merchant(), terms.amount() - returned - held - feeKept);
+        return shares(terms).add(terms.payer(), returned - terms.amount()).add("disputes:" + terms.currency(), held);
+    }
+
+    /** What gives no spending rights yet. */
+    Amounts pending(Terms terms) {
+        return terms.processor() != null && status.equals("pending") ? shares(terms) : new Amounts();
+    }
+
+    private Amounts shares(Terms terms) {
+        long[] undone = undone(terms);
+        var shares = new Amounts();
+        for (int i = 0; i < undone.length; i++) {
+            Views.Split split = terms.splits().get(i);
+            long feeKept = split.fee() - Math.multiplyExact(split.fee(), undone[i]) / split.amount();
+            shares.add("fees:" + terms.currency(), feeKept).add(split.merchant(), split.amount() - undone[i] - feeKept);
+        }
+        return shares;
+    }
+
+    /** What each split has given: first the refunds that name it, and then the rest a cent at a time. */
+    private long[] undone(Terms terms) {
+        long total = returned(terms) + held(terms);
+        List<Views.Split> splits = terms.splits();
+        if (splits.size() == 1) return new long[]{total};
+        long[] first = splits.stream().mapToLong(split -> Math.min(split.amount(), refunds.values().stream()
+                .filter(part -> part.status().equals("succeeded") && split.merchant().equals(named.get(part.id())))
+                .mapToLong(Part::amount).sum())).toArray();
+        long[] taken = new long[first.length];
+        for (long left = total - LongStream.of(first).sum(); left > 0; left--) {
+            int next = -1;
+            for (int i = 0; i < taken.length; i++) {
+                if (first[i] + taken[i] == splits.get(i).amount()) continue;
+                if (next < 0 || (2 * taken[i] + 1) * splits.get(next).amount() < (2 * taken[next] + 1)
+                        * splits.get(i).amount())
+                    next = i;
+            }
+            taken[next]++;
+        }
+        Arrays.setAll(taken, i -> taken[i] + first[i]);
+        return taken;
     }
 
     long returned(Terms terms) {

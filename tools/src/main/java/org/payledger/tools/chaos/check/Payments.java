@@ -11,7 +11,6 @@ import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Outcomes.Outcome;
-import org.payledger.tools.chaos.check.PaymentState.Terms;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Fact;
 import org.payledger.tools.chaos.history.History;
@@ -69,7 +68,7 @@ final class Payments {
 
     /** No processor sends this type. It moves the same money as a notice, but is no evidence about the payment. */
     Fact factOf(Refund refund) {
-        return Fact.ofRefund("requested", names.of(refund), refund.amount());
+        return new Fact("refund.requested", names.of(refund), null, refund.amount(), refund.merchant());
     }
 
     RefundNames names() {
@@ -138,9 +137,9 @@ final class Payments {
 
     private @Nullable Terms terms(Outcome outcome) {
         return switch (outcome.operation()) {
-            case Pay pay -> new Terms(pay.customer(), pay.merchant(), pay.amount(), pay.fee(), pay.currency());
+            case Pay pay -> Terms.of(pay);
             case Capture capture when outcomes.madeBy(capture.hold()) instanceof PlaceHold hold ->
-                new Terms(hold.customer(), hold.merchant(), capture.amount(), capture.fee(), hold.currency());
+                Terms.of(hold, capture);
             default -> null;
         };
     }

@@ -14,6 +14,7 @@ import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.Channel.Stripe;
 import org.payledger.tools.chaos.history.Operation.Notify;
 import org.payledger.tools.chaos.history.Operation.Refund;
+import org.payledger.tools.chaos.history.Views;
 import org.payledger.tools.chaos.history.Window;
 
 /**
@@ -46,7 +47,15 @@ record Refundable(Known payment, @Nullable Charges charges, Refund refund) {
         payment.facts().forEach((fact, sent) -> {
             if (!now.before(sent) && TAKING.contains(fact.type())) worst.join(fact);
         });
-        return worst.refundable(payment.terms()) < refund.amount();
+        Terms terms = payment.terms();
+        // Which split gave what depends on the order, but none gave more than all did.
+        long given = terms.amount() - worst.refundable(terms);
+        long room = refund.merchant() == null
+                ? terms.amount()
+                : terms.splits().stream()
+                        .filter(split -> split.merchant().equals(refund.merchant())).mapToLong(Views.Split::amount)
+                        .sum();
+        return room - given < refund.amount();
     }
 
     /** One charge counts at a time. Each has its best chance if, of the others' open events, only the failures have arrived. */

@@ -7,10 +7,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Books.Step;
 import org.payledger.tools.chaos.check.Outcomes.Outcome;
-import org.payledger.tools.chaos.check.PaymentState.Terms;
 import org.payledger.tools.chaos.check.Payments.Known;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.Capture;
@@ -44,7 +44,9 @@ record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingChe
 
     private boolean couldBe(String code, Operation operation, Window window) {
         return switch (code) {
-            case "insufficient_funds" -> couldLackFunds(operation, window);
+            case "insufficient_funds" ->
+                operation instanceof Operation.Keyed keyed && keyed.funds() != Operation.Funds.OWE
+                        && couldLackFunds(operation, window);
             case "account_not_found" -> legs(operation).stream().anyMatch(leg -> couldBeAbsent(leg, window));
             case "currency_mismatch" -> wrongCurrency(operation);
             case "wrong_account_kind" -> wrongKind(operation);
@@ -72,12 +74,21 @@ record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingChe
         if (operation instanceof Refund refund) {
             Known payment = payments.withId(refund.payment());
             if (payment == null) return false;
-            // The fee's share is rounded against the payment's earlier refunds, so it is known to within one unit.
             Terms terms = payment.terms();
+            if (terms.processor() != null && payment.facts().entrySet().stream()
+                    .noneMatch(fact -> fact.getKey().confirms() && !window.before(fact.getValue()))) {
+                return false;
+            }
+            if (terms.splits().size() > 1) {
+                return terms.splits().stream().anyMatch(
+                        split -> couldLack(split.merchant(), Math.min(split.amount(), refund.amount()), window));
+            }
+            // The fee's share is rounded against the payment's earlier refunds, so it is known to within one unit.
             long feeShare = terms.fee() * refund.amount() / terms.amount();
-            return couldLack(terms.merchant(), refund.amount() - feeShare, window)
+            return couldLack(terms.merchants().getFirst(), refund.amount() - feeShare, window)
                     || (terms.fee() > 0 && couldLack("fees:" + terms.currency(), feeShare + 1, window));
         }
+        if (operation instanceof Transfer sweep && sweep.funds().movesLess()) return couldLack(sweep.from(), 1, window);
         return Amounts.byAccount(legs(operation)).byName().entrySet().stream()
                 .anyMatch(leg -> leg.getValue() < 0 && couldLack(leg.getKey(), -leg.getValue(), window));
     }
@@ -131,7 +142,8 @@ record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingChe
 
     private boolean wrongKind(Operation operation) {
         return switch (operation) {
-            case Pay pay -> isNot("customer", pay.customer()) || isNot("merchant", pay.merchant());
+            case Pay pay -> isNot("customer", pay.customer())
+                    || Terms.of(pay).merchants().stream().anyMatch(merchant -> isNot("merchant", merchant));
             case PlaceHold hold -> isNot("customer", hold.customer()) || isNot("merchant", hold.merchant());
             default -> false;
         };
@@ -154,8 +166,8 @@ record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingChe
     /** The accounts that a request names, each with what it would take from it or give to it. */
     private List<Entry> legs(@Nullable Operation operation) {
         return switch (operation) {
-            case Pay pay -> between(pay.customer(), pay.merchant(), pay.amount(), pay.currency());
-            case PlaceHold hold -> between(hold.customer(), hold.merchant(), hold.amount(), hold.currency());
+            case Pay pay -> legs(Terms.of(pay));
+            case PlaceHold hold -> legs(Terms.of(hold, new Capture("", "", hold.amount(), 0)));
             case Transfer transfer -> between(transfer.from(), transfer.to(), transfer.amount(), transfer.currency());
             case MultiLeg multi -> multi.legs();
             case Reverse reverse -> {
@@ -167,6 +179,14 @@ record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingChe
             }
             case null, default -> List.of();
         };
+    }
+
+    private static List<Entry> legs(Terms terms) {
+        Stream<Entry> merchants = terms.splits().stream()
+                .map(split -> new Entry(split.merchant(), split.amount(), terms.currency()));
+        Stream<Entry> named = terms.parties().stream().map(party -> new Entry(party, 0, terms.currency()));
+        return Stream.of(Stream.of(new Entry(terms.payer(), -terms.amount(), terms.currency())), merchants, named)
+                .flatMap(legs -> legs).toList();
     }
 
     private static List<Entry> between(String from, String to, long amount, String currency) {

@@ -2,13 +2,18 @@ package org.payledger.tools.chaos.history;
 
 import org.jspecify.annotations.Nullable;
 
-/** What a notification says, such as {@code refund.failed} of refund {@code re1} for 500. */
-public record Fact(String type, @Nullable String refund, @Nullable String dispute, long amount) {
+/** What a notification says, such as {@code refund.failed} of refund {@code re1} for 500. Only a caller's request names a merchant. */
+public record Fact(String type, @Nullable String refund, @Nullable String dispute, long amount,
+        @Nullable String merchant) {
     public static final Fact SUCCEEDED = new Fact("payment.succeeded", null, null, 0);
     public static final Fact FAILED = new Fact("payment.failed", null, null, 0);
 
     /** Only a charge can report this. */
     public static final Fact PROCESSING = new Fact("payment.processing", null, null, 0);
+
+    public Fact(String type, @Nullable String refund, @Nullable String dispute, long amount) {
+        this(type, refund, dispute, amount, null);
+    }
 
     /** Whether this is the processor's word that the payment succeeded. Its refunds and disputes imply that. */
     public boolean confirms() {

@@ -14,6 +14,10 @@ public sealed interface Operation {
 
     sealed interface Keyed extends Write {
         String key();
+
+        default Funds funds() {
+            return Funds.REFUSE;
+        }
     }
 
     record OpenAccount(String id, String kind, String currency, long openingBalance,
@@ -58,22 +62,69 @@ public sealed interface Operation {
         }
     }
 
-    record Pay(String key, String customer, String merchant, long amount, long fee, String currency,
-            @Nullable String note) implements Keyed {}
+    /** What a write does if an account has too little. */
+    enum Funds {
+        REFUSE, OWE, UP_TO,
+        /** Like {@link #UP_TO}, where the client knows that no other debit runs beside it. */
+        UP_TO_ALONE;
 
-    record Transfer(String key, String from, String to, long amount, String currency) implements Keyed {}
+        public boolean movesLess() {
+            return this == UP_TO || this == UP_TO_ALONE;
+        }
+    }
+
+    /**
+     * @param customer empty if a card payment names none
+     * @param splits empty unless they stand in place of the merchant, which is then empty
+     */
+    record Pay(String key, String customer, String merchant, long amount, long fee, String currency,
+            @Nullable String note, @Nullable String processor, List<Views.Split> splits) implements Keyed {
+        public Pay(String key, String customer, String merchant, long amount, long fee, String currency,
+                @Nullable String note) {
+            this(key, customer, merchant, amount, fee, currency, note, null, List.of());
+        }
+    }
+
+    record Transfer(String key, String from, String to, long amount, String currency, Funds funds) implements Keyed {
+        public Transfer(String key, String from, String to, long amount, String currency) {
+            this(key, from, to, amount, currency, Funds.REFUSE);
+        }
+    }
 
     record MultiLeg(String key, List<Entry> legs) implements Keyed {}
 
-    record Reverse(String key, String transaction) implements Keyed {}
+    record Reverse(String key, String transaction, Funds funds) implements Keyed {
+        public Reverse(String key, String transaction) {
+            this(key, transaction, Funds.REFUSE);
+        }
+    }
 
     /** Without the processor's id for the refund, the ledger makes one up. */
-    record Refund(String key, String payment, @Nullable String refund, long amount) implements Keyed {}
+    record Refund(String key, String payment, @Nullable String refund, long amount, Funds funds,
+            @Nullable String merchant) implements Keyed {
+        public Refund(String key, String payment, @Nullable String refund, long amount) {
+            this(key, payment, refund, amount, Funds.REFUSE, null);
+        }
+    }
 
     record PlaceHold(String key, String customer, String merchant, long amount, String currency,
-            long expiresInSeconds) implements Keyed {}
+            long expiresInSeconds, @Nullable String processor) implements Keyed {
+        public PlaceHold(String key, String customer, String merchant, long amount, String currency,
+                long expiresInSeconds) {
+            this(key, customer, merchant, amount, currency, expiresInSeconds, null);
+        }
 
-    record Capture(String key, String hold, long amount, long fee) implements Keyed {}
+        /** What it takes from its customer's funds. */
+        public long reserved() {
+            return processor == null ? amount : 0;
+        }
+    }
+
+    record Capture(String key, String hold, long amount, long fee, List<Views.Split> splits) implements Keyed {
+        public Capture(String key, String hold, long amount, long fee) {
+            this(key, hold, amount, fee, List.of());
+        }
+    }
 
     record VoidHold(String key, String hold) implements Keyed {}
 

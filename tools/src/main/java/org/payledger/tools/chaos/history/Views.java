@@ -3,6 +3,7 @@ package org.payledger.tools.chaos.history;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -26,22 +27,34 @@ public final class Views {
     public record Entry(String account, long amount, String currency) {}
 
     /** A refund or a dispute. */
-    public record Part(String id, long amount, String status, boolean presumed) {
+    public record Part(String id, long amount, String status, boolean presumed, @Nullable String merchant) {
         public Part(String id, long amount, String status) {
-            this(id, amount, status, false);
+            this(id, amount, status, false, null);
         }
     }
 
-    public record Payment(String id, String status, String customer, String merchant, long amount, long fee,
+    public record Payment(String id, String status, @Nullable String customer, @Nullable String merchant, long amount,
+            long fee,
             String currency, long amountRefunded, long amountDisputed, List<Part> refunds, List<Part> disputes,
-            List<Entry> entries) {}
+            List<Entry> entries, @Nullable String processor, @Nullable List<Split> splits) {}
+
+    public record Split(String merchant, long amount, long fee) {}
 
     public record Hold(String id, String status, Instant expires, @Nullable String payment) {}
 
     public record Snapshot(Instant asOf, Map<String, Long> totals) {}
 
     public record Transaction(String id, String type, Instant time, List<Entry> entries, @Nullable String payment,
-            @Nullable Fact fact, @Nullable String hold) {}
+            @Nullable Fact fact, @Nullable String hold, List<Entry> pending) {
+        public Transaction(String id, String type, Instant time, List<Entry> entries, @Nullable String payment,
+                @Nullable Fact fact, @Nullable String hold) {
+            this(id, type, time, entries, payment, fact, hold, List.of());
+        }
+
+        public Transaction {
+            pending = Objects.requireNonNullElse(pending, List.of());
+        }
+    }
 
     public record StatementRow(String transaction, long amount, Instant time) {}
 

@@ -102,6 +102,7 @@ public final class Clients implements AutoCloseable {
         pace(first, PROCESSOR_STORIES_PER_SECOND, processors::next);
         // Only our own cluster reads our list, and another may not have been finalized.
         if (list != null) pace(first, 1, processors::mislabel);
+        if (list != null) pace(first, racesPerSecond / 4.0, new Cards(first, people, seeds.split())::next);
         var onLoop = new Readers(first::ask, people, recorder);
         pace(first, TANGLES_PER_SECOND, new Tangles(first, people, onLoop, seeds.split())::next);
         // A revocation takes seconds, and must not hold up the payments that would share its connection.

@@ -262,7 +262,7 @@ public record Races(Caller caller, Population people, RandomGenerator random) {
     }
 
     /** Sends the write, sometimes with a duplicate in flight, and passes on its id if it succeeds. */
-    private void whenApplied(Keyed write, Consumer<String> then) {
+    void whenApplied(Keyed write, Consumer<String> then) {
         if (random.nextInt(3) == 0) soon(() -> caller.send(write));
         caller.whenApplied(write, then);
     }
@@ -274,7 +274,7 @@ public record Races(Caller caller, Population people, RandomGenerator random) {
                 random.nextInt(20) == 0 ? amount : random.nextLong(amount / 4 + 1), CONTENDED, null);
     }
 
-    private Fact fact(long paymentAmount) {
+    Fact fact(long paymentAmount) {
         int number = random.nextInt(2);
         long amount = random.nextInt(10) == 0
                 ? 1 + random.nextLong(2 * paymentAmount)
@@ -289,20 +289,20 @@ public record Races(Caller caller, Population people, RandomGenerator random) {
     }
 
     /** One key in four is tagged with its account. */
-    private String key(String account) {
+    String key(String account) {
         return (random.nextInt(4) == 0 ? "{" + account + "}" : "") + newId(random);
     }
 
-    private long amount() {
+    long amount() {
         return random.nextLong(1, 1000);
     }
 
-    private void times(int least, int most, Runnable step) {
+    void times(int least, int most, Runnable step) {
         for (int left = random.nextInt(least, most + 1); left > 0; left--)
             step.run();
     }
 
-    private void soon(Runnable step) {
+    void soon(Runnable step) {
         caller.soon(random, step);
     }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.payledger.client.WebhookSigner;
 import org.payledger.tools.chaos.history.Fact;
 import org.payledger.tools.chaos.history.Operation;
@@ -24,6 +25,7 @@ import org.payledger.tools.chaos.history.Operation.Reverse;
 import org.payledger.tools.chaos.history.Operation.Transfer;
 import org.payledger.tools.chaos.history.Operation.VoidHold;
 import org.payledger.tools.chaos.history.Operation.Write;
+import org.payledger.tools.chaos.history.Views;
 import org.payledger.tools.load.Request;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -112,15 +114,29 @@ record Requests(WebhookSigner signer, StripeWebhooks stripe) {
         };
     }
 
+    private static ObjectNode payer(ObjectNode body, String customer, @Nullable String processor) {
+        if (processor != null) body.put("processor", processor);
+        return customer.isEmpty() ? body : body.put("customer", customer);
+    }
+
+    private static ObjectNode shares(ObjectNode body, long amount, long fee, List<Views.Split> splits) {
+        body.put("amount", amount);
+        return splits.isEmpty() ? body.put("fee", fee) : body.putPOJO("splits", splits);
+    }
+
     private static ObjectNode body(Write write) {
         ObjectNode body = JSON.createObjectNode();
+        if (write instanceof Keyed keyed && keyed.funds() != Operation.Funds.REFUSE) {
+            body.put(keyed.funds().movesLess() ? "up_to" : "allow_owed", true);
+        }
         return switch (write) {
             case OpenAccount open -> JSON.valueToTree(open);
             case Notify notify -> notification(notify);
             case Pay pay -> {
                 if (pay.note() != null) body.putObject("metadata").put("note", pay.note());
-                yield body.put("customer", pay.customer()).put("merchant", pay.merchant()).put("amount", pay.amount())
-                        .put("fee", pay.fee()).put("currency", pay.currency());
+                if (pay.splits().isEmpty()) body.put("merchant", pay.merchant());
+                yield shares(payer(body, pay.customer(), pay.processor()), pay.amount(), pay.fee(), pay.splits())
+                        .put("currency", pay.currency());
             }
             case Transfer transfer -> body.put("from", transfer.from()).put("to", transfer.to())
                     .put("amount", transfer.amount()).put("currency", transfer.currency());
@@ -128,12 +144,13 @@ record Requests(WebhookSigner signer, StripeWebhooks stripe) {
             case Reverse reverse -> body.put("transaction", reverse.transaction());
             case Refund refund -> {
                 if (refund.refund() != null) body.put("refund", refund.refund());
+                if (refund.merchant() != null) body.put("merchant", refund.merchant());
                 yield body.put("payment", refund.payment()).put("amount", refund.amount());
             }
-            case PlaceHold hold -> body.put("customer", hold.customer()).put("merchant", hold.merchant())
+            case PlaceHold hold -> payer(body, hold.customer(), hold.processor()).put("merchant", hold.merchant())
                     .put("amount", hold.amount()).put("currency", hold.currency())
                     .put("expires_in", hold.expiresInSeconds());
-            case Capture capture -> body.put("amount", capture.amount()).put("fee", capture.fee());
+            case Capture capture -> shares(body, capture.amount(), capture.fee(), capture.splits());
             case VoidHold _ -> body;
         };
     }

@@ -380,8 +380,10 @@ class CheckerTest {
         return shown(200,
                 new Views.Payment("pay_1", refunded ? "succeeded" : "pending", "ann", "shop", 600, 60, "USD",
                         refunded ? 100 : 0, 0,
-                        refunded ? List.of(new Views.Part("re", 100, "succeeded", presumed)) : List.of(), List.of(),
-                        entries(refunded ? "ann -500, shop 450, fees:USD 50" : "ann -600, shop 540, fees:USD 60")));
+                        refunded ? List.of(new Views.Part("re", 100, "succeeded", presumed, null)) : List.of(),
+                        List.of(),
+                        entries(refunded ? "ann -500, shop 450, fees:USD 50" : "ann -600, shop 540, fees:USD 60"), null,
+                        null));
     }
 
     static void holds(Story story) {

@@ -1,0 +1,105 @@
+package org.payledger.ledger.shard.orders;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Accounts;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Leg;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.PaymentTotals;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.Split;
+import org.payledger.ledger.protocol.Evidence;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.accounts.Holds;
+import org.payledger.ledger.shard.accounts.Posting;
+import org.payledger.ledger.shard.accounts.Postings;
+import org.payledger.ledger.shard.journal.Journal;
+import org.payledger.ledger.shard.payments.Payments;
+
+/** Makes the payments that have a processor or splits. Those from a customer to one merchant take a shorter path. */
+final class Sales {
+    private final Journal journal;
+    private final Postings postings;
+    private final Holds holds;
+    private final Payments payments;
+
+    Sales(Journal journal, Postings postings, Holds holds, Payments payments) {
+        this.journal = journal;
+        this.postings = postings;
+        this.holds = holds;
+        this.payments = payments;
+    }
+
+    /** @param disputed whether a dispute waits, so that the payment must also be able to post to {@code disputes:} */
+    Reply sell(Order.Sale order, boolean disputed, List<Evidence> evidence) {
+        PaymentTerms terms = PaymentTerms.of(order);
+        Reply obstacle = unusable(terms, disputed, evidence);
+        if (obstacle == null && terms.processor() == null) {
+            obstacle = postings.unfunded(postings.begin().add(terms.payer(), terms.currency(), -terms.amount()),
+                    Postings.VOLUNTARY, evidence);
+        }
+        return obstacle != null ? obstacle : new Reply.Posted(post(terms, order.metadata(), null, null), false);
+    }
+
+    /** A card's hold reserves nothing, so it only checks its accounts. */
+    Reply authorize(Order.Hold order, List<Evidence> evidence) {
+        Reply obstacle = unusable(new PaymentTerms(order.processor(), orNull(order.customer()),
+                List.of(new Split(order.merchant(), order.amount(), 0)), false, order.currency()), false, evidence);
+        return obstacle != null ? obstacle : new Reply.Posted(holds.place(order), false);
+    }
+
+    Reply capture(Recorded hold, Order.Capture order, boolean disputed, List<Evidence> evidence) {
+        Cause.Hold held = (Cause.Hold) hold.cause();
+        PaymentTerms terms = new PaymentTerms(held.processor(), orNull(held.customer()),
+                Objects.requireNonNullElse(order.splits(),
+                        List.of(new Split(held.merchant(), order.amount(), order.fee()))),
+                order.splits() != null, held.currency());
+        Reply obstacle = unusable(terms, disputed || holds.notices.of(hold).stream().anyMatch(Notice::isDispute),
+                evidence);
+        if (obstacle != null) return obstacle;
+        boolean inherits = held.processor() != null && order.metadata().labels().isEmpty();
+        Recorded payment = post(terms, inherits ? held.metadata() : order.metadata(), hold,
+                inherits ? order.metadata() : null);
+        holds.end(hold, new Sequel.Captured(payment.id()));
+        holds.notices.take(hold).forEach(notice -> payments.applyEarly(payment, notice));
+        return new Reply.Posted(payment, false);
+    }
+
+    private @Nullable Reply unusable(PaymentTerms terms, boolean disputed, List<Evidence> evidence) {
+        String currency = terms.currency();
+        Posting accounts = postings.begin();
+        List<AccountKind> kinds = new ArrayList<>();
+        if (terms.customer() != null) {
+            accounts.add(terms.customer(), currency, 0);
+            kinds.add(AccountKind.CUSTOMER);
+        }
+        for (Split split : terms.splits()) {
+            accounts.add(split.merchant(), currency, 0);
+            kinds.add(AccountKind.MERCHANT);
+        }
+        accounts.add(Accounts.fees(currency), currency, 0);
+        if (terms.processor() != null) accounts.add(terms.payer(), currency, 0);
+        if (disputed) accounts.add(Accounts.disputes(currency), currency, 0);
+        return postings.unusable(accounts, kinds, evidence);
+    }
+
+    private Recorded post(PaymentTerms terms, Metadata metadata, @Nullable Recorded hold, @Nullable Metadata asked) {
+        List<Leg> legs = new ArrayList<>(terms.legs(terms.shares(PaymentTotals.NONE)));
+        if (terms.processor() != null && terms.customer() != null)
+            legs.add(new Leg(terms.customer(), terms.currency(), 0));
+        return postings.post(new Cause.Payment(metadata, hold == null ? null : journal.earlier(hold), terms.processor(),
+                terms.itemized() ? terms.splits().stream().map(Split::fee).toList() : null, asked), legs);
+    }
+
+    private static @Nullable String orNull(String customer) {
+        return customer.isEmpty() ? null : customer;
+    }
+}

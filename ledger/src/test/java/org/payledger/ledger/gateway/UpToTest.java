@@ -1,0 +1,110 @@
+package org.payledger.ledger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.payledger.codec.Exact;
+import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.IfShort;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Counters;
+import org.payledger.ledger.protocol.Evidence;
+import org.payledger.ledger.protocol.Need;
+import org.payledger.ledger.protocol.Reply;
+
+/** Transfers of as much as an account has. */
+final class UpToTest extends CardScript {
+    @Test
+    void itMovesWhatEverySubAccountHasConfirmedLessTheDebt() {
+        applied(new Order.Transfer(shop, FEES, 50, USD, Metadata.NONE, IfShort.OWE));
+        for (int shard = 1; shard < 4; shard++)
+            confirmedOn(shard, 100);
+        cardOn(2, 7000, 0);
+        assertThat(moved(payOut(10_000))).isEqualTo(250);
+        assertThat(figures(shop)).containsExactly(7000L, 7000L, 0L, 0L);
+        assertThat(reason(submit(payOut(10_000)))).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
+    }
+
+    @Test
+    void itMovesNoMoreThanItsAmountAndMayUseTheCreditLimit() {
+        String ann = create(on(1, "ann"), AccountKind.CUSTOMER, USD, 30, 100);
+        Order sweep = new Order.Transfer(ann, BANK, 90, USD, Metadata.NONE, IfShort.MOVE_LESS);
+        assertThat(List.of(moved(sweep), moved(sweep))).containsExactly(90L, 40L);
+        assertThat(reason(submit(sweep))).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
+    }
+
+    @Test
+    void whileASubAccountIsSilentItMovesItsWholeAmountOrNothing() {
+        confirmedOn(1, 100);
+        confirmedOn(2, 100);
+        applied(transfer(BANK, customer(0, 0), 1));
+        world.setReachable(2, false);
+        String key = newKeyOn(0);
+        assertThatThrownBy(() -> submit(key, payOut(150))).isInstanceOf(Unavailable.class);
+        assertThat(value(submit(newKeyOn(0), payOut(60))).entries().getLast().amount()).isEqualTo(60);
+        world.setReachable(2, true);
+        assertThat(value(submit(key, payOut(150))).entries().getLast().amount()).isEqualTo(140);
+    }
+
+    @Test
+    void itTakesBackAGrantThatWasLostOnItsWay() {
+        confirmedOn(0, 100);
+        cardOn(1, 1, 0);
+        Need need = new Need(shop, 70, Exact.valueOf(70), true, Counters.ZERO, null, null);
+        assertThat(world.send(0, new Command.Ask(1, need, List.of()))).isInstanceOf(Reply.Provided.class);
+        assertThat(moved(payOut(1000))).isEqualTo(100);
+    }
+
+    @Test
+    void anEmptyGatherIsNoReasonToRefuse() {
+        confirmedOn(1, 100);
+        HoldingPort port = new HoldingPort(world.newPort());
+        var held = port.hold(1, Command.Gather.class::isInstance);
+        var payout = new Gateway(port, gateway.rules(), world::map).submit(newKeyOn(0), payOut(1000));
+        Runnable release = world.await(held);
+        // The rights go round the gather: to the home, and from there towards a part that it does not visit.
+        var given = (Reply.Part) world.send(1, new Command.Gather(shop, Counters.ZERO, Exact.valueOf(100), null));
+        cardOn(2, 1, 0);
+        world.send(0, new Command.Ask(2, new Need(shop, 100, Exact.valueOf(100), true, Counters.ZERO, null, null),
+                List.of(new Evidence.Yield(shop, 1, given.counters()))));
+        release.run();
+        assertThat(value(world.await(payout)).entries().getLast().amount()).isEqualTo(100);
+    }
+
+    @Test
+    void itDoesNotWaitForCreditsThatCameAfterItsGather() {
+        confirmedOn(1, 100);
+        HoldingPort port = new HoldingPort(world.newPort());
+        var held = port.holdReply(1, Command.Gather.class::isInstance);
+        var payout = new Gateway(port, gateway.rules(), world::map).submit(newKeyOn(0), payOut(1000));
+        Runnable release = world.await(held);
+        confirmedOn(1, 5);
+        release.run();
+        assertThat(value(world.await(payout)).entries().getLast().amount()).isEqualTo(100);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 170", "120, 120"})
+    void itMovesAsMuchOnAShardThatTheHomeHasLeftSinceItsClaim(long most, long expected) {
+        confirmedOn(0, 100);
+        confirmedOn(1, 70);
+        HoldingPort port = new HoldingPort(world.newPort());
+        var held = port.hold(0, Command.Execute.class::isInstance);
+        var payout = new Gateway(port, gateway.rules(), world::map).submit(newKeyOn(3), payOut(most));
+        Runnable release = world.await(held);
+        move(shop, 2);
+        release.run();
+        Recorded transfer = value(world.await(payout));
+        assertThat(transfer.shard()).isZero();
+        assertThat(transfer.entries().getLast().amount()).isEqualTo(expected);
+    }
+}
