@@ -70,11 +70,12 @@ for ((turn = 0; turn < turns; turn++)); do
     echo "turn $turn: status was clean after $SECONDS s"
     sleep $((period - SECONDS))
   else
-    echo "turn $turn: status was NOT clean after $period s"
+    # The next loss could be a shard's second.
+    echo "FAILED: status was not clean $period s after turn $turn" && cat "$logs/status" && exit 1
   fi
 done
 
-wait "$bench" || { failed=1 && echo "FAILED: an answer or a balance was wrong"; }
+wait "$bench" || { failed=1 && echo "FAILED: the load" && tail -3 "$logs/bench"; }
 summary=$(grep -m 1 'offered for' "$logs/bench" || true)
 echo "${summary%, own CPU*}"
 [[ $summary =~ longest\ wait\ ([0-9]+) ]] && longest=${BASH_REMATCH[1]}

@@ -39,7 +39,7 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
 
     /**
      * @param caughtUp those of the replicas that lead or follow
-     * @param dependable those of them that count in the leader's majorities, have no problem, and are on nodes that serve
+     * @param dependable those of them that count in the leader's majorities, have no problem, hear each other, and are on nodes that serve
      */
     public record Shard(int id, @Nullable Integer leader, List<Integer> replicas, List<Integer> caughtUp,
             List<Integer> dependable,
@@ -173,10 +173,16 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
         List<Integer> voters = leading == null ? null : leading.voters();
         if (voters == null || !holders.containsAll(voters)) return List.of();
         List<Integer> benched = Optional.ofNullable(leading).map(NodeReport.Replica::benched).orElse(List.of());
-        return voters.stream().filter(voter -> !benched.contains(voter))
-                .filter(voter -> Optional.ofNullable(reports.get(voter)).filter(NodeReport::ready)
+        Map<Integer, NodeReport.Replica> chosen = new TreeMap<>();
+        // The leader may be the one that stops, so the others must hear each other too. Of two that do not, the first counts.
+        Stream.concat(Stream.ofNullable(leader), voters.stream()).distinct()
+                .filter(voter -> voters.contains(voter) && !benched.contains(voter))
+                .forEach(voter -> Optional.ofNullable(reports.get(voter)).filter(NodeReport::ready)
                         .flatMap(report -> report.replicaOf(shard))
-                        .filter(replica -> replica.isCaughtUp() && replica.problem() == null).isPresent())
-                .toList();
+                        .filter(replica -> replica.isCaughtUp() && replica.problem() == null)
+                        .filter(replica -> chosen.entrySet().stream()
+                                .allMatch(other -> replica.hears(other.getKey()) && other.getValue().hears(voter)))
+                        .ifPresent(replica -> chosen.put(voter, replica)));
+        return List.copyOf(chosen.keySet());
     }
 }

@@ -149,6 +149,13 @@ public final class Gossip {
         return contact(node).answering;
     }
 
+    /** Those of some neighbours that did not answer their last ping. */
+    public List<Integer> unheardAmong(List<Integer> nodes) {
+        return nodes.stream().filter(node -> node != network.self())
+                .filter(node -> Optional.ofNullable(contacts.get(node)).filter(contact -> contact.answering).isEmpty())
+                .toList();
+    }
+
     /** Whether some neighbour has a replica that is caught up, which shows that some shard has a leader. */
     boolean hearsOfALeader() {
         return contacts.values().stream().anyMatch(contact -> contact.answering && !contact.fitToLead.isEmpty());

@@ -73,18 +73,24 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
      *
      * @param voters as of the last entry that it has applied
      * @param benched those that count for no majority. One that is out of reach does not know it, so go by the leader's
+     * @param unheard those that did not answer this node's last ping
      */
     public record Replica(int shard, Phase phase, long appliedIndex, long diskBytes, @Nullable String problem,
             @Since(value = 5, ignorable = true) @Nullable List<Integer> voters,
             @Since(value = 5, ignorable = true) @Nullable Integer forcedQuorums,
-            @Since(value = 6, ignorable = true) @Nullable List<Integer> benched) {
+            @Since(value = 6, ignorable = true) @Nullable List<Integer> benched,
+            @Since(value = 6, ignorable = true) @Nullable List<Integer> unheard) {
         /** The shard may not outlast another replica's loss yet, so a follower does not count as caught up. */
         public Replica asUncomparedCopy() {
             if (!isCaughtUp()) return this;
             return new Replica(shard, leads() ? phase : Phase.CATCHING_UP, appliedIndex, diskBytes,
                     requireNonNullElse(problem,
                             "it is a new copy, and has yet to be compared with all the other replicas"),
-                    voters, forcedQuorums, benched);
+                    voters, forcedQuorums, benched, unheard);
+        }
+
+        boolean hears(int voter) {
+            return unheard == null || !unheard.contains(voter);
         }
 
         boolean leads() {

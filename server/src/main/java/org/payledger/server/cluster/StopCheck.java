@@ -47,7 +47,7 @@ public record StopCheck(boolean safe, List<Integer> nodes, List<String> reasons)
                 ? "it is being moved"
                 : staying.size() < needed
                         ? "only " + staying.size() + " would be left"
-                        : "the nodes " + unfit + " are down, behind, benched or not yet compared";
+                        : "the nodes " + unfit + " are down, cut off from another, behind, benched or not yet compared";
         return Optional
                 .of("Shard " + shard.id() + " needs " + needed + " of the nodes " + voters + ", and " + why + ".");
     }

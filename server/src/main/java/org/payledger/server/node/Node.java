@@ -228,7 +228,7 @@ public final class Node {
             ReplicaStatus status = host.replica().status();
             return new NodeReport.Replica(host.number(), status.phase(), status.appliedIndex(),
                     host.usage().diskBytes(), host.problem(), status.members(), status.forcedQuorums(),
-                    status.benched());
+                    status.benched(), cluster.gossip().unheardAmong(status.members()));
         }).toList();
     }
 

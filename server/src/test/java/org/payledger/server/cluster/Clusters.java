@@ -47,7 +47,8 @@ final class Clusters {
     }
 
     static NodeReport.Replica replica(int shard, Phase phase, long appliedIndex, @Nullable String problem) {
-        return new NodeReport.Replica(shard, phase, appliedIndex, 10, problem, List.of(0, 1, 2), 0, List.of());
+        return new NodeReport.Replica(shard, phase, appliedIndex, 10, problem, List.of(0, 1, 2), 0, List.of(),
+                List.of());
     }
 
     /** How many replicas must be copied to reach the goals. */

@@ -50,7 +50,7 @@ class StopCheckTest {
     @Test
     void aVoterThatTheLeaderHasBenchedCountsForNothingThoughItLooksWell() {
         ClusterStatus status = with(0,
-                _ -> new Replica(0, Phase.LEADING, 5, 10, null, List.of(0, 1, 2), 0, List.of(2)));
+                _ -> new Replica(0, Phase.LEADING, 5, 10, null, List.of(0, 1, 2), 0, List.of(2), List.of()));
         assertThat(check(status, 1).safe()).isFalse();
         assertThat(check(status, 2).safe()).isTrue();
     }
@@ -115,6 +115,6 @@ class StopCheckTest {
     }
 
     private static Replica replica(int shard, Phase phase, List<Integer> voters) {
-        return new Replica(shard, phase, 5, 10, null, voters, 0, List.of());
+        return new Replica(shard, phase, 5, 10, null, voters, 0, List.of(), List.of());
     }
 }

@@ -238,13 +238,27 @@ final class JoiningTest {
         }
     }
 
+    @Test
+    void theLeaderCannotStopWhileItsFollowersDoNotHearEachOther() {
+        try (var script = new Script(1)) {
+            assertThat(script.cluster.leadersOf(0)).containsExactly(0);
+            script.cluster.simulation.network().cut(1, 2);
+            script.runFor(5);
+            assertThat(canStop(script, 0)).isFalse();
+            assertThat(canStop(script, 2)).isTrue();
+            script.cluster.simulation.network().heal();
+            script.runFor(5);
+            assertThat(canStop(script, 0)).isTrue();
+        }
+    }
+
     private static boolean canStop(Script script, int node) {
         ClusterStatus status = status(script);
         return StopCheck.of(status.nodes(), status.shards(), List.of(node), "").safe();
     }
 
     private static ClusterStatus status(Script script) {
-        return done(script, script.cluster.running().getLast().survey()).join();
+        return done(script, script.cluster.running().getFirst().survey()).join();
     }
 
     private static void issue(Script script, String token) {
