@@ -237,9 +237,7 @@ final class LocalReplica<A> implements Replica<A> {
     void receive(int from, Wire.Packet packet) {
         Message message = packet.message();
         Run<A> running = run;
-        // A disputed lineage overrules only once it has a leader, which its lookout prevents while this one is in reach.
-        boolean isOfElection = message instanceof Message.VoteRequest || message instanceof Message.Vote;
-        if (isOfElection && packet.lineage().disputes(lineage)) return;
+        if (packet.lineage().overrules(lineage) && !packet.overrules(lineage)) return;
         if (running == null) {
             if (message != null) repair.receive(from, lineage, packet.lineage(), message);
         } else if (packet.lineage().overrules(lineage)) {
@@ -250,8 +248,15 @@ final class LocalReplica<A> implements Replica<A> {
                             Retirement.losesCommits(lineage, log.commit(), packet.lineage()));
             jobs.halt(new Halt(Remedy.RESTART, "a forced quorum has overruled it"));
         } else if (lineage.overrules(packet.lineage())) {
-            if (message != null && (running.raft.leader() != Raft.NOBODY || !lineage.disputes(packet.lineage())))
-                site.send(from, lineage, null);
+            boolean led = running.raft.leader() != Raft.NOBODY;
+            if (!led && packet.isFromLeader() && lineage.disputes(packet.lineage())
+                    && running.raft.log().last().index() == 0) {
+                // It took its lineage from a survivor that has been given up, and holds nothing of it.
+                plan = new Plan.Join(packet.lineage());
+                jobs.halt(new Halt(Remedy.RESTART, "a later forced quorum wants it"));
+            } else if (message != null) {
+                site.send(from, Wire.Packet.overruling(lineage, led));
+            }
         } else if (message != null) {
             running.handle(() -> running.raft.step(from, message));
         }

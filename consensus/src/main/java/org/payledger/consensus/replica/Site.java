@@ -6,7 +6,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Decoder;
 import org.payledger.consensus.ConsensusOptions;
 import org.payledger.consensus.Roster;
@@ -41,8 +40,12 @@ record Site(int group, ConsensusOptions options, Network network, Loop loop, int
         return List.copyOf(nodes);
     }
 
-    void send(int node, Lineage lineage, @Nullable Message message) {
-        network.send(node, Service.RAFT, Wire.encode(group, lineage, message));
+    void send(int node, Lineage lineage, Message message) {
+        send(node, Wire.Packet.of(lineage, message));
+    }
+
+    void send(int node, Wire.Packet packet) {
+        network.send(node, Service.RAFT, Wire.encode(group, packet));
     }
 
     /** Makes a request of a peer. The future completes on the loop. */

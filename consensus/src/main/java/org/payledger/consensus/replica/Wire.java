@@ -5,6 +5,7 @@ import org.payledger.codec.Codec;
 import org.payledger.codec.Decoder;
 import org.payledger.codec.Encoder;
 import org.payledger.codec.MalformedException;
+import org.payledger.codec.Since;
 import org.payledger.consensus.core.Entry;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Message;
@@ -14,8 +15,33 @@ import org.payledger.consensus.core.Message;
  * {@link Message}. Bytes beyond the known fields are ignored, so a later release can add some.
  */
 final class Wire {
-    /** What arrives one way. A packet with no message only tells a replica that it has been overruled. */
-    record Packet(Lineage lineage, @Nullable Message message) {}
+    /**
+     * What arrives one way. A packet with no message only tells a replica that it has been overruled.
+     *
+     * @param led in such a packet, whether its sender has a leader
+     */
+    record Packet(Lineage lineage, @Nullable Message message,
+            @Since(value = 6, ignorable = true) @Nullable Boolean led) {
+        static Packet of(Lineage lineage, Message message) {
+            return new Packet(lineage, message, null);
+        }
+
+        static Packet overruling(Lineage lineage, boolean led) {
+            return new Packet(lineage, null, led);
+        }
+
+        boolean isFromLeader() {
+            return message instanceof Message.Append || message instanceof Message.Offer;
+        }
+
+        /**
+         * The one rule for when a replica gives way. A lineage that only {@linkplain Lineage#disputes disputes} its own must show that it
+         * has a leader, which that lineage's lookout prevents while this one is in reach.
+         */
+        boolean overrules(Lineage own) {
+            return lineage.disputes(own) ? isFromLeader() || Boolean.TRUE.equals(led) : lineage.overrules(own);
+        }
+    }
 
     static final Codec<Lineage> LINEAGES = Codec.of(Lineage.class);
     static final Codec<Request.Answer> ANSWERS = Codec.of(Request.Answer.class);
@@ -25,14 +51,14 @@ final class Wire {
 
     private Wire() {}
 
-    static byte[] encode(int group, Lineage lineage, @Nullable Message message) {
+    static byte[] encode(int group, Packet packet) {
         int bytes = 128;
-        if (message instanceof Message.Append append) {
+        if (packet.message instanceof Message.Append append) {
             for (Entry entry : append.entries())
                 bytes += entry.data().length + 48;
         }
         Encoder out = begin(group, bytes);
-        PACKETS.write(out, new Packet(lineage, message));
+        PACKETS.write(out, packet);
         return out.take();
     }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus;
@@ -44,6 +45,8 @@ final class ShardReconciler {
     private long goalNanos;
     /** The copy that is under way. */
     private Step.@Nullable Add adding;
+    /** The last one that failed. */
+    private Step.@Nullable Add failed;
 
     ShardReconciler(ClusterContext node, int shard, Replica<?> replica) {
         this.node = node;
@@ -161,7 +164,15 @@ final class ShardReconciler {
     }
 
     private Optional<Step> next(ClusterMap map) {
-        return Step.next(map, shard, node.self(), replica.status().members(), node.gossip()::isAnswering,
+        Optional<Step> first = next(map, node.gossip()::isAnswering);
+        if (!(first.orElse(null) instanceof Step.Add add) || !add.equals(failed)) return first;
+        // A node that answers but will not take the shard must not keep it from the others.
+        return next(map, other -> other != add.node() && node.gossip().isAnswering(other))
+                .filter(Step.Add.class::isInstance).or(() -> first);
+    }
+
+    private Optional<Step> next(ClusterMap map, IntPredicate answering) {
+        return Step.next(map, shard, node.self(), replica.status().members(), answering,
                 other -> node.gossip().isFitToLead(other, shard));
     }
 
@@ -184,6 +195,7 @@ final class ShardReconciler {
         adding = add;
         replica.addMember(add.node()).whenCompleteAsync((_, failure) -> {
             if (add.equals(adding)) adding = null;
+            if (failure != null) failed = add;
             if (failure != null)
                 LOG.warn("Could not copy shard {} to node {}: {}", shard, add.node(), failure.getMessage());
         }, loop);

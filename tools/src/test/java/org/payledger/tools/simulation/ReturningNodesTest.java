@@ -50,17 +50,7 @@ final class ReturningNodesTest {
 
     @Test
     void anEarlierSurvivorThatWasForcedMoreOftenDoesNotOverruleTheOneThatServes() {
-        script.kill(1, 2);
-        script.forceWithMap(0, 0);
-        script.kill(0);
-        script.runFor(8);
-        script.start(0);
-        script.forceWithMap(0, 0);
-        script.runFor(10);
-        script.kill(0);
-        cluster.invariants.forgetStates(0, 1);
-        script.start(2);
-        script.forceWithMap(2, 0);
+        forceOneNodeTwiceAndThenAnother();
         script.start(1);
         assertThat(script.callers.await(deposit("order")).status()).isEqualTo(201);
         script.runFor(30);
@@ -77,6 +67,32 @@ final class ReturningNodesTest {
         script.start(0);
         script.awaitWell();
         assertThat(script.callers.await(deposit("order")).replayed()).isTrue();
+    }
+
+    @Test
+    void aNodeThatMeetsSuchASurvivorFirstStillJoinsTheShardThatServes() {
+        forceOneNodeTwiceAndThenAnother();
+        cluster.simulation.network().cut(1, 2);
+        script.start(0, 1);
+        script.runFor(10);
+        cluster.simulation.network().heal();
+        script.runFor(40);
+        assertThat(cluster.status(2, 0).orElseThrow().members()).containsExactly(1, 2);
+        assertThat(script.problem(0, 0)).contains("from another forced quorum");
+    }
+
+    private void forceOneNodeTwiceAndThenAnother() {
+        script.kill(1, 2);
+        script.forceWithMap(0, 0);
+        script.kill(0);
+        script.runFor(8);
+        script.start(0);
+        script.forceWithMap(0, 0);
+        script.runFor(10);
+        script.kill(0);
+        cluster.invariants.forgetStates(0, 1);
+        script.start(2);
+        script.forceWithMap(2, 0);
     }
 
     /** The survivor is then none of the voters that the lost nodes know of. */
