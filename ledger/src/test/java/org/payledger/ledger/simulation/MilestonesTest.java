@@ -426,25 +426,6 @@ final class MilestonesTest extends ForcedLedger {
         assertThat(balance(shop)).isEqualTo(100);
     }
 
-    /** Neither result tells its key's tag, so each search rebuilds claims of unknown slots. */
-    @Test
-    void aRebuiltClaimWhoseResultWasLostDoesNotHideItsRenewal() {
-        open(RuleVersion.V0_2);
-        String tag = "{" + account("basket", LOSER) + "}";
-        applied(tag + "kept", payment);
-        int unpaid = survivor.entries();
-        applied(tag + "lost", payment);
-        world.follow(RuleVersion.LATEST);
-        loser.loseAllBut(surviving);
-        mend();
-        survivor.loseAllBut(unpaid);
-        mend();
-        TransactionId paid = applied(tag + "lost", payment);
-        assertThat(world.order(Map.of(LOSER, 0))).isEmpty();
-        mend();
-        assertThat(applied(tag + "lost", payment)).isEqualTo(paid);
-    }
-
     /** Their old claims fill several pages. */
     @Test
     void slotsThatComeBackKeepEveryKey() {

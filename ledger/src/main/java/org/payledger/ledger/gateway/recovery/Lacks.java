@@ -153,7 +153,7 @@ final class Lacks {
     /** Whether a copy is from before it sent some slots. It may not have them either, if it also lacks their arrival. */
     private boolean isBeforeItsOwn(Move move) {
         return own.isCopy() && move.source() == shard && move.started() > own.older().committedMicros()
-                && !move.equals(own.handedOver()) && slotsOf(move).anyMatch(slot -> move.started() > known[slot]);
+                && !move.equals(own.handedOver()) && slotsOf(move).allMatch(slot -> move.started() > known[slot]);
     }
 
     private static IntStream slotsOf(Move move) {

@@ -80,7 +80,15 @@ public final class KeyBook {
         Claim rebuilt = hash.slot() == KeyHash.untaggedSlot(hash.digest())
                 ? null
                 : stored(RowKeys.key(new KeyHash(KeyHash.UNKNOWN_SLOT, hash.digest())));
-        return rebuilt == null ? own : rebuilt;
+        if (rebuilt == null || own == null) return rebuilt == null ? own : rebuilt;
+        // Release 0.5.0 kept only the time of the last one.
+        Claim dated = stored(RowKeys.key(dateOf(hash.digest())));
+        return dated != null && own.time() > dated.time() ? own : rebuilt;
+    }
+
+    /** Its claim bears the time when a key's was last rebuilt. It sorts just before that, so a move brings it first. */
+    private static KeyHash dateOf(Digest rebuilt) {
+        return new KeyHash(KeyHash.UNKNOWN_SLOT, new Digest(rebuilt.high(), rebuilt.low() - 1));
     }
 
     /**
@@ -134,7 +142,9 @@ public final class KeyBook {
     /** Takes a claim that was rebuilt under {@link KeyHash#UNKNOWN_SLOT}. */
     public void adoptRebuilt(KeyHash key, Claim claim) {
         adopt(key, claim);
-        adopt(REBUILT, new Claim(REBUILT.digest(), ownedSlots.shard, header.clock));
+        Claim now = new Claim(REBUILT.digest(), ownedSlots.shard, header.clock);
+        if (header.follows(RuleVersion.V0_6)) adopt(dateOf(key.digest()), now);
+        adopt(REBUILT, now);
     }
 
     /** From cluster version 6, whether a key may have expired between two of its claims. */
