@@ -46,6 +46,8 @@ public interface Replica<A> {
      */
     CompletableFuture<?> whenEveryVoterHasAll(Duration longestWait);
 
+    AppliedLog appliedLog();
+
     Origin origin();
 
     /** Says that this copy has been found the same as every other replica, so that it is its own origin from now on. */

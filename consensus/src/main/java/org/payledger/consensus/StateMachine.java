@@ -84,6 +84,14 @@ public interface StateMachine<A> {
     }
 
     /**
+     * The index after which entries have yet to be copied out of the {@link AppliedLog}. The replica keeps them while they take
+     * up to eight times the log between two checkpoints, on disk and in its index. It may change at any time.
+     */
+    default long logWantedAfter() {
+        return Long.MAX_VALUE;
+    }
+
+    /**
      * Begins to check an order to force the quorum, to which the peers have agreed.
      *
      * @param orders the ids of this replica's orders since it last obeyed one, with the present one last. They are on its disk

@@ -43,7 +43,7 @@ public record Membership(List<Integer> voters, List<Integer> learners,
         return new Membership(voters, List.of(), null);
     }
 
-    static Membership decode(byte[] bytes) {
+    public static Membership decode(byte[] bytes) {
         return CODEC.read(new Decoder(bytes));
     }
 

@@ -36,6 +36,8 @@ final class Checkpointer {
     private static final int INDEX_BYTES = 128;
     /** While a peer copies a checkpoint, the log after it is kept, up to this many times its usual length. */
     private static final int GROWTH_DURING_A_COPY = 32;
+    /** See {@link StateMachine#logWantedAfter}. */
+    private static final int GROWTH_WHILE_WANTED = 8;
 
     private final Site site;
     private final Jobs jobs;
@@ -111,7 +113,7 @@ final class Checkpointer {
             long limit = GROWTH_DURING_A_COPY * site.options().checkpointLogBytes();
             if (disk.bytesAfter(index) < limit) floor = Math.min(floor, index);
         }
-        log.compact(Math.max(floor, unreadableIndex));
+        log.compact(Math.max(keepingWanted(floor), unreadableIndex));
         long firstKept = log.base().index();
         if (!tidying && disk.isUntidy(firstKept)) {
             tidying = true;
@@ -171,6 +173,15 @@ final class Checkpointer {
         wanted.clear();
         served.clear();
         waiting.forEach(future -> future.completeExceptionally(stopped));
+    }
+
+    /** Entries that are wanted are of no use once the first of them has gone, so either all are kept or none. */
+    private long keepingWanted(long floor) {
+        long wantedAfter = Math.max(machine.logWantedAfter(), log.base().index());
+        boolean keeps = wantedAfter < floor
+                && disk.bytesAfter(wantedAfter) < GROWTH_WHILE_WANTED * site.options().checkpointLogBytes()
+                && (applier.applied() - wantedAfter) * INDEX_BYTES / GROWTH_WHILE_WANTED < machine.logCacheBytes();
+        return keeps ? wantedAfter : floor;
     }
 
     private boolean isDue() {

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.AppliedLog;
 import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.Origin;
 import org.payledger.consensus.Replica;
@@ -43,6 +44,7 @@ final class LocalReplica<A> implements Replica<A> {
     private final ForcedQuorum order;
     private final Repair repair;
     private final StatusBoard board;
+    private final LocalLog appliedLog;
     private final ReplicaClock clock;
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     /** Those of the present run or opening, or of the last. */
@@ -74,6 +76,7 @@ final class LocalReplica<A> implements Replica<A> {
         clock = new ReplicaClock(loop, site.timing(), this::doubtMachine);
         order = new ForcedQuorum(site, clock);
         repair = new Repair(site, clock, this::open);
+        appliedLog = new LocalLog(loop, this::run, repair, order, this::reopen);
         board = new StatusBoard(site.group(), machine, repair.damage, order);
         jobs = new Jobs(loop, this::halted);
     }
@@ -137,6 +140,11 @@ final class LocalReplica<A> implements Replica<A> {
     @Override
     public CompletableFuture<?> whenEveryVoterHasAll(Duration longestWait) {
         return whenEveryVoterHas(run == null ? 0 : run.raft.log().commit(), loop.nanoTime() + longestWait.toNanos());
+    }
+
+    @Override
+    public AppliedLog appliedLog() {
+        return appliedLog;
     }
 
     @Override
@@ -241,11 +249,7 @@ final class LocalReplica<A> implements Replica<A> {
         if (running == null) {
             if (message != null) repair.receive(from, lineage, packet.lineage(), message);
         } else if (packet.lineage().overrules(lineage)) {
-            RaftLog log = running.raft.log();
-            plan = log.last().index() == 0
-                    ? new Plan.Join(packet.lineage())
-                    : new Plan.SetAside(packet.lineage(),
-                            Retirement.losesCommits(lineage, log.commit(), packet.lineage()));
+            plan = Plan.overruled(lineage, running.raft.log(), packet.lineage());
             jobs.halt(new Halt(Remedy.RESTART, "a forced quorum has overruled it"));
         } else if (lineage.overrules(packet.lineage())) {
             boolean led = running.raft.leader() != Raft.NOBODY;
@@ -306,6 +310,13 @@ final class LocalReplica<A> implements Replica<A> {
         return loop.after(VOTERS_POLL_NANOS).thenCompose(_ -> whenEveryVoterHas(index, deadline));
     }
 
+    private void reopen(Plan next) {
+        plan = next;
+        if (run == null) open();
+        else
+            jobs.halt(new Halt(Remedy.RESTART, "it is loading a checkpoint"));
+    }
+
     private void open(Plan next) {
         plan = next;
         open();
@@ -345,6 +356,7 @@ final class LocalReplica<A> implements Replica<A> {
             if (chosen instanceof Plan.Begin(ForceOrder given))
                 order.order(given, clock.wallMicros() - opening.nowMicros(), now);
             tendRun(begun, now);
+            appliedLog.opened(null);
         });
     }
 
@@ -352,6 +364,7 @@ final class LocalReplica<A> implements Replica<A> {
         Run<A> ended = run;
         run = null;
         this.halt = halt;
+        if (ended == null) appliedLog.opened(halt.reason());
         if (!order.isDecided() || halt.remedy != Remedy.RESTART) order.decline(halt.reason());
         if (halt.remedy == Remedy.RESTART) {
             board.show(Phase.CATCHING_UP, null);

@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.payledger.consensus.ForceOrder;
+import org.payledger.consensus.LogMark;
 import org.payledger.consensus.Origin;
 import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.checkpoint.Manifest;
 import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Membership;
 import org.payledger.consensus.core.Position;
+import org.payledger.consensus.core.RaftLog;
 import org.payledger.consensus.log.Damaged;
 import org.payledger.runtime.Loop;
 import org.payledger.storage.DamagedStore;
@@ -40,6 +43,16 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         record Join(Lineage lineage) implements Plan {}
 
         record SetAside(Lineage lineage, boolean withLoss) implements Plan {}
+
+        /** After another plan, a state from outside the group becomes the latest checkpoint. */
+        record Adopt(Plan first, LogMark mark, Path checkpoint) implements Plan {}
+
+        /** For a running replica that has learned of a lineage which overrules its own. */
+        static Plan overruled(Lineage own, RaftLog log, Lineage theirs) {
+            return log.last().index() == 0
+                    ? new Join(theirs)
+                    : new SetAside(theirs, Retirement.losesCommits(own, log.commit(), theirs));
+        }
     }
 
     /** Files whose checkpoint the state machine has loaded. */
@@ -55,9 +68,14 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
                 clock.wallMicros() - uptimeMicros);
     }
 
-    Opened open(Plan plan, StateMachine<?> machine) throws IOException {
+    private void prepare(Plan plan) throws IOException {
         ReplicaDirectory directory = site.directory();
-        if (plan instanceof Plan.SetAside(Lineage lineage, boolean withLoss)) {
+        if (plan instanceof Plan.Adopt(Plan first, LogMark mark, Path checkpoint)) {
+            prepare(first);
+            LOG.warn("Group {} goes on from a copy of its log, which ends with entry {}", site.group(), mark.index());
+            directory.origin().write(new Origin(site.self(), nonce | 1));
+            directory.link(checkpoint, Manifest.of(LogReader.positionOf(mark), Membership.decode(mark.members())), nonce);
+        } else if (plan instanceof Plan.SetAside(Lineage lineage, boolean withLoss)) {
             setAside(withLoss);
             directory.renew(site.self(), lineage, nonce);
         } else if (plan instanceof Plan.Join(Lineage lineage)) {
@@ -71,6 +89,11 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         } else if (plan instanceof Plan.Begin) {
             directory.renew(site.self(), directory.lineage(), nonce);
         }
+    }
+
+    Opened open(Plan plan, StateMachine<?> machine) throws IOException {
+        prepare(plan);
+        ReplicaDirectory directory = site.directory();
         ReplicaFiles files = ReplicaFiles.open(site);
         try {
             boolean sure = files.consult(site, generation, nonce, nowMicros, startedAtMicros);

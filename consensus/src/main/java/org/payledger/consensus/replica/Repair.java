@@ -110,6 +110,7 @@ final class Repair {
     /** Notes that the files are being opened, or that the replica is closed. */
     void endWaiting(Plan plan) {
         lost = null;
+        if (plan instanceof Plan.Adopt adopt) endWaiting(adopt.first());
         if (!(plan instanceof Plan.Renew || plan instanceof Plan.Join || plan instanceof Plan.SetAside)) return;
         damage.clear();
         tenureNanos = FIRST_TENURE_NANOS;

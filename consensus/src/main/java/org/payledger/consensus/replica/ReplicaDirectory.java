@@ -57,19 +57,22 @@ public final class ReplicaDirectory {
         delete();
         // The log starts after the checkpoint, so a later member cannot catch up without copying it.
         long first = state == null ? 1 : Position.LAST_FOUNDING_INDEX;
-        if (state != null) {
-            Path draft = checkpoints().beginDraft(logId);
-            try (Stream<Path> paths = Files.walk(state)) {
-                for (Path file : paths.filter(Files::isRegularFile).toList()) {
-                    Path link = draft.resolve(state.relativize(file).toString());
-                    Files.createDirectories(link.resolveSibling("."));
-                    Files.createLink(link, file);
-                }
-            }
-            checkpoints().commitDraft(draft, Manifest.of(new Position(1, first - 1, 0), founders), Manifest.NONE);
-        }
+        if (state != null) link(state, Manifest.of(new Position(1, first - 1, 0), founders), logId);
         var start = new Change.Start(logId, node, new HardState(Lineage.FIRST, 1, HardState.NO_BALLOT, false), first);
         Log.create(log(), start, List.of(new Entry(new Position(1, first, 0), Entry.Kind.MEMBERS, founders.encode())));
+    }
+
+    /** Makes the latest checkpoint of links to a state's files. */
+    void link(Path state, Manifest described, long nonce) throws IOException {
+        Path draft = checkpoints().beginDraft(nonce);
+        try (Stream<Path> paths = Files.walk(state)) {
+            for (Path file : paths.filter(Files::isRegularFile).toList()) {
+                Path link = draft.resolve(state.relativize(file).toString());
+                Files.createDirectories(link.resolveSibling("."));
+                Files.createLink(link, file);
+            }
+        }
+        checkpoints().commitDraft(draft, described, Manifest.NONE);
     }
 
     /** Only a group that is unused can be forced where it has no log. */

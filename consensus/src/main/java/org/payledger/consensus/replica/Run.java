@@ -35,6 +35,7 @@ final class Run<A> {
     final SelfCheck selfCheck;
     final Tail tail;
     final LogWriter writer;
+    final LogReader reader;
 
     private final Site site;
     private final Loop loop;
@@ -75,6 +76,7 @@ final class Run<A> {
                 site.network()::isDown, site.roster()::clusterVersion), disk.state(), log, sure);
         writer = new LogWriter(site, jobs, raft, disk);
         applier = new Applier<>(loop, jobs, log, disk, machine, this::deferWork);
+        reader = new LogReader(loop, jobs, log, disk, applier, lineage, damage);
         tail = new Tail(jobs, log, disk, applier, machine);
         reads = new Reads(loop);
         checkpointer = new Checkpointer(site, jobs, log, files, applier, machine, damage);

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Decoder;
 import org.payledger.codec.Encoder;
+import org.payledger.consensus.AppliedLog;
 import org.payledger.consensus.Origin;
 import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus;
@@ -197,6 +198,11 @@ class ShardHostTest {
         @Override
         public List<Integer> promptFollowers() {
             return List.of();
+        }
+
+        @Override
+        public AppliedLog appliedLog() {
+            throw new UnsupportedOperationException();
         }
 
         @Override

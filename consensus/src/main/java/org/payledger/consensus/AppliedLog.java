@@ -1,0 +1,33 @@
+package org.payledger.consensus;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The part of a replica's log that it has applied, for whoever keeps a copy outside the group. See {@link Replica} for threads. */
+public interface AppliedLog {
+    /** Where it ends. Only a task of {@link Replica#readLocal} may ask, whose state is then that as of the mark. */
+    LogMark end();
+
+    /**
+     * Reads the entries that follow one, as far as they are on this replica's disk. The result is empty if the log no longer
+     * reaches back that far. It fails if the replica is in another lineage by now, or has another entry in that place.
+     *
+     * @param upTo a mark that {@link #end} has given
+     * @param bytes about the most to read, but for one entry that is larger
+     */
+    CompletableFuture<Optional<List<LogEntry>>> read(long afterIndex, long afterHash, LogMark upTo, int bytes);
+
+    /** Whether the replica has no leader, and lacks something that was committed up to a mark. */
+    CompletableFuture<Boolean> lacks(LogMark mark);
+
+    /**
+     * Has the replica go on from a state that was rebuilt from a copy of the log, as it would from a leader's checkpoint. That
+     * gains it no trust, so one whose disk was empty counts for no majority. It does nothing unless it {@link #lacks} the mark.
+     *
+     * @param checkpoint the state as of the mark, as {@link StateMachine#checkpoint} would write it. Its files are linked
+     * @return whether it took the state
+     */
+    CompletableFuture<Boolean> adopt(LogMark mark, Path checkpoint);
+}

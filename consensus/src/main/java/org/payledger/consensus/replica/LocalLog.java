@@ -1,0 +1,96 @@
+package org.payledger.consensus.replica;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.AppliedLog;
+import org.payledger.consensus.ConsensusException;
+import org.payledger.consensus.LogEntry;
+import org.payledger.consensus.LogMark;
+import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Raft;
+import org.payledger.consensus.core.RaftLog;
+import org.payledger.consensus.replica.Opening.Plan;
+import org.payledger.runtime.Loop;
+
+/** A replica's {@link AppliedLog}, from run to run. */
+final class LocalLog implements AppliedLog {
+    private final Loop loop;
+    private final Supplier<@Nullable Run<?>> runs;
+    private final Repair repair;
+    private final ForcedQuorum order;
+    private final Consumer<Plan> reopen;
+    private @Nullable CompletableFuture<Boolean> adoption;
+
+    /** @param reopen ends the present run, if there is one, and opens the files by a plan */
+    LocalLog(Loop loop, Supplier<@Nullable Run<?>> runs, Repair repair, ForcedQuorum order, Consumer<Plan> reopen) {
+        this.loop = loop;
+        this.runs = runs;
+        this.repair = repair;
+        this.order = order;
+        this.reopen = reopen;
+    }
+
+    @Override
+    public LogMark end() {
+        return Objects.requireNonNull(runs.get()).reader.end();
+    }
+
+    @Override
+    public CompletableFuture<Optional<List<LogEntry>>> read(long afterIndex, long afterHash, LogMark upTo, int bytes) {
+        return onLoop(() -> {
+            Run<?> run = runs.get();
+            return run == null
+                    ? Jobs.refusal("the replica is not running")
+                    : run.reader.read(afterIndex, afterHash, upTo, bytes);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Boolean> lacks(LogMark mark) {
+        return CompletableFuture.supplyAsync(() -> makingWayFor(mark) != null, loop);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> adopt(LogMark mark, Path checkpoint) {
+        return onLoop(() -> {
+            Plan first = makingWayFor(mark);
+            if (first == null) return CompletableFuture.completedFuture(false);
+            var adopted = new CompletableFuture<Boolean>();
+            adoption = adopted;
+            reopen.accept(new Plan.Adopt(first, mark, checkpoint));
+            return adopted;
+        });
+    }
+
+    /** Hears how an opening of the files has ended. */
+    void opened(@Nullable String failure) {
+        CompletableFuture<Boolean> waiting = adoption;
+        adoption = null;
+        if (waiting == null) return;
+        if (failure == null) waiting.complete(true);
+        else
+            waiting.completeExceptionally(new ConsensusException(failure));
+    }
+
+    /** What must first happen to the replica's files, or null if it should not take the state. */
+    private @Nullable Plan makingWayFor(LogMark mark) {
+        Lineage theirs = LogReader.lineageOf(mark);
+        Run<?> run = runs.get();
+        if (adoption != null || order.isDecided()) return null;
+        if (run == null) return repair.hasNoFiles() ? new Plan.Join(theirs) : null;
+        if (run.raft.leader() != Raft.NOBODY || run.lineage.overrules(theirs)) return null;
+        RaftLog log = run.raft.log();
+        if (theirs.overrules(run.lineage)) return Plan.overruled(run.lineage, log, theirs);
+        return log.last().isBehind(LogReader.positionOf(mark)) ? new Plan.AsTheyAre() : null;
+    }
+
+    private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> action) {
+        return CompletableFuture.supplyAsync(action, loop).thenCompose(begun -> begun);
+    }
+}

@@ -1,0 +1,64 @@
+package org.payledger.consensus.replica;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.payledger.consensus.ConsensusException;
+import org.payledger.consensus.LogEntry;
+import org.payledger.consensus.LogMark;
+import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Position;
+import org.payledger.consensus.core.RaftLog;
+import org.payledger.consensus.log.Damaged;
+import org.payledger.consensus.log.Log;
+import org.payledger.runtime.Loop;
+
+/** Reads one run's applied entries for whoever copies them. A failed read is noted as damage, and never halts the replica. */
+record LogReader(Loop loop, Jobs jobs, RaftLog log, Log disk, Applier<?> applier, Lineage lineage, Damage damage) {
+    static Lineage lineageOf(LogMark mark) {
+        return new Lineage(mark.forcedQuorums(), mark.lineageId(), mark.lineageFrom());
+    }
+
+    static Position positionOf(LogMark mark) {
+        return new Position(mark.term(), mark.index(), mark.hash());
+    }
+
+    LogMark end() {
+        Position last = log.at(applier.applied());
+        return new LogMark(lineage.forcedQuorums(), lineage.id(), lineage.fromIndex(), last.term(), last.index(),
+                last.hash(), log.membersAt(last.index()).encode());
+    }
+
+    CompletableFuture<Optional<List<LogEntry>>> read(long after, long afterHash, LogMark upTo, int bytes) {
+        if (!lineageOf(upTo).equals(lineage)) return Jobs.refusal("a quorum has been forced meanwhile");
+        if (after < log.base().index()) return CompletableFuture.completedFuture(Optional.empty());
+        long last = Math.min(upTo.index(), Math.min(applier.applied(), log.synced()));
+        if (after <= last && log.at(after).hash() != afterHash)
+            return Jobs.refusal("this replica has another history at entry " + after);
+        if (after >= last) return CompletableFuture.completedFuture(Optional.of(List.of()));
+        long to = Math.min(last, log.endOfRun(after + 1, bytes));
+        var read = new CompletableFuture<Optional<List<LogEntry>>>();
+        // The run may end meanwhile, after which no callback of a job is run.
+        jobs.offload(Loop.Workers.URGENT, () -> {
+            try {
+                List<LogEntry> entries = disk.read(after + 1, to).stream().map(entry -> new LogEntry(
+                        entry.position().term(), entry.position().hash(), entry.kind().ordinal(), entry.data()))
+                        .toList();
+                loop.execute(() -> read.complete(Optional.of(entries)));
+            } catch (IOException | RuntimeException e) {
+                loop.execute(() -> fail(read, e));
+            }
+            return true;
+        }, _ -> {});
+        return read;
+    }
+
+    private void fail(CompletableFuture<?> read, Exception failure) {
+        if (!jobs.hasEnded()) {
+            if (failure instanceof Damaged) damage.ofLog = failure.getMessage();
+            damage.note(failure);
+        }
+        read.completeExceptionally(new ConsensusException("its log cannot be read: " + failure.getMessage()));
+    }
+}
