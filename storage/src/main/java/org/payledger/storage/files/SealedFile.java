@@ -26,10 +26,15 @@ public record SealedFile(int magic, int oldestVersion, int version) {
 
     /** Replaces the file atomically and durably. */
     public void write(Path file, byte[] body) throws IOException {
+        Disk.replace(file, seal(body));
+    }
+
+    /** The bytes of such a file. */
+    public byte[] seal(byte[] body) {
         ByteBuffer sealed = ByteBuffer.allocate(HEADER_BYTES + body.length + Integer.BYTES);
         sealed.putInt(magic).putInt(version).put(body);
         sealed.putInt(checksum(sealed.array(), sealed.position()));
-        Disk.replace(file, sealed.array());
+        return sealed.array();
     }
 
     /** Returns the body. */
@@ -43,6 +48,11 @@ public record SealedFile(int magic, int oldestVersion, int version) {
             // A file that cannot be opened is named by its own exception.
             throw e instanceof FileSystemException ? e : new UnreadableFile(file, 0, Long.MAX_VALUE, e);
         }
+        return open(file, bytes);
+    }
+
+    /** Returns the body of a file that has been read. */
+    public byte[] open(Path file, byte[] bytes) {
         int end = bytes.length - Integer.BYTES;
         ByteBuffer sealed = ByteBuffer.wrap(bytes);
         if (end < HEADER_BYTES || sealed.getInt(end) != checksum(bytes, end)) {

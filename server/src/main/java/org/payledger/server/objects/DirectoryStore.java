@@ -1,0 +1,135 @@
+package org.payledger.server.objects;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.payledger.storage.files.Disk;
+import org.payledger.storage.files.FileFailures;
+
+/**
+ * Objects as files under a directory, which several machines may have mounted. Each is written under another name first. A crash
+ * can leave that draft, whose name is the object's with a number and {@code .draft} after it.
+ */
+public record DirectoryStore(Path root) implements ObjectStore {
+    /** The name of the object that a file is, or is a draft of. */
+    public static String withoutDraft(String name) {
+        return name.replaceFirst("(\\.[0-9]+)?\\.draft$", "");
+    }
+
+    /** Creates the directory if it is missing, so that only its owner can read it. */
+    public void createRoot() throws IOException {
+        if (Files.isDirectory(root)) return;
+        if (Files.exists(root)) throw new IOException(root + " is not a directory");
+        Disk.createDirectories(root);
+        Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
+    }
+
+    @Override
+    public boolean create(String name, byte[] bytes) throws IOException {
+        Path file = root.resolve(name);
+        Path draft = draftOf(file);
+        boolean created = true;
+        try {
+            FileFailures.naming(draft, () -> Files.write(draft, bytes));
+            Disk.sync(draft);
+            // Unlike a rename, a link never replaces a file, even over NFS.
+            Files.createLink(file, draft);
+        } catch (FileAlreadyExistsException _) {
+            created = false;
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+        Disk.sync(file.resolveSibling("."));
+        return created;
+    }
+
+    /** It copies, since a link would let damage to the file reach the object. */
+    @Override
+    public void upload(String name, Path source) throws IOException {
+        Path file = root.resolve(name);
+        Path draft = draftOf(file);
+        try {
+            Disk.sync(Files.copy(source, draft));
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+        Disk.sync(file.resolveSibling("."));
+    }
+
+    @Override
+    public byte[] read(String name, int mostBytes) throws IOException {
+        try (InputStream in = Files.newInputStream(root.resolve(name))) {
+            return in.readNBytes(mostBytes);
+        } catch (NoSuchFileException _) {
+            throw BadObject.missing(this, name);
+        } catch (IOException e) {
+            throw FileFailures.of(root.resolve(name), e);
+        }
+    }
+
+    @Override
+    public void download(String name, Path file) throws IOException {
+        if (Files.notExists(root.resolve(name))) throw BadObject.missing(this, name);
+        Files.copy(root.resolve(name), file, StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    @Override
+    public List<Listed> list(String folder, String after) throws IOException {
+        if (Files.notExists(root.resolve(folder))) return List.of();
+        List<Listed> listed = new ArrayList<>();
+        for (Path entry : Disk.list(root.resolve(folder))) {
+            String name = entry.getFileName().toString();
+            if (name.compareTo(after) <= 0) continue;
+            try {
+                BasicFileAttributes found = Files.exists(entry)
+                        ? Files.readAttributes(entry, BasicFileAttributes.class)
+                        : Files.readAttributes(entry, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+                listed.add(found.isDirectory()
+                        ? new Listed(name + "/", 0, 0)
+                        : new Listed(name, found.size(), found.lastModifiedTime().toMillis()));
+            } catch (NoSuchFileException _) {
+                // It was a draft, or has been pruned meanwhile.
+            }
+        }
+        listed.sort(Comparator.comparing(Listed::name));
+        return listed;
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        Path file = root.resolve(name);
+        try {
+            if (Files.deleteIfExists(file)) Disk.sync(file.resolveSibling("."));
+        } catch (DirectoryNotEmptyException _) {
+            // Only an empty folder is to go.
+        }
+    }
+
+    @Override
+    public String describe(String name) {
+        return root.resolve(name).toString();
+    }
+
+    private Path draftOf(Path file) throws IOException {
+        Path folder = file.resolveSibling("");
+        if (!Files.isDirectory(folder)) {
+            createRoot();
+            Disk.createDirectories(folder);
+        }
+        return file.resolveSibling(
+                file.getFileName() + "." + ThreadLocalRandom.current().nextLong(Long.MAX_VALUE) + ".draft");
+    }
+}
