@@ -129,6 +129,14 @@ groups:
           summary: "The audit on {{ $labels.instance }} is {{ $value | humanizeDuration }} behind"
           runbook: docs/runbook.md#slow-or-overloaded
 
+      - alert: PayledgerArchiveBehind
+        expr: max(payledger_archive_lag_seconds) > 10
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive lacks the last {{ $value | humanizeDuration }}"
+          runbook: docs/runbook.md#the-archive-is-behind
+
       - alert: PayledgerCertificateExpiring
         expr: >
           payledger_certificate_remaining_seconds < 21 * 86400

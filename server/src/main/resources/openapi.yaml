@@ -934,6 +934,30 @@ paths:
                 version: {type: integer, minimum: 1}
       responses:
         '200': {$ref: '#/components/responses/ClusterMap'}
+  /v1/cluster/archive:
+    post:
+      operationId: setArchive
+      summary: Set where the cluster keeps its archive, or how far back it reaches (admin)
+      description: >-
+        A field that is left out stays as it is. It is 422 `cluster_change_refused` if the answering node cannot write
+        there, or until an upgrade to 0.6.0 is finalized. An earlier archive is left as it is.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                location: {type: string, description: '`s3://bucket/prefix`, or the whole path of a directory that every node has mounted.'}
+                restore_days: {type: integer, minimum: 1, maximum: 36500, description: 30 for a first archive.}
+      responses:
+        '200': {$ref: '#/components/responses/ClusterMap'}
+    delete:
+      operationId: stopArchive
+      summary: Stop archiving, and leave the archive as it is (admin)
+      responses:
+        '200': {$ref: '#/components/responses/ClusterMap'}
   /v1/cluster/time:
     post:
       operationId: advanceTime
@@ -1304,6 +1328,24 @@ components:
           properties:
             lag_seconds: {type: number}
             findings: {type: array, items: {type: string}}
+        archive:
+          type: object
+          description: The ledger times that the archive alone could restore.
+          required: [location, restorable_from, restorable_until, gaps]
+          properties:
+            location: {type: [string, 'null'], description: Null if the cluster has no archive.}
+            restore_days: {type: [integer, 'null']}
+            restorable_from: {type: [string, 'null'], format: date-time}
+            restorable_until: {type: [string, 'null'], format: date-time, description: Null until some time can be restored.}
+            gaps:
+              type: array
+              description: The times between those two that cannot be restored.
+              items:
+                type: object
+                required: [after, before]
+                properties:
+                  after: {type: string, format: date-time}
+                  before: {type: string, format: date-time}
         open_exceptions: {type: [integer, 'null'], description: Unknown while some shard cannot be read.}
         traffic:
           type: object

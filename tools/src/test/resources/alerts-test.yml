@@ -67,3 +67,13 @@ tests:
       - {series: 'payledger_exceptions_open{instance="b",kind="unmatched"}', values: 1x40 stale}
     promql_expr_test:
       - {expr: *firing, eval_time: 65m, exp_samples: [{labels: '{alertname="PayledgerExceptionsOpen"}', value: 1}]}
+
+  - name: the archive stays behind while its shard changes leaders
+    interval: 1m
+    input_series:
+      - {series: 'up{job="payledger",instance="a"}', values: 1x20}
+      - {series: 'payledger_archive_lag_seconds{instance="a"}', values: 4 4 60 120 0x16}
+      - {series: 'payledger_archive_lag_seconds{instance="b"}', values: 0x3 30 90 150 4x13}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: [{labels: '{alertname="PayledgerArchiveBehind"}', value: 1}]}
+      - {expr: *firing, eval_time: 10m, exp_samples: []}

@@ -1,7 +1,7 @@
 package org.payledger.consensus;
 
-import org.payledger.consensus.core.Entry;
 import org.payledger.codec.Fixed;
+import org.payledger.consensus.core.Entry;
 
 /**
  * A committed entry as it is kept outside the group. Its index follows from its place.

@@ -1,9 +1,9 @@
 package org.payledger.consensus;
 
+import org.payledger.codec.Fixed;
 import org.payledger.consensus.core.Entry;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Membership;
-import org.payledger.codec.Fixed;
 
 /**
  * A place in a group's committed log. With the state as of that place, it is all that a replica needs to go on from there.

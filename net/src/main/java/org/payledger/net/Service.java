@@ -21,5 +21,7 @@ public enum Service {
     /** What replicas have made of their log, when they differ. */
     DIGESTS,
     /** What a copy asks of the other shards before its quorum is forced. */
-    ORDERS
+    ORDERS,
+    /** How far a shard's log has been archived, and who is to upload a checkpoint. */
+    ARCHIVE
 }

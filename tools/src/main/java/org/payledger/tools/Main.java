@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import org.payledger.server.objects.Location;
 import org.payledger.tools.accounts.AccountCommand;
 import org.payledger.tools.backup.BackupCommand;
 import org.payledger.tools.backup.RestoreCommand;
@@ -88,6 +89,7 @@ public final class Main {
         CommandLine processor = line.getSubcommands().get("processor");
         if (processor != null) processor.addSubcommand(new DrillCommand());
         return line.registerConverter(Path.class, LocalPaths::parse)
+                .registerConverter(Location.class, LocalPaths::parseLocation)
                 .setExecutionExceptionHandler(CommandFailure::report)
                 .setCaseInsensitiveEnumValuesAllowed(true).setExpandAtFiles(false).setUsageHelpAutoWidth(true);
     }

@@ -37,6 +37,9 @@ final class ArchitectureTest {
             server.host.log      | server.host.time server.config ledger.. codec consensus runtime storage storage.files
             server.host.verification | server.host.log ledger.. codec consensus runtime
             server.host.reads    | server.host.log server.host.verification ledger.. codec consensus runtime storage
+            # The archive is read and restored with no node, and no part of a payment's path may use it.
+            server.objects       | storage.files
+            server.archive       | server.objects server.api server.auth server.host.log ledger.. codec consensus storage..
             # What the processor expects must not come from the code that it checks.
             tools.processor.model | tools.processor.model
             # Everyday commands know the ledger only by its HTTP API.
@@ -69,7 +72,8 @@ final class ArchitectureTest {
     @Test
     void aNodeHasNoThreadClockOrChanceOfItsOwn() {
         noClasses().that()
-                .resideInAnyPackage("..server.node", "..server.host..", "..server.routing", "..server.cluster")
+                .resideInAnyPackage("..server.node", "..server.host..", "..server.routing", "..server.cluster",
+                        "..server.shipping", "..server.archive")
                 .should().dependOnClassesThat()
                 .belongToAnyOf(Thread.class, Executors.class, ThreadLocalRandom.class, LockSupport.class)
                 .orShould().callMethod(System.class, "nanoTime").orShould()
@@ -79,9 +83,10 @@ final class ArchitectureTest {
     }
 
     @Test
-    void onlyAHostAndTheAuditSeeInsideAShard() {
+    void onlyAHostTheAuditAndTheArchiveSeeInsideAShard() {
         noClasses().that()
-                .resideOutsideOfPackages("..server.host..", "..server.audit", "..server.backup", "..server.process")
+                .resideOutsideOfPackages("..server.host..", "..server.audit", "..server.backup", "..server.process",
+                        "..server.archive", "..server.shipping")
                 .should().dependOnClassesThat().resideInAnyPackage("..ledger.shard..", "..ledger.store").check(CODE);
     }
 

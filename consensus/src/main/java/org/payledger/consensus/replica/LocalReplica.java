@@ -20,7 +20,6 @@ import org.payledger.consensus.core.Leader;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Message;
 import org.payledger.consensus.core.Raft;
-import org.payledger.consensus.core.RaftLog;
 import org.payledger.consensus.log.DiskFreshnessMarker;
 import org.payledger.consensus.replica.Halt.Remedy;
 import org.payledger.consensus.replica.Opening.Plan;

@@ -74,7 +74,8 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
             prepare(first);
             LOG.warn("Group {} goes on from a copy of its log, which ends with entry {}", site.group(), mark.index());
             directory.origin().write(new Origin(site.self(), nonce | 1));
-            directory.link(checkpoint, Manifest.of(LogReader.positionOf(mark), Membership.decode(mark.members())), nonce);
+            directory.link(checkpoint, Manifest.of(LogReader.positionOf(mark), Membership.decode(mark.members())),
+                    nonce);
         } else if (plan instanceof Plan.SetAside(Lineage lineage, boolean withLoss)) {
             setAside(withLoss);
             directory.renew(site.self(), lineage, nonce);

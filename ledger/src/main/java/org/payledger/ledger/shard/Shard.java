@@ -21,6 +21,7 @@ import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Evidence;
+import org.payledger.ledger.protocol.Forcing;
 import org.payledger.ledger.protocol.FrameCheck;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.KeyedCommand;
@@ -321,6 +322,11 @@ public final class Shard {
     /** How many forced quorums the entries so far have told of. */
     public int forcedQuorums() {
         return lost.forcedQuorums();
+    }
+
+    /** The forced quorums that it has heard of, its own among them. */
+    public List<Forcing> forcings() {
+        return lost.milestones.forcings();
     }
 
     /** What the shard answers to an order to force a quorum. */

@@ -57,9 +57,16 @@ public record KeyTable(List<ApiKey> created, List<String> revoked, List<String> 
         return out.take();
     }
 
-    /** A backup cannot know which of its keys were revoked after it was taken, so none is trusted. */
-    public KeyTable restored() {
-        return turningOff(created).reviewedAfter(0);
+    /** A backup cannot know which of its keys were revoked after it was taken, so none is trusted. An archive knows of some. */
+    public KeyTable restored(List<String> revokedSince) {
+        KeyTable table = this;
+        for (ApiKey key : created) {
+            if (revokedSince.contains(key.hash())) table = table.retiring(key, key);
+        }
+        // Keys that were made later must not be made again by a caller who sends old requests.
+        List<String> hashes = Stream.concat(table.revoked.stream(), revokedSince.stream()).distinct().limit(MAX_KEYS)
+                .toList();
+        return new KeyTable(table.created, hashes, table.off, table.retired, 0).turningOff(table.created);
     }
 
     KeyTable reviewedAfter(int forcedQuorums) {

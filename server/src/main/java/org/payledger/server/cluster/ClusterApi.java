@@ -14,6 +14,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.net.Address;
 import org.payledger.runtime.Loop;
+import org.payledger.server.archive.ArchiveStatus;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.http.Authenticator;
 import org.payledger.server.http.Fields;
@@ -34,10 +35,13 @@ public final class ClusterApi {
     private final ClusterContext node;
     private final Census census;
     private final BackgroundGateway gateway;
+    private final Function<List<NodeReport>, CompletableFuture<ArchiveStatus.Survey>> archive;
     private @Nullable CompletableFuture<ClusterStatus> nextSurvey;
     private CompletableFuture<?> lastSurvey = CompletableFuture.completedFuture(true);
 
-    public ClusterApi(ClusterContext node, Census census, BackgroundGateway gateway) {
+    public ClusterApi(ClusterContext node, Census census, BackgroundGateway gateway,
+            Function<List<NodeReport>, CompletableFuture<ArchiveStatus.Survey>> archive) {
+        this.archive = archive;
         this.node = node;
         this.census = census;
         this.gateway = gateway;
@@ -83,8 +87,12 @@ public final class ClusterApi {
         long clockMicros = node.gossip().clockMicros();
         var statuses = shardStatuses();
         return reports(map)
-                .thenCompose(reports -> statuses.thenCompose(shards -> node.loop().offload(Loop.Workers.BACKGROUND,
-                        () -> ClusterStatus.of(map, census.own(), clockMicros, reports, shards.orElse(null)))));
+                .thenCompose(
+                        reports -> archive.apply(reports).thenCompose(
+                                archived -> statuses.thenCompose(shards -> node.loop().offload(Loop.Workers.BACKGROUND,
+                                        () -> ClusterStatus
+                                                .of(map, census.own(), clockMicros, reports, shards.orElse(null))
+                                                .withArchive(archived)))));
     }
 
     private CompletableFuture<List<NodeReport>> reports(ClusterMap map) {
@@ -153,7 +161,8 @@ public final class ClusterApi {
                 .thenCompose(reports -> change(map -> HeapRoom.checked(map, change.apply(map), reports)));
     }
 
-    private CompletableFuture<Response> change(UnaryOperator<ClusterMap> change) {
+    /** Makes a change, and answers with the new map or with why the change makes no sense. */
+    public CompletableFuture<Response> change(UnaryOperator<ClusterMap> change) {
         return node.register().change(map -> {
             try {
                 return change.apply(map);

@@ -10,9 +10,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
+import org.payledger.codec.Since;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.net.Address;
+import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.cluster.Member.State;
 import org.payledger.server.host.log.ClusterVersions;
 
@@ -28,9 +30,11 @@ import org.payledger.server.host.log.ClusterVersions;
  * @param moving the slots that are changing hands
  * @param members by node number
  * @param placements by shard number
+ * @param archive null if the cluster has none
  */
 public record ClusterMap(int format, String cluster, long version, int replicas, LedgerRules rules, SlotMap genesis,
-        SlotMap slots, @Nullable SlotMove moving, List<Member> members, List<Placement> placements) {
+        SlotMap slots, @Nullable SlotMove moving, List<Member> members, List<Placement> placements,
+        @Since(6) @Nullable ArchiveSettings archive) {
     /** The format of a new cluster's map, and the latest that this release reads. */
     public static final int FORMAT = formatAt(ClusterVersions.THIS_RELEASE.newest());
     static final int FIRST_FORMAT = 1;
@@ -47,6 +51,12 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
                 "the cluster map has format " + format + ", and this release knows none after " + FORMAT);
         members = List.copyOf(members);
         placements = List.copyOf(placements);
+    }
+
+    /** A map with no archive. */
+    public ClusterMap(int format, String cluster, long version, int replicas, LedgerRules rules, SlotMap genesis,
+            SlotMap slots, @Nullable SlotMove moving, List<Member> members, List<Placement> placements) {
+        this(format, cluster, version, replicas, rules, genesis, slots, moving, members, placements, null);
     }
 
     /** The map of a cluster with no nodes yet. Add them, then {@linkplain #founded found} it. */
@@ -84,7 +94,7 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
 
     public ClusterMap atClusterVersion(int next) {
         return new ClusterMap(formatAt(next), cluster, version, replicas, rules, genesis, slots, moving, members,
-                placements);
+                placements, archive);
     }
 
     public Member member(int node) {
@@ -318,6 +328,13 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
                 .map(node -> isNew(count - 1) && isVacated(node) ? node.with(State.DRAINING) : node).toList(), next));
     }
 
+    public ClusterMap withArchive(@Nullable ArchiveSettings next) {
+        require(next == null || clusterVersion() >= ArchiveSettings.FIRST_VERSION,
+                "an archive cannot be set during an upgrade: run `payledger cluster finalize` first");
+        return new ClusterMap(format, cluster, version, replicas, rules, genesis, slots, moving, members, placements,
+                next);
+    }
+
     /** The nodes that can be given replicas. */
     List<Member> active() {
         return members.stream().filter(member -> member.state() == State.ACTIVE && member.takesReplicas()).toList();
@@ -331,12 +348,12 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
 
     ClusterMap with(SlotMap nextSlots, @Nullable SlotMove nextMove) {
         return new ClusterMap(format, cluster, version, replicas, rules, genesis, nextSlots, nextMove, members,
-                placements);
+                placements, archive);
     }
 
     ClusterMap with(List<Member> nextMembers, List<Placement> nextPlacements) {
         return new ClusterMap(format, cluster, version, replicas, rules, genesis, slots, moving, nextMembers,
-                nextPlacements);
+                nextPlacements, archive);
     }
 
     /**
@@ -350,7 +367,8 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
             case REMOVED -> involved.contains(member.id()) ? member.with(State.DRAINING) : member;
             case JOINING, ACTIVE, DEAD -> member;
         }).toList();
-        return new ClusterMap(format, cluster, version + 1, replicas, rules, genesis, slots, moving, next, placements);
+        return new ClusterMap(format, cluster, version + 1, replicas, rules, genesis, slots, moving, next, placements,
+                archive);
     }
 
     /**
@@ -361,7 +379,8 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         long least = leastVersionAfter(forcedQuorums);
         return version >= least
                 ? this
-                : new ClusterMap(format, cluster, least, replicas, rules, genesis, slots, moving, members, placements);
+                : new ClusterMap(format, cluster, least, replicas, rules, genesis, slots, moving, members, placements,
+                        archive);
     }
 
     /** How often shard 0 had been forced when this map was written. */

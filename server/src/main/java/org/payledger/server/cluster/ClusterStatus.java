@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.ShardStatus;
+import org.payledger.server.archive.ArchiveStatus;
 import org.payledger.server.audit.Finding;
 import org.payledger.server.host.log.ClusterVersions;
 
@@ -27,7 +28,8 @@ import org.payledger.server.host.log.ClusterVersions;
 public record ClusterStatus(String version, int clusterVersion, int node, long mapVersion, boolean settled,
         List<Node> nodes,
         List<Shard> shards,
-        @Nullable Long openExceptions, Traffic traffic, Audit audit, List<String> problems, List<String> toDo) {
+        @Nullable Long openExceptions, Traffic traffic, Audit audit, ArchiveStatus archive, List<String> problems,
+        List<String> toDo) {
     private static final long WILD_CLOCK_MICROS = 5_000_000;
 
     /**
@@ -72,9 +74,15 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
                 : statuses.stream().flatMap(shard -> shard.openCases().stream()).reduce(0L, Long::sum);
         return new ClusterStatus(own.version(), map.clusterVersion(), own.node(), map.version(), map.isSettled(), nodes,
                 shards,
-                openExceptions, traffic, audit, problems,
+                openExceptions, traffic, audit, ArchiveStatus.NONE, problems,
                 Stream.concat(Finalization.toDo(map, reports, statuses == null ? List.of() : statuses).stream(),
                         unevenHealing(reports)).toList());
+    }
+
+    ClusterStatus withArchive(ArchiveStatus.Survey found) {
+        return new ClusterStatus(version, clusterVersion, node, mapVersion, settled, nodes, shards, openExceptions,
+                traffic,
+                audit, found.status(), Stream.concat(problems.stream(), found.problems().stream()).toList(), toDo);
     }
 
     /** It is no problem, since an operator who restarts the nodes with a new section waits for there to be none after each. */

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Since;
 import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.server.archive.ArchiveReport;
 import org.payledger.server.audit.AuditStatus;
 import org.payledger.server.host.log.ClusterVersions;
 
@@ -28,29 +29,30 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
         @Since(value = 5, ignorable = true) @Nullable Long knownMapVersion,
         @Since(value = 5, ignorable = true) @Nullable Origin origin,
         @Since(value = 5, ignorable = true) @Nullable Integer replicaRoom,
-        @Since(value = 5, ignorable = true) @Nullable List<String> eventLists) {
+        @Since(value = 5, ignorable = true) @Nullable List<String> eventLists,
+        @Since(value = 6, ignorable = true) @Nullable ArchiveReport archive) {
     /** The report of a node that runs this release. */
     public NodeReport(int node, String version, boolean ready, long clockMicros, long paymentsPerSecond, long p50Micros,
             long p99Micros, List<Replica> replicas, AuditStatus audit, List<String> problems) {
         this(node, version, ClusterVersions.THIS_RELEASE, ready, clockMicros, paymentsPerSecond, p50Micros, p99Micros,
-                replicas, audit, problems, null, 0L, 0L, null, HeapRoom.ofThisNode(), null);
+                replicas, audit, problems, null, 0L, 0L, null, HeapRoom.ofThisNode(), null, null);
     }
 
-    public NodeReport withCluster(List<String> more, long saved, long known) {
+    public NodeReport withCluster(List<String> more, long saved, long known, @Nullable ArchiveReport archived) {
         return new NodeReport(node, version, supports, ready, clockMicros, paymentsPerSecond, p50Micros, p99Micros,
                 replicas, audit, Stream.concat(problems.stream(), more.stream()).toList(), keys, saved, known,
-                origin, replicaRoom, eventLists);
+                origin, replicaRoom, eventLists, archived);
     }
 
     public NodeReport withRootRevocation(boolean saved) {
         return new NodeReport(node, version, supports, ready, clockMicros, paymentsPerSecond, p50Micros, p99Micros,
                 replicas, audit, problems, new SavedKeys(saved), savedMapVersion, knownMapVersion, origin, replicaRoom,
-                eventLists);
+                eventLists, archive);
     }
 
     public NodeReport withEventLists(List<String> names) {
         return new NodeReport(node, version, supports, ready, clockMicros, paymentsPerSecond, p50Micros, p99Micros,
-                replicas, audit, problems, keys, savedMapVersion, knownMapVersion, origin, replicaRoom, names);
+                replicas, audit, problems, keys, savedMapVersion, knownMapVersion, origin, replicaRoom, names, archive);
     }
 
     /** Whether it still knows what each {@link RollCall} told it. */

@@ -95,6 +95,21 @@ public record NodeDirectory(Path root) {
         return data().resolve("cuts");
     }
 
+    /** What a restore has left for the node to fetch, until it has. */
+    public Path restoration() {
+        return data().resolve("restoration");
+    }
+
+    /** Links to the files that are being uploaded to the archive. */
+    public Path archiveUploads() {
+        return data().resolve("archive-uploads");
+    }
+
+    /** Where a shard is being rebuilt from the archive. */
+    public Path archiveCopy(int shard) {
+        return data().resolve("archive-copy-" + shard);
+    }
+
     public Path consensus() {
         return data().resolve("consensus");
     }

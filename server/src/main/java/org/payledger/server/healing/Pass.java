@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Register;
-import org.payledger.server.backup.RestoredShard;
+import org.payledger.server.archive.RestoredShard;
 import org.payledger.server.healing.Bookmark.Position;
 import org.payledger.server.healing.EventList.Listed;
 import org.payledger.server.healing.EventList.Page;

@@ -13,10 +13,12 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Consensus;
+import org.payledger.consensus.StateMachine;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.Shard;
@@ -49,6 +51,7 @@ public final class Hosts implements Sightings {
     private final DigestPeers digests;
     private final Map<Integer, ShardHost> open = new ConcurrentSkipListMap<>();
     private volatile IntConsumer sightingAsker = _ -> {};
+    private volatile IntToLongFunction logWanted = _ -> Long.MAX_VALUE;
 
     /** Takes over the consensus, and closes it in the end. */
     public Hosts(NodeDirectory directory, Consensus consensus, Storage storage, EntryClock clock,
@@ -97,6 +100,11 @@ public final class Hosts implements Sightings {
         sightingAsker = asker;
     }
 
+    /** Says for each shard {@linkplain StateMachine#logWantedAfter how much log is wanted}. Any loop may ask it. */
+    public void keepLogsAfter(IntToLongFunction index) {
+        logWanted = index;
+    }
+
     /** See {@link Consensus#found(int, List, boolean)}. */
     public CompletableFuture<Void> found(int shard, List<Integer> founders, boolean firstTime) {
         return consensus.found(shard, founders, firstTime);
@@ -120,6 +128,7 @@ public final class Hosts implements Sightings {
         gauge(host, "paged.bytes", "Filters and indexes that are left on disk", it -> it.usage().pagedBytes());
         gauge(host, "resident.bytes", "Memory for the tables that are held whole", it -> it.usage().residentBytes());
         gauge(host, "buffer.bytes", "Memory for the store's recent writes", it -> it.usage().bufferBytes());
+        host.keepLogAfter(() -> logWanted.applyAsLong(shard));
         host.askWith(node -> sightingAsker.accept(node));
         open.put(shard, host);
         shareCaches();

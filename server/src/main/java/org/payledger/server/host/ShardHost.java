@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.MalformedException;
 import org.payledger.consensus.Examination;
@@ -86,6 +87,7 @@ public final class ShardHost {
     private volatile long cacheBytes = Long.MAX_VALUE;
     private volatile long peerFullUntilNanos;
     private volatile IntConsumer sightingAsker = _ -> {};
+    private volatile LongSupplier logWantedAfter = () -> 0;
     private volatile long lagMicros;
     private volatile boolean suspect;
 
@@ -232,6 +234,10 @@ public final class ShardHost {
     @Nullable
     Sighting sighting() {
         return timekeeper.sighting(loop.nanoTime() / 1000);
+    }
+
+    void keepLogAfter(LongSupplier index) {
+        logWantedAfter = index;
     }
 
     void askWith(IntConsumer asker) {
@@ -465,6 +471,11 @@ public final class ShardHost {
         @Override
         public Examination examine(List<Long> orders, List<ByteBuffer> tail) {
             return examiner.examine(new Survivor(loop, state, orders, tail, batches::forcingAfter));
+        }
+
+        @Override
+        public long logWantedAfter() {
+            return logWantedAfter.getAsLong();
         }
 
         @Override

@@ -49,6 +49,8 @@ import org.payledger.server.host.ShardHost;
 import org.payledger.server.host.time.EntryClock;
 import org.payledger.server.routing.BackgroundGateway;
 import org.payledger.server.routing.Routing;
+import org.payledger.server.shipping.Archiver;
+import org.payledger.server.shipping.Archiving;
 import org.payledger.storage.Storage;
 
 /**
@@ -71,13 +73,15 @@ public final class Node {
      */
     public record Environment(Loops loops, Network network, NodeDirectory directory, Maps maps, MapChart chart,
             ConsensusOptions consensus, Storage storage, Duration rebuildAfter, MeterRegistry registry,
-            LongSupplier compilingMillis, LongSupplier probeNanos, LongSupplier cpuNanos, FailedCharges charges) {}
+            LongSupplier compilingMillis, LongSupplier probeNanos, LongSupplier cpuNanos, FailedCharges charges,
+            Archiving archiving) {}
 
     private final Maps maps;
     private final Loop loop;
     private final MedianClock clock;
     private final FirstTime firstTime;
     private final Hosts hosts;
+    private final Archiver archiver;
     private final Routing routing;
     private final BackgroundGateway background;
     private final ClusterContext cluster;
@@ -117,6 +121,8 @@ public final class Node {
         cluster.gossip().carry(hosts);
         cluster.gossip().carry(new HindranceMeter(loop, environment.cpuNanos(),
                 () -> hosts.all().stream().mapToLong(host -> host.replica().writeNanos()).max().orElse(0)));
+        archiver = new Archiver(loop, maps, hosts, network, environment.directory(), environment.archiving(),
+                environment.registry());
         inquests = new Inquests(cluster, network, hosts);
         reconciler = new NodeReconciler(cluster, environment.directory(), hosts, inquests);
         rollCall = new RollCall(cluster, this::firstShard);
@@ -167,10 +173,10 @@ public final class Node {
     public NodeReport complete(NodeReport report) {
         return report.withCluster(
                 Stream.of(reconciler.problems(), rollCall.problems(), recovery.problems(), cluster.gossip().problems(),
-                        FullStop.problems(maps))
+                        FullStop.problems(maps), archiver.problems())
                         .flatMap(List::stream)
                         .toList(),
-                reconciler.vouchedVersion(), rollCall.knownVersion());
+                reconciler.vouchedVersion(), rollCall.knownVersion(), archiver.report());
     }
 
     /** A new gateway, which only that loop may use. */
@@ -192,6 +198,10 @@ public final class Node {
 
     public Hosts hosts() {
         return hosts;
+    }
+
+    public Archiver archiver() {
+        return archiver;
     }
 
     public MedianClock clock() {
@@ -242,6 +252,7 @@ public final class Node {
     /** The second step, which shortens the next start. */
     public CompletableFuture<Void> checkpoint() {
         maintenance.close();
+        archiver.close();
         return onLoop(maintenance::checkpoint);
     }
 

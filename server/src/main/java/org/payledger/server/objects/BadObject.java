@@ -15,6 +15,10 @@ public final class BadObject extends IOException {
         return new BadObject(store.describe(name) + " is missing", true);
     }
 
+    public static BadObject brokenLink(ObjectStore store, String name) {
+        return new BadObject(store.describe(name) + " is a link to a missing file", true);
+    }
+
     public static BadObject damaged(ObjectStore store, String name, String how) {
         return new BadObject(store.describe(name) + " is damaged: " + how, false);
     }

@@ -87,12 +87,12 @@ public record DirectoryStore(Path root) implements ObjectStore {
     }
 
     @Override
-    public List<Listed> list(String folder, String after) throws IOException {
+    public List<Listed> list(String folder, String after, String before) throws IOException {
         if (Files.notExists(root.resolve(folder))) return List.of();
         List<Listed> listed = new ArrayList<>();
         for (Path entry : Disk.list(root.resolve(folder))) {
             String name = entry.getFileName().toString();
-            if (name.compareTo(after) <= 0) continue;
+            if (name.compareTo(after) <= 0 || (!before.isEmpty() && name.compareTo(before) >= 0)) continue;
             try {
                 BasicFileAttributes found = Files.exists(entry)
                         ? Files.readAttributes(entry, BasicFileAttributes.class)

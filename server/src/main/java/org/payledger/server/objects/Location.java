@@ -17,8 +17,9 @@ public record Location(String text) {
         if (text.isEmpty() || text.length() > MAX_LENGTH || text.chars().anyMatch(Character::isISOControl))
             throw new IllegalArgumentException("a location has 1 to " + MAX_LENGTH + " printable characters");
         if (isBucket(text) && !S3.matcher(text).matches()) {
-            throw new IllegalArgumentException("'" + text + "' is not s3://bucket/prefix, with a bucket's name in lower case"
-                    + " and a prefix of letters, digits and - _ . /");
+            throw new IllegalArgumentException(
+                    "'" + text + "' is not s3://bucket/prefix, with a bucket's name in lower case"
+                            + " and a prefix of letters, digits and - _ . /");
         }
     }
 
@@ -48,7 +49,9 @@ public record Location(String text) {
     /** The place that holds this one. Null for a bucket's top, and for a directory that names no parent. */
     public @Nullable Location parent() {
         int slash = text.lastIndexOf('/');
-        return slash < (isBucket(text) ? SCHEME.length() : 0) ? null : new Location(text.substring(0, Math.max(1, slash)));
+        return slash < (isBucket(text) ? SCHEME.length() : 0)
+                ? null
+                : new Location(text.substring(0, Math.max(1, slash)));
     }
 
     /** It does not block. A bucket is reached as the {@code AWS_*} variables say. */

@@ -40,8 +40,13 @@ public interface ObjectStore extends AutoCloseable {
      *
      * @param folder ends with {@code /}, or is empty for the top
      * @param after only later names are listed
+     * @param before only earlier names are, unless it is empty
      */
-    List<Listed> list(String folder, String after) throws IOException;
+    List<Listed> list(String folder, String after, String before) throws IOException;
+
+    default List<Listed> list(String folder, String after) throws IOException {
+        return list(folder, after, "");
+    }
 
     default List<Listed> list(String folder) throws IOException {
         return list(folder, "");

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.files.NamedOutputStream;
 import software.amazon.awssdk.core.ResponseBytes;
@@ -60,7 +61,8 @@ public final class S3Store implements ObjectStore {
 
     /** The SDK reads the environment itself. Servers other than Amazon's seldom have a host name for each bucket. */
     static void byEnvironment(S3ClientBuilder builder) {
-        builder.forcePathStyle(System.getenv("AWS_ENDPOINT_URL") != null || System.getenv("AWS_ENDPOINT_URL_S3") != null);
+        builder.forcePathStyle(
+                System.getenv("AWS_ENDPOINT_URL") != null || System.getenv("AWS_ENDPOINT_URL_S3") != null);
     }
 
     @Override
@@ -82,7 +84,8 @@ public final class S3Store implements ObjectStore {
         send(name, s3 -> {
             if (size <= PART_BYTES) put(s3, name, Files.readAllBytes(file), null);
             else
-                putInParts(s3, prefix + name, file, Math.toIntExact(Math.max(PART_BYTES, Math.ceilDiv(size, MAX_PARTS))));
+                putInParts(s3, prefix + name, file,
+                        Math.toIntExact(Math.max(PART_BYTES, Math.ceilDiv(size, MAX_PARTS))));
             return true;
         });
     }
@@ -111,15 +114,18 @@ public final class S3Store implements ObjectStore {
     }
 
     @Override
-    public List<Listed> list(String folder, String after) throws IOException {
+    public List<Listed> list(String folder, String after, String before) throws IOException {
         String start = prefix + folder;
+        Predicate<Listed> isBeyond = each -> !before.isEmpty() && each.name().compareTo(before) >= 0;
         return send(folder, s3 -> {
             List<Listed> listed = new ArrayList<>();
             for (ListObjectsV2Response page : s3.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(start)
                     .delimiter("/").startAfter(after.isEmpty() ? null : start + after))) {
-                page.commonPrefixes().forEach(each -> listed.add(new Listed(each.prefix().substring(start.length()), 0, 0)));
+                page.commonPrefixes()
+                        .forEach(each -> listed.add(new Listed(each.prefix().substring(start.length()), 0, 0)));
                 page.contents().forEach(each -> listed.add(new Listed(each.key().substring(start.length()), each.size(),
                         each.lastModified().toEpochMilli())));
+                if (listed.removeIf(isBeyond)) break;
             }
             // Some consoles mark a folder with an empty object of the folder's own name.
             listed.removeIf(each -> each.name().isEmpty());
@@ -154,7 +160,7 @@ public final class S3Store implements ObjectStore {
         String id = s3.createMultipartUpload(begin -> begin.bucket(bucket).key(key)).uploadId();
         try (InputStream in = Files.newInputStream(file)) {
             List<CompletedPart> parts = new ArrayList<>();
-            for (byte[] bytes; (bytes = in.readNBytes(partBytes)).length > 0;) {
+            for (byte[] bytes = in.readNBytes(partBytes); bytes.length > 0; bytes = in.readNBytes(partBytes)) {
                 int number = parts.size() + 1;
                 String md5 = Md5Utils.md5AsBase64(bytes);
                 String tag = s3.uploadPart(part -> part.bucket(bucket).key(key).uploadId(id).partNumber(number)
@@ -204,7 +210,8 @@ public final class S3Store implements ObjectStore {
     private synchronized S3Client client() {
         if (client == null) {
             client = S3Client.builder()
-                    .httpClientBuilder(UrlConnectionHttpClient.builder().connectionTimeout(CONNECTING).socketTimeout(SILENCE))
+                    .httpClientBuilder(
+                            UrlConnectionHttpClient.builder().connectionTimeout(CONNECTING).socketTimeout(SILENCE))
                     .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                     .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                     .overrideConfiguration(all -> all.apiCallAttemptTimeout(ATTEMPT)).applyMutation(settings).build();

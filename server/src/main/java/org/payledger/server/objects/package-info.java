@@ -1,7 +1,4 @@
 /**
  * Places that keep named, immutable objects: a directory, or a bucket that speaks S3. Every call blocks, and any thread may make it.
  */
-@NullMarked
 package org.payledger.server.objects;
-
-import org.jspecify.annotations.NullMarked;

@@ -58,6 +58,8 @@ import org.payledger.server.http.Limits;
 import org.payledger.server.http.Routes;
 import org.payledger.server.node.MapChart;
 import org.payledger.server.node.Node;
+import org.payledger.server.shipping.ArchiveRoutes;
+import org.payledger.server.shipping.Archiving;
 import org.payledger.server.stripe.OldCharges;
 import org.payledger.storage.Storage;
 import org.payledger.storage.files.Disk;
@@ -108,6 +110,7 @@ public final class Server implements AutoCloseable {
         Disk.createDirectories(directory.data());
         directory.requireOneFileSystem();
         NativeLibraries.load(directory.data());
+        FirstStates.fetch(directory, config.node(), maps.current());
         var certificates = Certificates.load(directory, config);
         expiry = certificates.expiry();
         expiry.addTo(registry, InstantSource.system());
@@ -201,12 +204,14 @@ public final class Server implements AutoCloseable {
                 Storage.create(tuning.storeMemoryBytes(), tuning.indexMemoryBytes(), new SecureRandom()),
                 tuning.rebuildAfter(), registry,
                 ThisMachine.compilingMillis(), new SpeedProbe(), ThisMachine.threadCpuNanos(),
-                new OldCharges(loops.loops().first()));
+                new OldCharges(loops.loops().first()), Archiving.DEFAULT);
     }
 
     private Routes operatorsRoutes(Loop loop, Census census) throws IOException {
         var routes = new Routes();
-        new ClusterApi(node.cluster(), census, node.background()).addTo(routes);
+        var cluster = new ClusterApi(node.cluster(), census, node.background(), node.archiver()::survey);
+        cluster.addTo(routes);
+        ArchiveRoutes.addTo(routes, node.archiver(), cluster, node.cluster().maps());
         new JoinRoutes(node.cluster(), directory, config).addTo(routes);
         new LeaderRoutes(node.cluster(), node.hosts()).addTo(routes);
         TimeRoutes.addTo(routes, node.clock()::dateMicros);

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.codec.Codec;
-import org.payledger.server.backup.RestoredShard;
+import org.payledger.server.archive.RestoredShard;
 import org.payledger.server.config.HealingConfig;
 import org.payledger.server.config.StripeConfig;
 import org.payledger.server.healing.EventList;

@@ -1,12 +1,16 @@
 package org.payledger.tools.backup;
 
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
 import org.payledger.server.api.Times;
+import org.payledger.server.archive.Checkpoint;
+import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.archive.RestorePoint;
+import org.payledger.server.objects.Location;
 import org.payledger.storage.lsm.CheckpointFiles;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
@@ -23,8 +27,8 @@ import picocli.CommandLine.Option;
 public final class BackupCommand implements Callable<Integer> {
     private record Report(String backup, String asOf, int shards, long bytes, long copiedBytes) {}
 
-    @Option(names = "--to", required = true, paramLabel = "DIR", description = "The directory of this ledger's backups.")
-    private Path to;
+    @Option(names = "--to", required = true, paramLabel = "LOCATION", description = "Where this ledger's backups are kept: a directory, or s3://bucket/prefix. In the cluster's own archive, a backup copies nothing.")
+    private Location to;
 
     @Option(names = "--keep", paramLabel = "N", description = "Afterwards, delete all but the newest N. Default: keep all")
     private @Nullable Integer keep;
@@ -42,20 +46,17 @@ public final class BackupCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         if (keep != null && keep < 1) throw new CommandFailure("--keep must be at least 1");
         LedgerClient ledger = cluster.client();
-        Vault vault = new Vault(to);
-        try (FileChannel _ = vault.lock();
-                CutClient client = new CutClient(HttpClients.direct(cluster.ca().orElse(null)), cluster.apiKey())) {
-            Backup previous = vault.newestReadable(output.err()::println);
-            Backup backup;
-            long copiedBytes;
-            try (Progress progress = new Progress(output.err(), "bytes")) {
-                backup = new BackupRun(ledger, new ShardCopier(client, vault, ShardCopier.REMIND_EVERY, progress::add),
-                        previous,
-                        output.err()::println).take();
-                copiedBytes = progress.count();
+        try (Vault vault = Vault.at(to); Closeable _ = vault.lock()) {
+            RestorePoint backup = ArchivedPoint.take(ledger, vault, output.err()::println).orElse(null);
+            long copiedBytes = 0;
+            if (backup == null) {
+                try (Progress progress = new Progress(output.err(), "bytes")) {
+                    backup = copy(ledger, vault, progress);
+                    copiedBytes = progress.count();
+                }
             }
-            Path file = vault.add(backup);
-            output.fields(new Report(file.toString(), Times.format(backup.timeMicros()), backup.shards().size(),
+            String name = vault.add(backup);
+            output.fields(new Report(vault.store.describe(name), Times.format(backup.timeMicros()), backup.shards(),
                     bytesOf(vault, backup), copiedBytes));
             if (keep != null) {
                 int newest = keep;
@@ -67,12 +68,28 @@ public final class BackupCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static long bytesOf(Vault vault, Backup backup) throws IOException {
+    private RestorePoint copy(LedgerClient ledger, Vault vault, Progress progress)
+            throws IOException, InterruptedException {
+        try (CutClient client = new CutClient(HttpClients.direct(cluster.ca().orElse(null)), cluster.apiKey())) {
+            return new BackupRun(ledger, new ShardCopier(client, vault, ShardCopier.REMIND_EVERY, progress::add),
+                    vault.newestReadable(output.err()::println), output.err()::println).take();
+        }
+    }
+
+    /** Those of its checkpoints' files. */
+    private static long bytesOf(Vault vault, RestorePoint backup) throws IOException {
+        Map<String, Long> sizes = vault.shared.sizes();
         long bytes = 0;
-        for (Backup.Part part : backup.shards()) {
-            CheckpointFiles files = vault.filesOf(part);
-            bytes += vault.files().resolve(part.manifest()).toFile().length()
-                    + files.names().stream().mapToLong(files::bytesOf).sum();
+        for (RestorePoint.Cut cut : backup.cuts()) {
+            CheckpointFiles files = vault.filesOf(cut);
+            bytes += sizes.getOrDefault(cut.manifest(), 0L) + files.names().stream().mapToLong(files::bytesOf).sum();
+        }
+        RestorePoint.Replays replays = backup.replays();
+        for (int shard = 0; replays != null && shard < replays.shards().size(); shard++) {
+            RestorePoint.Route route = replays.shards().get(shard);
+            bytes += new ClusterArchive(vault.store, replays.cluster()).shard(shard)
+                    .checkpoint(route.stretch(), route.checkpoint()).files().stream().mapToLong(Checkpoint.File::bytes)
+                    .sum();
         }
         return bytes;
     }

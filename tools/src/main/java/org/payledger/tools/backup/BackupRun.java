@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.model.Snapshot;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.tools.backup.CutClient.NodeFailure;
 import org.payledger.tools.cli.CommandFailure;
@@ -38,20 +39,20 @@ final class BackupRun {
 
     private final LedgerClient ledger;
     private final ShardCopier copier;
-    private final @Nullable Backup previous;
+    private final @Nullable RestorePoint previous;
     private final Consumer<String> warn;
     private final Map<String, Integer> failures = new HashMap<>();
     /** How far ahead the time is, which is how long there is to tell every shard. */
     private Duration lead = Duration.ofSeconds(1);
 
-    BackupRun(LedgerClient ledger, ShardCopier copier, @Nullable Backup previous, Consumer<String> warn) {
+    BackupRun(LedgerClient ledger, ShardCopier copier, @Nullable RestorePoint previous, Consumer<String> warn) {
         this.ledger = ledger;
         this.copier = copier;
         this.previous = previous;
         this.warn = warn;
     }
 
-    Backup take() throws IOException, InterruptedException {
+    RestorePoint take() throws IOException, InterruptedException {
         for (int attempt = 1;; attempt++) {
             try {
                 return attempt(attempt > ATTEMPTS / 2);
@@ -64,10 +65,10 @@ final class BackupRun {
     }
 
     /** @param onlyWithSlots whether to leave out the added shards that have never been handed a slot, since they may be lost */
-    private Backup attempt(boolean onlyWithSlots) throws IOException, NodeFailure, InterruptedException {
+    private RestorePoint attempt(boolean onlyWithSlots) throws IOException, NodeFailure, InterruptedException {
         ClusterMap map = map();
         if (previous != null && previous.rules().ledgerId() != map.rules().ledgerId()) {
-            throw new CommandFailure(copier.vault().root() + " holds the backups of another ledger");
+            throw new CommandFailure(copier.vault().location + " holds the backups of another ledger");
         }
         // A shard that has yet to be founded holds nothing, and may wait long for a node that is down.
         int founded = map.slotsAmongFounded().shards();
@@ -79,7 +80,7 @@ final class BackupRun {
         if (previous != null && previous.timeMicros() > timeMicros) {
             // Restoring would take that one for the newest, and pruning would delete this one.
             throw new CommandFailure(
-                    copier.vault().root() + " holds a backup from later than the ledger's present time;"
+                    copier.vault().location + " holds a backup from later than the ledger's present time;"
                             + " use another directory");
         }
         Map<Integer, String> cuts = new ConcurrentHashMap<>();
@@ -88,13 +89,13 @@ final class BackupRun {
                 cuts.put(shard, copier.client().request(nodes.get(shard), shard, timeMicros).id());
                 return true;
             });
-            List<Backup.Part> parts = everyShard(shards,
+            List<RestorePoint.Cut> parts = everyShard(shards,
                     shard -> copier.copy(nodes.get(shard), shard, timeMicros, PATIENCE.plus(lead)));
             if (map().slotsAfterMove().shards() > founded) throw shardsAreBeingAdded();
             // A shard records where its slots go before they arrive, and a snapshot counts every shard that is so named.
             if (shards < founded && ledger.snapshot().partitions() > shards) throw shardsAreBeingAdded();
             SlotMap slots = new SlotMap(map.slots().version(), founded, map.slots().ranges());
-            return new Backup(timeMicros, map.rules(), map.genesis(), slots, parts);
+            return new RestorePoint(timeMicros, map.rules(), map.genesis(), slots, parts, null);
         } finally {
             for (Map.Entry<Integer, String> cut : cuts.entrySet()) {
                 copier.client().release(nodes.get(cut.getKey()), cut.getValue());
@@ -107,8 +108,8 @@ final class BackupRun {
     }
 
     private String sourceOf(ClusterMap map, int shard) {
-        String usual = previous != null && shard < previous.shards().size()
-                ? previous.shards().get(shard).nodeUrl()
+        String usual = previous != null && shard < previous.cuts().size()
+                ? previous.cuts().get(shard).nodeUrl()
                 : "";
         List<Integer> members = map.placements().get(shard).members();
         return IntStream.range(0, members.size())

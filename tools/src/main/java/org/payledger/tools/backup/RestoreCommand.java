@@ -1,19 +1,24 @@
 package org.payledger.tools.backup;
 
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.api.Times;
-import org.payledger.server.backup.RestoredShard;
+import org.payledger.server.archive.Restoration;
+import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.cluster.ClusterMap;
-import org.payledger.storage.files.Disk;
-import org.payledger.storage.lsm.CheckpointFiles;
+import org.payledger.server.objects.Location;
+import org.payledger.server.objects.ObjectStore;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Progress;
+import org.payledger.tools.cluster.ArchiveOptions;
 import org.payledger.tools.cluster.ClusterDirectory;
 import org.payledger.tools.cluster.InitCommand;
 import org.payledger.tools.cluster.JvmOptions;
@@ -21,19 +26,29 @@ import org.payledger.tools.cluster.LedgerOptions;
 import org.payledger.tools.cluster.Site;
 import org.payledger.tools.cluster.SiteOptions;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code payledger restore}. */
-@Command(name = "restore", description = "Write a new cluster, as init does, that starts from a backup.")
+@Command(name = "restore", description = "Write a new cluster, as init does, that starts from an archive or a backup.")
 public final class RestoreCommand implements Callable<Integer> {
+    private static final Instant LATEST = Instant.parse("9999-12-31T23:59:59Z");
+
     @Spec
     private CommandSpec spec;
 
-    @Option(names = "--from", required = true, paramLabel = "PATH", description = "A .backup file, or its directory for the newest.")
-    private Path from;
+    @Option(names = "--from", required = true, paramLabel = "LOCATION", description = "An archive, a .backup file, or a place with backups for the newest: a path, or s3://bucket/prefix.")
+    private Location from;
+
+    @Option(names = "--as-of", paramLabel = "TIME", converter = org.payledger.tools.cli.Times.class, description = "Default: the latest that the archive can restore. "
+            + org.payledger.tools.cli.Times.HELP)
+    private @Nullable Instant asOf;
+
+    @Option(names = "--fetch-on-nodes", negatable = true, description = "Have each node fetch its own part when it first starts. Default: on, unless the nodes are on loopback or the source is a copied backup in a directory.")
+    private @Nullable Boolean fetchOnNodes;
 
     @Option(names = "--dir", paramLabel = "D", description = "Where to write the cluster. Default: .payledger")
     private Path dir = Path.of(".payledger");
@@ -44,51 +59,54 @@ public final class RestoreCommand implements Callable<Integer> {
     @Mixin
     private SiteOptions nodes;
 
+    @Mixin
+    private ArchiveOptions archive;
+
     @Override
     public Integer call() throws IOException {
         List<Site> sites = nodes.sites();
-        Path file = Files.isDirectory(from) ? newest() : from;
-        if (Files.notExists(file)) {
-            throw new CommandFailure(Files.isSymbolicLink(file)
-                    ? file + " is a link to a missing file"
-                    : "no such file or directory: " + file);
-        }
-        if (!Vault.isBackup(file) && !Vault.isBackup(file.toRealPath()))
-            throw new CommandFailure(from + " is not a .backup file or a directory of them");
-        Backup backup = Vault.read(file);
-        Vault vault = Vault.holding(file, backup);
-        ClusterDirectory directory = new ClusterDirectory(dir);
-        ClusterMap empty = ClusterMap.empty(LedgerOptions.replicas(replicas, sites.size()), backup.rules(),
-                backup.genesis(), backup.slots());
-        ClusterMap map;
-        try (Progress progress = new Progress(spec.commandLine().getErr(), "bytes")) {
-            map = directory.found(empty, sites, nodes.security(), JvmOptions.forSites(sites),
-                    (shard, into) -> {
-                        if (shard < backup.shards().size()) copy(vault, backup.shards().get(shard), into, progress);
-                        RestoredShard.prepare(shard, into, backup.rules(), backup.timeMicros(), new SecureRandom());
-                    });
-        }
-        spec.commandLine().getOut().println("Restored the ledger as of " + Times.format(backup.timeMicros()) + ".");
-        InitCommand.report(spec.commandLine().getOut(), directory, map, nodes.security());
-        spec.commandLine().getOut().println("The backup's API keys are off, since any may have been revoked after it."
+        PrintWriter out = spec.commandLine().getOut();
+        PrintWriter err = spec.commandLine().getErr();
+        RestoreSource.Found found = RestoreSource.find(from, asOf == null ? null : microsOf(asOf), err::println);
+        Restoration restoration = found.restoration();
+        RestorePoint point = restoration.point();
+        var directory = new ClusterDirectory(dir);
+        ClusterMap empty = ClusterMap
+                .empty(LedgerOptions.replicas(replicas, sites.size()), point.rules(), point.genesis(),
+                        point.slots())
+                .withArchive(archive.settings(null));
+        boolean isShared = point.replays() != null || Location.isBucket(restoration.location());
+        boolean onNodes = fetchOnNodes != null ? fetchOnNodes : isShared && !sites.getFirst().http().isLoopback();
+        ClusterMap map = onNodes
+                ? directory.foundOnNodes(empty, sites, nodes.security(), JvmOptions.forSites(sites), restoration)
+                : fetchHere(directory, empty, sites, restoration);
+        out.println("Restored the ledger as of " + Times.format(point.timeMicros()) + ".");
+        found.notes().forEach(out::println);
+        InitCommand.report(out, directory, map, nodes.security());
+        if (onNodes)
+            out.println("Each node fetches its shards from " + restoration.location() + " when it first starts.");
+        out.println("The restored API keys are off, since any may have been revoked meanwhile."
                 + " Review them with `payledger keys list`, and turn each on with `payledger keys enable ID`.");
         return 0;
     }
 
-    private Path newest() throws IOException {
-        List<Path> backups = new Vault(from).backups();
-        if (backups.isEmpty()) throw new CommandFailure(from + " holds no finished backup");
-        return backups.getLast();
+    /** It copies, since a link would let damage to the cluster reach the source. */
+    private ClusterMap fetchHere(ClusterDirectory directory, ClusterMap empty, List<Site> sites,
+            Restoration restoration)
+            throws IOException {
+        PrintWriter err = spec.commandLine().getErr();
+        try (ObjectStore store = new Location(restoration.location()).open();
+                Progress progress = new Progress(err, "bytes")) {
+            return directory.found(empty, sites, nodes.security(), JvmOptions.forSites(sites),
+                    (shard, into) -> restoration.fetch(store, shard, into,
+                            new SplittableRandom(new SecureRandom().nextLong()),
+                            new Restoration.Listener(progress::add, err::println)));
+        }
     }
 
-    /** Copies, since a link would let damage to the cluster reach the backup. */
-    private static void copy(Vault vault, Backup.Part part, Path into, Progress progress) throws IOException {
-        CheckpointFiles files = vault.filesOf(part);
-        Disk.sync(Files.copy(vault.files().resolve(part.manifest()), into.resolve(part.manifest())));
-        for (String name : files.names()) {
-            files.verify(name, vault.files().resolve(name));
-            Disk.sync(Files.copy(vault.files().resolve(name), into.resolve(name)));
-            progress.add(files.bytesOf(name));
-        }
+    private static long microsOf(Instant time) {
+        if (time.isBefore(Instant.EPOCH) || time.isAfter(LATEST))
+            throw new CommandFailure("--as-of must be from 1970 to 9999", ExitCode.USAGE);
+        return ChronoUnit.MICROS.between(Instant.EPOCH, time);
     }
 }

@@ -3,9 +3,7 @@ package org.payledger.tools.backup;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -13,10 +11,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
+import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.backup.CutRoutes;
 import org.payledger.server.backup.CutRoutes.CutState;
+import org.payledger.server.objects.BadObject;
 import org.payledger.storage.DamagedStore;
-import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.NamedOutputStream;
 import org.payledger.storage.lsm.CheckpointFiles;
 import org.payledger.tools.backup.CutClient.NodeFailure;
@@ -34,7 +33,7 @@ record ShardCopier(CutClient client, Vault vault, Duration remindEvery, LongCons
     private static final Duration POLL = Duration.ofMillis(100);
 
     /** Waits for a cut that has been asked for, and copies the files of which the vault has no sound copy. */
-    Backup.Part copy(String node, int shard, long timeMicros, Duration patience)
+    RestorePoint.Cut copy(String node, int shard, long timeMicros, Duration patience)
             throws IOException, NodeFailure, InterruptedException {
         long deadline = System.nanoTime() + patience.toNanos();
         CutState cut = client.request(node, shard, timeMicros);
@@ -45,7 +44,7 @@ record ShardCopier(CutClient client, Vault vault, Duration remindEvery, LongCons
             Thread.sleep(POLL);
             cut = client.request(node, shard, timeMicros);
         }
-        Backup.Part part = new Backup.Part(node, cut.manifest());
+        RestorePoint.Cut part = new RestorePoint.Cut(node, cut.manifest());
         Thread reminder = Thread.startVirtualThread(() -> remind(node, shard, timeMicros));
         try {
             Path manifest = download(node, cut.id(), part.manifest(), 0);
@@ -54,9 +53,9 @@ record ShardCopier(CutClient client, Vault vault, Duration remindEvery, LongCons
                 if (isHeld(files, name)) continue;
                 Path copy = download(node, cut.id(), name, files.bytesOf(name));
                 files.verify(name, copy);
-                keep(copy, name);
+                vault.keep(copy, name);
             }
-            keep(manifest, part.manifest());
+            vault.keep(manifest, part.manifest());
         } catch (DamagedStore e) {
             throw new NodeFailure(node, "shard " + shard + " sent a bad file: " + e.getMessage(), false);
         } finally {
@@ -83,13 +82,10 @@ record ShardCopier(CutClient client, Vault vault, Duration remindEvery, LongCons
     }
 
     private boolean isHeld(CheckpointFiles files, String name) throws IOException {
-        Path file = vault.files().resolve(name);
         try {
-            files.verify(name, file);
-            // Whoever put it here may not have synced it.
-            Disk.sync(file);
+            vault.check(files, name);
             return true;
-        } catch (DamagedStore | UncheckedIOException _) {
+        } catch (BadObject | UncheckedIOException _) {
             return false;
         }
     }
@@ -97,7 +93,7 @@ record ShardCopier(CutClient client, Vault vault, Duration remindEvery, LongCons
     /** Asks for a few parts ahead, as far as the file is known to go, and then for one at a time until it ends. */
     private Path download(String node, String cut, String name, long knownBytes)
             throws IOException, NodeFailure, InterruptedException {
-        Path draft = vault.files().resolve(name + Vault.DRAFT);
+        Path draft = vault.draftOf(name);
         Queue<Future<byte[]>> asked = new ArrayDeque<>();
         try (OutputStream out = new NamedOutputStream(draft);
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -113,10 +109,5 @@ record ShardCopier(CutClient client, Vault vault, Duration remindEvery, LongCons
             }
         }
         return draft;
-    }
-
-    private void keep(Path draft, String name) throws IOException {
-        Disk.sync(draft);
-        Files.move(draft, vault.files().resolve(name), StandardCopyOption.ATOMIC_MOVE);
     }
 }

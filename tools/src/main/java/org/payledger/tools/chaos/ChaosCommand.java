@@ -9,9 +9,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
-
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.files.Disk;
+import org.payledger.tools.chaos.fault.ArchiveFaults;
 import org.payledger.tools.chaos.fault.Fault;
 import org.payledger.tools.chaos.fault.Nemesis;
 import org.payledger.tools.chaos.fault.Testbed;
@@ -20,6 +20,7 @@ import org.payledger.tools.chaos.load.EventList;
 import org.payledger.tools.chaos.load.Health;
 import org.payledger.tools.chaos.load.Population;
 import org.payledger.tools.chaos.load.Recorder;
+import org.payledger.tools.chaos.scenario.ArchiveTrial;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cluster.LocalCluster;
@@ -132,7 +133,11 @@ public final class ChaosCommand implements Callable<Integer> {
         try (var health = new Health(settings, clusterFile);
                 var clients = new Clients(settings, cluster.webhookSecret(), people, rate, seed, recorder)) {
             return new Trial(clients, recorder, health, spec.commandLine().getOut()).run(ordeal, races, list,
-                    Duration.ofSeconds(warmUp), directory);
+                    Duration.ofSeconds(warmUp), directory, against != null
+                            ? null
+                            : new ArchiveTrial(ArchiveFaults.locationIn(cluster.directory()),
+                                    directory.resolve("restored"),
+                                    directory.resolve("restore.log")));
         }
     }
 

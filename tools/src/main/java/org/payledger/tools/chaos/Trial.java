@@ -27,6 +27,7 @@ import org.payledger.tools.chaos.load.Clients;
 import org.payledger.tools.chaos.load.EventList;
 import org.payledger.tools.chaos.load.Health;
 import org.payledger.tools.chaos.load.Recorder;
+import org.payledger.tools.chaos.scenario.ArchiveTrial;
 import org.payledger.tools.cli.CommandFailure;
 
 /** One run: traffic with faults, then the settling of every unknown, then the checks. */
@@ -55,7 +56,8 @@ final class Trial {
     }
 
     /** Returns whether every promise held. The report and the timeline go into the directory, and so does a failed history. */
-    boolean run(Ordeal ordeal, int racesPerSecond, @Nullable EventList list, Duration warmUp, Path directory)
+    boolean run(Ordeal ordeal, int racesPerSecond, @Nullable EventList list, Duration warmUp, Path directory,
+            @Nullable ArchiveTrial archive)
             throws IOException, InterruptedException {
         List<List<Transaction>> feed = List.of();
         long start = 0;
@@ -81,6 +83,10 @@ final class Trial {
             feed = clients.readBack(PATIENCE);
             say("verifying every replica");
             health.audit(findings);
+            if (archive != null) {
+                say("restoring from the archive");
+                archive.run(health, feed, findings);
+            }
         } catch (TimeoutException e) {
             gaveUp(e);
         }

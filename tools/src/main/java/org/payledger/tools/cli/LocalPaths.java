@@ -3,6 +3,7 @@ package org.payledger.tools.cli;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
+import org.payledger.server.objects.Location;
 import org.payledger.storage.files.Disk;
 import picocli.CommandLine.TypeConversionException;
 
@@ -13,6 +14,21 @@ public final class LocalPaths {
             Pattern.DOTALL);
 
     private LocalPaths() {}
+
+    /** For the options that also take a bucket. A directory is named from the root, since the nodes may be given it. */
+    public static Location parseLocation(String text) {
+        try {
+            if (Location.isBucket(text)) return new Location(text);
+            if (REMOTE.matcher(text.strip()).matches()) {
+                throw new TypeConversionException(
+                        "'" + text + "' names another machine or a service. Give a path on this"
+                                + " machine, or s3://bucket/prefix. For a local path of that name, start it with ./");
+            }
+            return Location.of(Disk.locate(parse(text)));
+        } catch (IllegalArgumentException e) {
+            throw new TypeConversionException(e.getMessage());
+        }
+    }
 
     public static Path parse(String text) {
         if (REMOTE.matcher(text.strip()).matches()) {

@@ -21,6 +21,7 @@ import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.config.NodeConfig;
 import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.shipping.ArchiveRoutes;
 import org.payledger.storage.files.FileFailures;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
@@ -35,7 +36,7 @@ import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
 
 /** {@code payledger cluster}. The cluster carries each change out by itself, so a waiting command may be interrupted. */
-@Command(name = "cluster", subcommands = CanStopCommand.class, description = "Add, drain and replace nodes, add shards, and finalize upgrades.")
+@Command(name = "cluster", subcommands = CanStopCommand.class, description = "Add, drain and replace nodes, add shards, set the archive, and finalize upgrades.")
 public final class ClusterCommand {
     private static final long POLL_MILLIS = 250;
     private static final int POLLS_PER_LINE = 20;
@@ -150,6 +151,35 @@ public final class ClusterCommand {
                 : "The cluster is at version " + before + " already.");
     }
 
+    @Command(name = "archive", description = {
+            "Set where the cluster keeps its archive, and wait until that could restore it.",
+            "An earlier archive is left as it is."})
+    void archive(@Mixin ClusterOptions cluster,
+            @Option(names = "--restore-days", paramLabel = "N", description = ArchiveOptions.DAYS
+                    + " Default: as it is, or 30") @Nullable Integer days,
+            @Parameters(arity = "0..1", paramLabel = "LOCATION", description = ArchiveOptions.LOCATION
+                    + " Default: as it is") @Nullable String location)
+            throws InterruptedException {
+        LedgerClient client = cluster.client();
+        if (ArchiveOptions.NONE.equals(location)) {
+            record(cluster, client.delete(ArchiveRoutes.PATH, "members"));
+            say(ArchiveOptions.NO_ARCHIVE);
+            return;
+        }
+        Map<String, Object> body = new HashMap<>();
+        if (location != null) body.put("location", ArchiveOptions.locationOf(location));
+        if (days != null) body.put("restore_days", days);
+        ClusterMap map = record(cluster, client.post(ArchiveRoutes.PATH, body, "members"));
+        JsonNode status = statusOf(client);
+        for (int poll = 1; status.path("map_version").asLong() < map.version()
+                || !status.path("archive").path("restorable_until").isString(); poll++) {
+            if (poll % POLLS_PER_LINE == 0) sayWaiting("the first checkpoints are being uploaded", status);
+            Thread.sleep(POLL_MILLIS);
+            status = statusOf(client);
+        }
+        say(ArchiveOptions.describe(status.path("archive")));
+    }
+
     @Command(name = "advance-time", description = {
             "Move ledger time forward to this machine's clock, after a stop of over seven days.",
             "Check the clocks first, since ledger time can never be moved back."})
@@ -160,7 +190,7 @@ public final class ClusterCommand {
 
     @Command(name = "force-quorum", description = {
             "Make one replica its shard's only member, when the others are gone for good.",
-            "Run it on the replica's machine, while its node runs. Payments that only the lost replicas held are lost."})
+            "Run it on the replica's machine, while its node runs. The replica first takes whatever more the archive holds. Payments that only the lost replicas held are lost."})
     void forceQuorum(
             @Option(names = "--dir", paramLabel = "D", required = true, description = "The node's directory.") Path dir,
             @Option(names = "--accept-data-loss", required = true, description = "Says that the other replicas will never run again.") boolean accepted,

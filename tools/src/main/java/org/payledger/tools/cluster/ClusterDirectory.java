@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Consensus;
+import org.payledger.server.archive.Restoration;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Member;
@@ -44,6 +45,10 @@ public record ClusterDirectory(Path root) {
         void write(int shard, Path directory) throws IOException;
     }
 
+    private interface Founding {
+        void write(ClusterDirectory files, ClusterMap map) throws IOException;
+    }
+
     public NodeDirectory node(int id) {
         return NodeDirectory.of(root, id);
     }
@@ -68,13 +73,33 @@ public record ClusterDirectory(Path root) {
     }
 
     /**
-     * Writes a new cluster, or nothing if it fails. This is the only place where its first shards are founded.
+     * Writes a new cluster, or nothing if it fails.
      *
      * @param empty a map with no nodes
      * @param seed null for an empty ledger
      */
     public ClusterMap found(ClusterMap empty, List<Site> sites, Security security, String jvmOptions,
             @Nullable Seed seed) throws IOException {
+        return create(empty, sites, security, jvmOptions, (files, map) -> {
+            for (int shard = 0; shard < map.placements().size(); shard++)
+                files.found(map, shard, seed);
+        });
+    }
+
+    /** The same for a restored cluster, whose nodes each fetch their shards and found them when they first start. */
+    public ClusterMap foundOnNodes(ClusterMap empty, List<Site> sites, Security security, String jvmOptions,
+            Restoration restoration) throws IOException {
+        return create(empty, sites, security, jvmOptions, (files, map) -> {
+            for (Member member : map.members()) {
+                Disk.createDirectories(files.node(member.id()).data());
+                restoration.write(files.node(member.id()).restoration());
+            }
+        });
+    }
+
+    private ClusterMap create(ClusterMap empty, List<Site> sites, Security security, String jvmOptions,
+            Founding founding)
+            throws IOException {
         Site.requireDistinct(sites);
         new TemporaryCluster(root).refuseIfLeftOver();
         createPrivately(root);
@@ -92,8 +117,7 @@ public record ClusterDirectory(Path root) {
             ClusterDirectory files = draft.files();
             files.write(map, sites, access, security, jvmOptions);
             ConfigFiles.write(files.root.resolve(OperatorsMap.FILE_NAME), map);
-            for (int shard = 0; shard < map.placements().size(); shard++)
-                files.found(map, shard, seed);
+            founding.write(files, map);
             ConfigFiles.write(files.accessFile(), access);
             draft.moveIntoPlace();
         }

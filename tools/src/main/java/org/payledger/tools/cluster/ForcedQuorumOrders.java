@@ -98,6 +98,7 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
                     "--gone takes the numbers of other nodes, from 0 to " + (map.members().size() - 1));
         }
         if (RollCall.mayPassBy(map, node)) makeReachable(directory, map.member(node), say);
+        if (map.archive() != null) ArchiveCopies.fetch(directory, map, shards, say);
         var orders = new ForcedQuorumOrders(directory, node, map, operators.map(Maps::text).orElse(null), shards,
                 named);
         List<Integer> gone = orders.gone();

@@ -51,6 +51,7 @@ public final class InitCommand implements Callable<Integer> {
                 ? "Start them with `payledger up --dir " + directory.root() + "`."
                 : "Copy each directory to its machine, once, and run `payledger node --dir DIRECTORY` there.");
         out.println("Clients need " + directory.accessFile() + (security.tls() ? " and ca.pem." : "."));
+        if (map.archive() == null) out.println(ArchiveOptions.NO_ARCHIVE);
         out.flush();
     }
 

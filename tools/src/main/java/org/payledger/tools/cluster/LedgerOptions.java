@@ -6,7 +6,9 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.config.NodeDirectory;
 import org.payledger.tools.cli.CommandFailure;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The choices that are made once, when a ledger is made. */
@@ -22,6 +24,9 @@ public final class LedgerOptions {
     @Option(names = "--retention", paramLabel = "DAYS", description = "How long keys are kept, or `forever`. Default: 30")
     private @Nullable String retention;
 
+    @Mixin
+    private ArchiveOptions archive = new ArchiveOptions();
+
     /** The defaults, but for the number of shards if it is not null. */
     public static LedgerOptions withShards(@Nullable Integer shards) {
         var options = new LedgerOptions();
@@ -31,6 +36,11 @@ public final class LedgerOptions {
 
     /** The map of a new ledger, with no nodes in it yet. */
     ClusterMap newMap(int nodes, int defaultShards) {
+        return newMap(nodes, defaultShards, null);
+    }
+
+    /** @param defaultArchive as each node is to be given it */
+    ClusterMap newMap(int nodes, int defaultShards, @Nullable String defaultArchive) {
         int count = shards == null ? Math.min(defaultShards, ClusterMap.MAX_SHARDS) : shards;
         if (count < 1 || count > ClusterMap.MAX_SHARDS)
             throw new CommandFailure("--shards must be from 1 to " + ClusterMap.MAX_SHARDS);
@@ -39,7 +49,8 @@ public final class LedgerOptions {
             rules = new LedgerRules(rules.ledgerId(), rules.windowMicros(), retentionMicros(retention),
                     rules.pendingMicros(), rules.idleMicros());
         }
-        return ClusterMap.empty(replicas(replicas, nodes), rules, SlotMap.even(count), SlotMap.even(count));
+        return ClusterMap.empty(replicas(replicas, nodes), rules, SlotMap.even(count), SlotMap.even(count))
+                .withArchive(archive.settings(defaultArchive));
     }
 
     /** How many copies a cluster of so many nodes keeps. */
@@ -54,7 +65,8 @@ public final class LedgerOptions {
     }
 
     /** Refuses options that an existing ledger contradicts. */
-    void requireSameAs(ClusterMap map) {
+    void requireSameAs(ClusterMap map, NodeDirectory node) {
+        archive.requireSameAs(map.archive(), node);
         same("--shards", shards == null || shards == map.placements().size());
         same("--replicas", replicas == null || replicas == map.replicas());
         same("--retention", retention == null || retentionMicros(retention) == map.rules().retentionMicros());

@@ -41,6 +41,8 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
     private static final long STOP_SECONDS = 40;
     private static final int MAX_NODES = 200;
+    /** Beside the nodes' directories, wherever they are moved to together. */
+    private static final String ARCHIVE = "../archive";
     /** Kept only because a socket that is collected is closed. */
     private static final Set<DatagramSocket> RESERVED = ConcurrentHashMap.newKeySet();
 
@@ -72,7 +74,7 @@ public final class LocalCluster implements AutoCloseable {
         if (nodes < 1 || nodes > MAX_NODES) throw new CommandFailure("--nodes must be from 1 to " + MAX_NODES);
         if (port < 0 || port > 65_535 - 2 * nodes)
             throw new CommandFailure("--port must be at most " + (65_535 - 2 * nodes) + ", and not negative");
-        ClusterMap map = ledger.newMap(nodes, JvmOptions.shardsForSharedMachine(nodes));
+        ClusterMap map = ledger.newMap(nodes, JvmOptions.shardsForSharedMachine(nodes), ARCHIVE);
         int first = port == 0 ? freePorts(2 * nodes) : port;
         if (!areFree(first, 2 * nodes)) {
             throw new CommandFailure("the ports from " + first + " to " + (first + 2 * nodes - 1)

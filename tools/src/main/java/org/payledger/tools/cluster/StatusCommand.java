@@ -78,6 +78,7 @@ public final class StatusCommand implements Callable<Integer> {
         output.out().printf("The audit is %.1f s behind. Findings: %d.%n", audit.path("lag_seconds").asDouble(),
                 audit.path("findings").size());
         audit.path("findings").forEach(finding -> output.out().println("Finding: " + finding.asString()));
+        if (status.has("archive")) output.out().println(ArchiveOptions.describe(status.path("archive")));
         output.out().println("The cluster is at version " + status.path("cluster_version").asInt() + ".");
         status.path("to_do").forEach(step -> output.out().println("To do: " + step.asString()));
         if (!status.path("settled").asBoolean()) output.out().println("The cluster is changing shape.");

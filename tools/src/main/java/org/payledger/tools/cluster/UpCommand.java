@@ -120,7 +120,7 @@ public final class UpCommand implements Callable<Integer> {
     }
 
     private void requireSameAs(ClusterMap map, ClusterDirectory directory) throws IOException {
-        ledger.requireSameAs(map);
+        ledger.requireSameAs(map, directory.model());
         LedgerOptions.same("--nodes", nodes == null || nodes == map.present().size());
         LedgerOptions.same("--port", port == null || port == 0 || port == URI.create(map.member(0).url()).getPort());
         LedgerOptions.same("--tls", !tls || directory.access().ca() != null);

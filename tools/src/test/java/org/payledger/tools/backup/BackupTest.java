@@ -35,9 +35,11 @@ import org.payledger.client.model.Notification;
 import org.payledger.client.model.Payment;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Placement;
 import org.payledger.storage.files.Disk;
+import org.payledger.storage.lsm.CheckpointFiles;
 import org.payledger.tools.cli.MapAnswers;
 import org.payledger.tools.cluster.ClusterDirectory;
 import org.payledger.tools.cluster.LocalCluster;
@@ -73,13 +75,17 @@ class BackupTest {
     }
 
     private JsonNode backUp(TestCluster cluster, String... options) {
-        String[] command = {"backup", "--json", "--to", vault().root().toString()};
+        String[] command = {"backup", "--json", "--to", vault().root.toString()};
         return Json.MAPPER.readTree(cluster.run(
                 Stream.of(command, options).flatMap(Arrays::stream).toArray(String[]::new)));
     }
 
-    private Vault vault() {
-        return new Vault(root.resolve("vault"));
+    private DirectoryVault vault() {
+        return new DirectoryVault(root.resolve("vault"));
+    }
+
+    private List<Path> backups() throws IOException {
+        return vault().backups().stream().map(vault().root::resolve).toList();
     }
 
     private TestCluster.Run restore(Path from) throws IOException {
@@ -117,9 +123,9 @@ class BackupTest {
             rounds = load.join();
             expected = balances(ledger, asOf);
         }
-        assertThat(vault().backups()).hasSize(1);
+        assertThat(backups()).hasSize(1);
 
-        assertThat(restore(vault().root()).out()).contains("Restored the ledger as of");
+        assertThat(restore(vault().root).out()).contains("Restored the ledger as of");
         try (TestCluster restored = TestCluster.start(root.resolve("new"))) {
             LedgerClient ledger = restored.client().build();
             assertThat(balances(ledger, ledger.snapshot().asOf())).isEqualTo(expected);
@@ -161,7 +167,7 @@ class BackupTest {
         ended.waitFor();
         Path ofKilledRestore = Files
                 .createDirectories(root.resolve("new/.payledger-draft-" + ended.pid() + "-1/node-0"));
-        assertThat(restore(vault().root()).status()).isZero();
+        assertThat(restore(vault().root).status()).isZero();
         assertThat(ofKilledRestore.getParent()).doesNotExist();
         try (TestCluster restored = TestCluster.start(root.resolve("new"))) {
             LedgerClient ledger = restored.client().build();
@@ -181,7 +187,7 @@ class BackupTest {
             old.nodes().kill(MapAnswers.parse(ledger.get("/v1/cluster")).preferredLeaderOf(0));
             backUp(old);
         }
-        assertThat(restore(vault().root()).status()).isZero();
+        assertThat(restore(vault().root).status()).isZero();
         try (TestCluster restored = TestCluster.start(root.resolve("new"))) {
             LedgerClient ledger = restored.client().build();
             assertThat(balances(ledger, ledger.snapshot().asOf())).containsEntry("ann", BigInteger.valueOf(700));
@@ -191,7 +197,7 @@ class BackupTest {
     @Test
     void aNewShardThatIsLostJustBeforeItsFirstSlotsHoldsUpNoBackup() throws Exception {
         List<String> accounts = backUpBesideALostShard();
-        assertThat(restore(vault().root()).status()).isZero();
+        assertThat(restore(vault().root).status()).isZero();
         try (TestCluster restored = TestCluster.start(root.resolve("new"))) {
             restored.run("cluster", "wait");
             LedgerClient ledger = restored.client().build();
@@ -229,16 +235,18 @@ class BackupTest {
         try (TestCluster old = TestCluster.start(root.resolve("old"), 1, 1)) {
             backUp(old);
         }
-        Path file = vault().backups().getFirst();
+        Path file = backups().getFirst();
         assertThat(restore(Files.createSymbolicLink(root.resolve("latest.backup"), file)).status()).isZero();
 
         Disk.deleteTree(root.resolve("new"));
         assertThat(restore(Files.createSymbolicLink(root.resolve("year-end"), file)).status()).isZero();
-        new Vault(root).verifyAll();
+        try (var beside = new DirectoryVault(root)) {
+            beside.verifyAll();
+        }
 
         Disk.deleteTree(root.resolve("new"));
         Files.createSymbolicLink(file, Files.move(file, root.resolve("moved.backup")));
-        assertThat(restore(vault().root()).status()).isZero();
+        assertThat(restore(vault().root).status()).isZero();
     }
 
     private void aReportMayNameAPaymentByItsLostId(TestCluster cluster, Payment lost) throws IOException {
@@ -253,24 +261,25 @@ class BackupTest {
     }
 
     private void aBackupFromAfterAJumpOfTheClocksIsNotTakenForTheNewest(TestCluster cluster) throws IOException {
-        Backup last = Vault.read(vault().backups().getLast());
-        vault().add(new Backup(2 * last.timeMicros(), last.rules(), last.genesis(), last.slots(), last.shards()));
-        TestCluster.Run refused = TestCluster.command("backup", "--keep", "1", "--to", vault().root().toString(),
+        RestorePoint last = vault().read(vault().backups().getLast());
+        vault().add(
+                new RestorePoint(2 * last.timeMicros(), last.rules(), last.genesis(), last.slots(), last.cuts(), null));
+        TestCluster.Run refused = TestCluster.command("backup", "--keep", "1", "--to", vault().root.toString(),
                 "--dir", cluster.nodes().root().toString());
         assertThat(refused.status()).isEqualTo(1);
         assertThat(refused.err()).contains("use another directory");
     }
 
     private void damageIsRefusedByRestoreAndRepairedByTheNextBackup(TestCluster cluster) throws IOException {
-        Backup first = Vault.read(vault().backups().getFirst());
-        Path file = vault().filesOf(first.shards().getFirst()).names().stream()
+        RestorePoint first = vault().read(vault().backups().getFirst());
+        Path file = new CheckpointFiles(vault().files().resolve(first.cuts().getFirst().manifest())).names().stream()
                 .filter(name -> name.startsWith("claims"))
                 .map(vault().files()::resolve).findFirst().orElseThrow();
         byte[] intact = Files.readAllBytes(file);
         byte[] flipped = intact.clone();
         flipped[9] ^= 1;
         Files.write(file, flipped);
-        TestCluster.Run refused = restore(vault().backups().getFirst());
+        TestCluster.Run refused = restore(backups().getFirst());
         assertThat(refused.status()).isEqualTo(1);
         assertThat(refused.err()).contains("damaged", file.getFileName().toString());
         assertThat(root.resolve("new")).isEmptyDirectory();
@@ -286,17 +295,17 @@ class BackupTest {
         assertThat(sound).as("files that are not copied again")
                 .allSatisfy((other, time) -> assertThat(other.toFile().lastModified()).isEqualTo(time));
 
-        Path newest = vault().backups().getLast();
+        Path newest = backups().getLast();
         Files.writeString(newest, "rot");
         TestCluster.Run checked = TestCluster.command("backup", "--verify", "--keep", "2", "--to",
-                vault().root().toString(), "--dir", cluster.nodes().root().toString());
+                vault().root.toString(), "--dir", cluster.nodes().root().toString());
         assertThat(checked.status()).isEqualTo(1);
         assertThat(checked.err()).contains(newest + " cannot be restored");
-        assertThat(vault().backups()).as("the new backup is made all the same").hasSize(2).startsWith(newest);
+        assertThat(backups()).as("the new backup is made all the same").hasSize(2).startsWith(newest);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"s3://bucket/x", "S3://bucket", "gs://b/x", "https://host/x", "file:///tmp/x", "s3:bucket",
+    @ValueSource(strings = {"S3://bucket", "gs://b/x", "https://host/x", "file:///tmp/x", "s3:bucket",
             "me@host:backups", "10.0.0.1:/backups", "~/backups", ""})
     void aPlaceThatIsNoLocalPathIsRefused(String place) {
         for (TestCluster.Run run : List.of(TestCluster.command("backup", "--to", place),

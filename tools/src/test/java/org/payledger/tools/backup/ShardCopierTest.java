@@ -42,7 +42,7 @@ final class ShardCopierTest {
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         node.createContext("/", exchange -> answer(exchange, cut, manifest));
         node.start();
-        Vault vault = new Vault(root.resolve("vault"));
+        var vault = new DirectoryVault(root.resolve("vault"));
         try (var _ = vault.lock(); CutClient client = new CutClient(HttpClients.direct(null), "key")) {
             new ShardCopier(client, vault, Duration.ofMillis(10),
                     _ -> reminded.completeOnTimeout(false, 30, TimeUnit.SECONDS).join())

@@ -20,6 +20,8 @@ class RescueKeyTest {
             throws Exception {
         try (var cluster = TestCluster.start(dir, 3, 1)) {
             LocalCluster nodes = cluster.nodes();
+            // An archive would give the survivor what it has missed.
+            cluster.run("cluster", "archive", "none");
             cluster.run("verify");
             String root = ApiKey.idOf(Secrets.hash(nodes.apiKey()));
             assertThat(TestCluster.command("keys", "revoke", root, "--dir", dir.toString()).err())

@@ -16,13 +16,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.archive.Restoration;
+import org.payledger.server.archive.RestorePoint;
+import org.payledger.server.archive.SharedFiles;
 import org.payledger.server.backup.Cuts;
-import org.payledger.server.backup.RestoredShard;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.host.ShardHost;
+import org.payledger.server.objects.ObjectStore;
 import org.payledger.simulator.Simulation;
 import org.payledger.simulator.disk.Crash;
 import org.payledger.storage.files.Disk;
+import org.payledger.storage.lsm.CheckpointFiles;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.History;
 import org.payledger.tools.chaos.history.Operation;
@@ -34,10 +38,17 @@ final class Backups {
     private static final Duration POLL = Duration.ofMillis(50);
     private static final int POLLS = 60;
 
+    /**
+     * @param beganNanos all that was answered before then is in it
+     * @param isOfFinalHistory false if a forced quorum may since have lost some of what it holds
+     */
+    record Source(Restoration restoration, ObjectStore store, long beganNanos, boolean isOfFinalHistory) {}
+
     private final class Backup {
         final ClusterMap map = cluster.map();
         final long beganNanos = cluster.scheduler.nowNanos();
-        final Map<Integer, Map<String, byte[]>> files = new TreeMap<>();
+        final SimulatedStore vault = new SimulatedStore(() -> 0);
+        final Map<Integer, RestorePoint.Cut> cuts = new TreeMap<>();
         long timeMicros;
         boolean holdsAMending;
     }
@@ -74,17 +85,30 @@ final class Backups {
         forgottenNanos = cluster.scheduler.nowNanos();
     }
 
-    /** The restored ledger holds the first one's journals up to the backup's time, replays their keys, and has sound books. */
     void restore(History original, Consumer<String> log) {
         Backup backup = latest;
         if (backup == null) return;
+        SlotMap slots = new SlotMap(backup.map.slots().version(), backup.cuts.size(), backup.map.slots().ranges());
+        var point = new RestorePoint(backup.timeMicros, backup.map.rules(), backup.map.genesis(), slots,
+                List.copyOf(backup.cuts.values()), null);
+        check(new Source(new Restoration("", point, List.of()), backup.vault, backup.beganNanos, true), original, log);
+        cluster.diary.reached.add(Rare.BACKUP_RESTORED);
+        if (backup.holdsAMending) cluster.diary.reached.add(Rare.RESTORED_WHILE_MENDING);
+    }
+
+    /** The restored ledger holds the first one's journals up to the point's time, replays their keys, and has sound books. */
+    void check(Source source, History original, Consumer<String> log) {
+        RestorePoint point = source.restoration.point();
         var simulation = new Simulation(random.nextLong());
         try (var diary = new Diary(simulation.scheduler(), log)) {
-            diary.note("a backup is restored");
-            SlotMap slots = new SlotMap(backup.map.slots().version(), backup.files.size(), backup.map.slots().ranges());
+            diary.note("the ledger is restored as of " + point.timeMicros());
             var restored = new Cluster(simulation, cluster.plan.withoutFaults(), diary,
-                    ClusterMap.empty(cluster.plan.replicas(), backup.map.rules(), backup.map.genesis(), slots),
-                    (shard, directory) -> write(backup, shard, directory));
+                    ClusterMap.empty(cluster.plan.replicas(), point.rules(), point.genesis(), point.slots()),
+                    (shard, directory) -> {
+                        source.restoration.fetch(source.store, shard, Files.createDirectories(directory), random,
+                                new Restoration.Listener(_ -> {}, diary::note));
+                        return directory;
+                    });
             for (int id : restored.ids()) {
                 restored.machine(id).shiftClock(Duration.ofNanos(cluster.scheduler.nowNanos()));
                 restored.start(id);
@@ -92,18 +116,16 @@ final class Backups {
             restored.demand("a restored cluster that is well", restored::isWell);
             restored.scheduler.runFor(Duration.ofSeconds(5));
             var traffic = new Traffic(restored);
-            if (!cluster.lostWrites) checkReplays(backup, original, traffic.callers);
+            if (!cluster.lostWrites) checkReplays(source.beganNanos, original, traffic.callers);
             new Owners(restored).awaitAgreement();
             List<List<Transaction>> feed = traffic.readEverything().feed();
-            checkJournals(backup, original.feed(), feed);
+            if (source.isOfFinalHistory) checkJournals(point.timeMicros(), original.feed(), feed);
             if (cluster.lostWrites && !cluster.plan.shortKeys()) {
                 restored.lostWrites = true;
                 feed = new Resending(restored, traffic, List.copyOf(original.exchanges())).check(_ -> false);
             }
             new Aftermath(restored, traffic.callers, cluster.clocksJumpedByDays()).check(feed);
         }
-        cluster.diary.reached.add(Rare.BACKUP_RESTORED);
-        if (backup.holdsAMending) cluster.diary.reached.add(Rare.RESTORED_WHILE_MENDING);
     }
 
     private void poll(Backup backup, NodeProcess source, int shard, int pollsLeft) {
@@ -120,32 +142,26 @@ final class Backups {
     }
 
     private void copy(Backup backup, NodeProcess source, int shard) {
-        Map<String, byte[]> files = new TreeMap<>();
+        // The command checks each file that it copies.
+        if (cluster.invariants.mayBeRotten(source.id)) return;
         try {
-            for (Path file : Disk.list(source.cuts.directoryOf(Cuts.idOf(shard, backup.timeMicros))))
-                files.put(file.getFileName().toString(), Files.readAllBytes(file));
+            List<Path> files = Disk.list(source.cuts.directoryOf(Cuts.idOf(shard, backup.timeMicros)));
+            for (Path file : files)
+                backup.vault.upload(SharedFiles.ofBackups(backup.vault).folder() + file.getFileName(), file);
+            files.stream().map(file -> file.getFileName().toString()).filter(CheckpointFiles::isManifest)
+                    .forEach(manifest -> backup.cuts.put(shard, new RestorePoint.Cut("", manifest)));
         } catch (IOException | UncheckedIOException | Crash _) {
             return;
         }
-        // The command checks each file that it copies.
-        if (!cluster.invariants.mayBeRotten(source.id)) backup.files.put(shard, files);
-        if (backup.files.size() == cluster.map().placements().size() && backup.beganNanos > forgottenNanos)
+        if (backup.cuts.size() == cluster.map().placements().size() && backup.beganNanos > forgottenNanos)
             latest = backup;
     }
 
-    private Path write(Backup backup, int shard, Path directory) throws IOException {
-        Files.createDirectories(directory);
-        for (Map.Entry<String, byte[]> file : backup.files.getOrDefault(shard, Map.of()).entrySet())
-            Files.write(directory.resolve(file.getKey()), file.getValue());
-        RestoredShard.prepare(shard, directory, cluster.map().rules(), backup.timeMicros, random.split());
-        return directory;
-    }
-
-    private static void checkReplays(Backup backup, History original, Callers callers) {
+    private static void checkReplays(long beganNanos, History original, Callers callers) {
         Map<Operation, Reply> sent = new HashMap<>();
         for (Exchange first : original.exchanges()) {
             if (!(first.operation() instanceof Operation.Keyed) || !first.reply().succeeded()
-                    || first.answered() >= backup.beganNanos
+                    || first.answered() >= beganNanos
                     || sent.put(first.operation(), first.reply()) != null)
                 continue;
             callers.send(first.operation(), again -> {
@@ -156,9 +172,9 @@ final class Backups {
         callers.awaitAnswers();
     }
 
-    private static void checkJournals(Backup backup, List<List<Transaction>> original,
+    private static void checkJournals(long timeMicros, List<List<Transaction>> original,
             List<List<Transaction>> restored) {
-        Instant time = Instant.EPOCH.plus(backup.timeMicros, ChronoUnit.MICROS);
+        Instant time = Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS);
         for (int shard = 0; shard < original.size(); shard++) {
             List<Transaction> expected = original.get(shard).stream().filter(row -> !row.time().isAfter(time)).toList();
             List<Transaction> found = shard < restored.size() ? restored.get(shard) : List.of();

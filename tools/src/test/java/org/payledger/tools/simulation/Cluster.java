@@ -61,6 +61,7 @@ final class Cluster {
     final Diary diary;
     final Invariants invariants;
     final Windows windows;
+    final Bucket bucket;
     final Lineages lineages = new Lineages(this);
     /** Whether an operator has given up acknowledged writes. */
     boolean lostWrites;
@@ -84,6 +85,7 @@ final class Cluster {
         random = scheduler.random().split();
         invariants = new Invariants(this);
         windows = new Windows(this);
+        bucket = new Bucket(scheduler);
         ClusterMap map = new ClusterMap(first.format(), "simulated " + random.nextInt(), 1, plan.replicas(),
                 first.rules(), first.genesis(),
                 first.slots(), null, List.of(), first.placements());
@@ -238,7 +240,7 @@ final class Cluster {
         machine.setStumbles(random.nextInt(4) == 0);
         SimulatedProcess process = machine.start(random.nextInt(1, plan.mostLoops() + 1));
         try {
-            var started = new NodeProcess(id, machine, process, plan, scheduler.random().split());
+            var started = new NodeProcess(id, machine, process, plan, bucket.seenBy(id), scheduler.random().split());
             processes.put(id, started);
             invariants.watch(started);
             started.unsupported()
@@ -253,7 +255,8 @@ final class Cluster {
     void startCopy(int id) {
         Machine spare = machine(SPARE_MACHINE);
         try {
-            copy = new NodeProcess(id, spare, spare.startAs(id, 1), plan, scheduler.random().split());
+            copy = new NodeProcess(id, spare, spare.startAs(id, 1), plan, bucket.seenBy(id),
+                    scheduler.random().split());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -21,6 +21,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.janitor.FailedCharges;
 import org.payledger.runtime.Loop;
 import org.payledger.runtime.Loops;
+import org.payledger.server.archive.ArchiveStatus;
 import org.payledger.server.audit.AuditStatus;
 import org.payledger.server.audit.SimulatedAudit;
 import org.payledger.server.backup.Cuts;
@@ -42,6 +43,7 @@ import org.payledger.server.http.SimulatedLane;
 import org.payledger.server.node.MapChart;
 import org.payledger.server.node.Node;
 import org.payledger.server.process.AuditSite;
+import org.payledger.server.shipping.Archiving;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.SimulatedProcess;
 import org.payledger.simulator.disk.SimulatedDisk;
@@ -76,7 +78,8 @@ final class NodeProcess {
     private @Nullable Node node;
     private boolean listens = true;
 
-    NodeProcess(int id, Machine machine, SimulatedProcess process, Plan plan, RandomGenerator random)
+    NodeProcess(int id, Machine machine, SimulatedProcess process, Plan plan, Archiving archiving,
+            RandomGenerator random)
             throws IOException {
         this.id = id;
         this.machine = machine;
@@ -96,7 +99,7 @@ final class NodeProcess {
         var environment = new Node.Environment(loops, process.network(), directory, maps, chart, consensus,
                 Storage.create(plan.storeMemoryBytes(), plan.indexMemoryBytes(), random), plan.rebuildAfter(),
                 new CompositeMeterRegistry(),
-                () -> 0, () -> machine.turnDelay().toNanos(), () -> 0, FailedCharges.UNKNOWN);
+                () -> 0, () -> machine.turnDelay().toNanos(), () -> 0, FailedCharges.UNKNOWN, archiving);
         loops.first().execute(() -> {
             var made = new Node(environment);
             census = new Census(process.network(), this::report);
@@ -152,7 +155,11 @@ final class NodeProcess {
     NodeReport report() {
         return node().complete(new NodeReport(id, Node.VERSION, ClusterVersions.THIS_RELEASE, isHealthy(),
                 node().clock().dateMicros(), 0, 0, 0, node().replicas(), new AuditStatus(0, List.of()), List.of(), null,
-                0L, 0L, null, replicaRoom, null));
+                0L, 0L, null, replicaRoom, null, null));
+    }
+
+    CompletableFuture<ArchiveStatus.Survey> surveyArchive(List<NodeReport> reports) {
+        return node().archiver().survey(reports);
     }
 
     boolean isHealthy() {

@@ -105,6 +105,11 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
         return faults.contains(Fault.FORCED_QUORUM_WITH_LOSS);
     }
 
+    Plan withCheckpointsEvery(long logBytes) {
+        return new Plan(nodes, replicas, shards, zones, mostLoops, thrifty, logBytes, storeMemoryBytes, rebuildAfter,
+                idleAfter, shortKeys, people, faults, rounds, burst, probeEvery, reordersNames);
+    }
+
     Plan withoutFaults() {
         return new Plan(nodes, replicas, shards, zones, mostLoops, thrifty, checkpointLogBytes, storeMemoryBytes,
                 rebuildAfter,

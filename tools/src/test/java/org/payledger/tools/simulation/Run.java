@@ -25,6 +25,7 @@ final class Run {
     private final Cluster cluster;
     private final Traffic traffic;
     private final Backups backups;
+    private final Archives archives;
     private final Audits audits;
     private final Nemesis nemesis;
     private final RandomGenerator random;
@@ -38,6 +39,7 @@ final class Run {
         traffic.addCardsIfDue(seed);
 
         backups = new Backups(cluster);
+        archives = new Archives(cluster);
         audits = new Audits(cluster);
         nemesis = new Nemesis(cluster, traffic, backups);
     }
@@ -82,6 +84,7 @@ final class Run {
         if (!cluster.lostWrites) judge(history);
         if (cluster.plan.shortKeys() && !cluster.lostWrites) new KeyExpiry(cluster, traffic.callers, random).check();
         backups.restore(history, log);
+        archives.restore(backups, history, log);
         return result(history);
     }
 
@@ -130,6 +133,7 @@ final class Run {
     private void endure() {
         cluster.ids().forEach(cluster::start);
         traffic.openAccounts();
+        archives.begin();
         for (int round = 0; round < cluster.plan.rounds(); round++) {
             long spreadMillis = 1L << random.nextInt(1, 9);
             traffic.burst(spreadMillis);
@@ -149,6 +153,7 @@ final class Run {
             cluster.demand("the mending", cluster::isMended);
             new Owners(cluster).awaitAgreement();
         }
+        archives.relent();
         // Long enough for the last short hold to expire, and for debt to be repaid. After a loss the resending waits for that.
         if (!cluster.lostWrites || cluster.plan.shortKeys()) runFor(cluster.lostWrites ? 15_000 : 3000);
     }

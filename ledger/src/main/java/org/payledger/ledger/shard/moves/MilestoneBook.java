@@ -49,7 +49,7 @@ public final class MilestoneBook {
         return entry;
     }
 
-    List<Forcing> forcings() {
+    public List<Forcing> forcings() {
         return Objects.requireNonNullElse(forcings.get(RowKeys.FORCINGS), new Forcings(List.of())).all;
     }
 

@@ -23,6 +23,7 @@ public enum Promise {
     ACCESS("An API key works until it is revoked, and then on no node"),
     PAYMENTS_FIRST("Payments go on while one node is dead, and beside greedy and stalled callers"),
     RESTORE("A restored ledger has the same balances once callers have sent their requests again"),
+    ARCHIVE("The archive alone restores the ledger"),
     AUDIT("The ledger's own audit and verify find nothing on any replica"),
     ONE_HISTORY("No copy, old disk or operator's order lets a second history start, or costs a sound replica its data"),
     RECOVERY("No node stops without a cause, and all serve again after the faults");
@@ -35,7 +36,8 @@ public enum Promise {
 
     /** Whether only a particular fault or scenario puts it to the test, so that other runs' reports leave it out. */
     boolean isOccasional() {
-        return this == ONE_HISTORY || this == PAYMENTS_FIRST || this == RESTORE || this == DATES || this == ORDERS;
+        return this == ONE_HISTORY || this == PAYMENTS_FIRST || this == RESTORE || this == ARCHIVE || this == DATES
+                || this == ORDERS;
     }
 
     public String text() {

@@ -53,6 +53,14 @@ public enum Fault {
     ADD_SHARDS_CLOCK_AHEAD,
     /** A node is added and then drained, and another is killed while replicas move each way. */
     ADD_NODE,
+    /** The archive fails every request, until the status has said so. */
+    ARCHIVE_DOWN,
+    /** It is down through {@link #ADD_SHARD}. */
+    ARCHIVE_DOWN_IN_GROWTH,
+    /** It is down while each node is restarted in turn, as in an upgrade. */
+    ARCHIVE_DOWN_IN_RESTARTS,
+    /** Its latest objects are damaged or missing while every node is killed and comes back. */
+    ARCHIVE_DAMAGE,
     /** Over a thousand other callers ask for more than they read, or never finish asking. */
     GREEDY_READERS,
     /** Clients are cut off for 30 s, and then retry everything at once. Not among the defaults. */
@@ -62,7 +70,7 @@ public enum Fault {
 
     /** Whether payments must go on through it with no more than a short wait. */
     public boolean mustNotStarvePayments() {
-        return this == LONG_OUTAGE || this == GREEDY_READERS;
+        return this == LONG_OUTAGE || this == GREEDY_READERS || this == ARCHIVE_DOWN;
     }
 
     boolean needsMachine() {

@@ -84,13 +84,22 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
             case ADD_SHARD -> crashDuring(victim, "shards", bed.moreShards(1));
             case ADD_SHARDS_CLOCK_AHEAD -> growWithClockAhead(victim);
             case ADD_NODE -> addAndDrain(victim);
+            case ARCHIVE_DOWN -> withoutArchive(new ArchiveFaults(bed)::awaitAlarm);
+            case ARCHIVE_DOWN_IN_GROWTH -> withoutArchive(() -> crashDuring(victim, "shards", bed.moreShards(1)));
+            case ARCHIVE_DOWN_IN_RESTARTS -> withoutArchive(this::restartInTurn);
+            case ARCHIVE_DAMAGE -> new ArchiveFaults(bed).damagedDuring(random, () -> {
+                restart(bed.nodes(), () -> "");
+                bed.cluster().awaitReady();
+                Thread.sleep(TEMPTATION);
+            });
             case GREEDY_READERS -> crowd();
             case RETRY_STORM -> storm();
             case CLOCK_JUMP_ALL -> jumpAllClocks(victim);
         };
         return new Done(
                 List.of(Fault.KILL_ALL, Fault.POWER_LOSS_ALL, Fault.CUT_REQUESTS, Fault.GREEDY_READERS,
-                        Fault.RETRY_STORM).contains(fault)
+                        Fault.RETRY_STORM, Fault.ARCHIVE_DOWN, Fault.ARCHIVE_DOWN_IN_RESTARTS, Fault.ARCHIVE_DAMAGE)
+                        .contains(fault)
                                 ? -1
                                 : victim,
                 detail.strip());
@@ -199,6 +208,20 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
         crashDuring(victim, "drain", Integer.toString(added));
         bed.stop(added);
         return "node " + added + " came and went";
+    }
+
+    private String withoutArchive(ArchiveFaults.Meanwhile meanwhile)
+            throws IOException, InterruptedException, TimeoutException {
+        new ArchiveFaults(bed).downDuring(meanwhile);
+        return "";
+    }
+
+    private void restartInTurn() throws IOException, InterruptedException {
+        for (int node : bed.nodes()) {
+            bed.stop(node);
+            bed.start(node);
+            bed.cluster().awaitReady();
+        }
     }
 
     private String growWithClockAhead(int victim) throws IOException, InterruptedException, TimeoutException {

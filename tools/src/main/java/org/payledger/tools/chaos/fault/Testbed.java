@@ -85,6 +85,7 @@ public final class Testbed implements AutoCloseable {
 
     /** Starts every node, with proxies if links are to be cut, and with machines if clocks or disks are to be bent. */
     public void start(boolean withProxies, boolean withMachines) throws IOException, InterruptedException {
+        new ArchiveFaults(this).prepare();
         if (withProxies) interpose();
         if (withMachines) {
             Path library = Machine.compileLibrary(directory);
@@ -236,6 +237,7 @@ public final class Testbed implements AutoCloseable {
         for (int node = 0; node <= lastNode; node++)
             data(node).empty();
         Disk.deleteTree(directory.resolve(SPARES));
+        Disk.deleteTree(new ArchiveFaults(this).objects());
     }
 
     private List<Proxy> proxies() {

@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +47,21 @@ public final class Health implements AutoCloseable {
                 if (allUp(answers.getFirst())) return;
             }
             if (System.nanoTime() - deadline > 0) throw new TimeoutException("not every node is healthy: " + answers);
+            Thread.sleep(100);
+        }
+    }
+
+    /** Waits until the status says that the archive could restore a time or a later one. */
+    public void awaitArchived(Instant time, Duration patience) throws InterruptedException, TimeoutException {
+        long deadline = System.nanoTime() + patience.toNanos();
+        for (int turn = 0;; turn++) {
+            Response status = get(turn % nodes, "/v1/status");
+            JsonNode until = status.status() == 200
+                    ? Views.JSON.readTree(status.body()).at("/archive/restorable_until")
+                    : null;
+            if (until != null && until.isString() && !Instant.parse(until.asString()).isBefore(time)) return;
+            if (System.nanoTime() - deadline > 0)
+                throw new TimeoutException("the archive does not reach " + time + ": " + status);
             Thread.sleep(100);
         }
     }

@@ -190,7 +190,7 @@ record OrderScripts(Stage stage, Testbed bed) {
         force(survivors, ALL_SHARDS);
     }
 
-    private void force(List<Integer> survivors, List<Integer> ordered)
+    void force(List<Integer> survivors, List<Integer> ordered)
             throws IOException, InterruptedException, TimeoutException {
         for (int turn = 0; turn < ROUNDS * survivors.size(); turn++) {
             int node = survivors.get(turn % survivors.size());
@@ -221,7 +221,7 @@ record OrderScripts(Stage stage, Testbed bed) {
         stage.commands().exitCode(startOrder(node, ALL_SHARDS));
     }
 
-    private Process startOrder(int node, List<Integer> shards) throws IOException {
+    Process startOrder(int node, List<Integer> shards) throws IOException {
         stage.step("force a quorum on node " + node);
         List<String> line = new ArrayList<>(List.of("cluster", "force-quorum", "--accept-data-loss",
                 "--dir=" + bed.cluster().directory(node).root()));

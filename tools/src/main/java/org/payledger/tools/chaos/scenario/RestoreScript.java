@@ -6,12 +6,14 @@ import static org.payledger.tools.chaos.scenario.Stage.SHOP;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.payledger.tools.chaos.check.RestoreCheck;
+import org.payledger.tools.chaos.fault.ArchiveFaults;
 import org.payledger.tools.chaos.fault.Testbed;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Fact;
@@ -25,16 +27,20 @@ import org.payledger.tools.chaos.history.Operation.ReadAccount;
 import org.payledger.tools.chaos.history.Operation.Transfer;
 import org.payledger.tools.chaos.history.Operation.UseApiKey;
 import org.payledger.tools.chaos.history.Views.Created;
+import org.payledger.tools.chaos.load.Clients;
+import org.payledger.tools.chaos.load.Health;
+import org.payledger.tools.chaos.load.Population;
 import org.payledger.tools.chaos.load.Recorder;
 import org.payledger.tools.chaos.load.Teller;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.load.LoadSettings;
 
 /**
- * A backup is taken under load, and business goes on. Then the backup is restored, and callers do as the manual says: they
+ * A ledger is restored from a backup that was taken under load, or from its archive. Then callers do as the manual says: they
  * send again whatever succeeded, with the ids that they were given, and nothing that was refused.
  */
 final class RestoreScript {
+    private static final Duration MOST_LOST = Duration.ofSeconds(10);
     private static final String FUNDING = "funding:USD";
 
     private final Stage stage;
@@ -47,7 +53,7 @@ final class RestoreScript {
         bed = stage.bed();
     }
 
-    void play() throws IOException, InterruptedException, TimeoutException {
+    void fromBackup() throws IOException, InterruptedException, TimeoutException {
         CreateApiKey key = CreateApiKey.random("admin");
         String keyId = stage.insist(bed.nodes(), key).as(Created.class).id();
         List<Operation> begunBefore = begin("before");
@@ -58,6 +64,33 @@ final class RestoreScript {
         while (backup.isAlive())
             stage.pay(bed.nodes());
         stage.findings().expect(RESTORE, backup.exitValue() == 0, () -> "the backup failed");
+        goOn(begunBefore, keyId, key);
+        RestoreCheck.run(stage.recorder().exchanges(), backupBegan,
+                resend(restore("--from=" + vault), key.secret(), false), stage.findings());
+    }
+
+    /**
+     * Every node dies under load, and each new one fetches its own part. The old cluster then turns out to run after all, and goes
+     * on writing to the location in which the new one keeps its archive.
+     */
+    void fromArchive() throws IOException, InterruptedException, TimeoutException {
+        CreateApiKey key = CreateApiKey.random("admin");
+        String keyId = stage.insist(bed.nodes(), key).as(Created.class).id();
+        List<Operation> begunBefore = begin("before");
+        for (long end = stage.recorder().now() + 2 * MOST_LOST.toNanos(); stage.recorder().now() < end;)
+            stage.pay(bed.nodes());
+        goOn(begunBefore, keyId, key);
+        long lost = stage.recorder().now();
+        stage.kill(bed.nodes());
+        Path archive = ArchiveFaults.locationIn(bed.cluster().root());
+        LocalCluster restored = restore("--from=" + archive, "--archive=" + archive, "--fetch-on-nodes");
+        stage.start(bed.nodes());
+        RestoreCheck.run(stage.recorder().exchanges(), lost - MOST_LOST.toNanos(), resend(restored, key.secret(), true),
+                stage.findings());
+    }
+
+    private void goOn(List<Operation> begunBefore, String keyId, CreateApiKey key)
+            throws InterruptedException, TimeoutException {
         orphans.addAll(begin("after"));
         for (Operation sequel : Stream.concat(begunBefore.stream(), orphans.stream()).toList())
             stage.insist(bed.nodes(), sequel);
@@ -65,8 +98,6 @@ final class RestoreScript {
         stage.insist(bed.nodes(), new Operation.RevokeApiKey(keyId, key.secret()));
         for (ReadAccount read : reads())
             stage.insist(bed.nodes(), read);
-        RestoreCheck.run(stage.recorder().exchanges(), backupBegan, restoreAndResend(vault, key.secret()),
-                stage.findings());
     }
 
     /** Makes payments, holds and a transfer, and returns the writes that follow from them. */
@@ -91,14 +122,18 @@ final class RestoreScript {
         make(new Transfer("payout-2", "poor", FUNDING, 100, "USD"));
     }
 
-    private List<Exchange> restoreAndResend(Path vault, String revokedSecret)
-            throws IOException, InterruptedException, TimeoutException {
+    private LocalCluster restore(String... options) throws IOException, InterruptedException, TimeoutException {
         Path root = bed.spare("restored");
         int port = LocalCluster.freePorts(2 * bed.nodes().size());
-        stage.commands().run(Stream.concat(Stream.of("restore", "--from=" + vault, "--dir=" + root),
+        stage.commands().run(Stream.concat(Stream.concat(Stream.of("restore", "--dir=" + root), Stream.of(options)),
                 IntStream.range(0, bed.nodes().size()).mapToObj(node -> "127.0.0.1:" + (port + 2 * node))).toList());
+        return new LocalCluster(root);
+    }
+
+    private List<Exchange> resend(LocalCluster cluster, String revokedSecret, boolean hasArchive)
+            throws IOException, InterruptedException, TimeoutException {
+        Path root = cluster.root();
         var recorder = new Recorder();
-        var cluster = new LocalCluster(root);
         try (var teller = new Teller(LoadSettings.of(cluster.urls(), cluster.apiKey()), cluster.webhookSecret(),
                 recorder)) {
             cluster.startAll();
@@ -116,10 +151,20 @@ final class RestoreScript {
             Process verify = stage.commands().start(List.of("verify", "--cluster=" + root.resolve("cluster.json")));
             stage.findings().expect(RESTORE, stage.commands().exitCode(verify) == 0,
                     () -> "verify finds fault with the restored ledger");
+            if (hasArchive) restoreAgain(cluster);
         } finally {
             cluster.destroy();
         }
         return List.copyOf(recorder.exchanges());
+    }
+
+    private void restoreAgain(LocalCluster cluster) throws IOException, InterruptedException, TimeoutException {
+        LoadSettings settings = LoadSettings.of(cluster.urls(), cluster.apiKey());
+        try (var health = new Health(settings, cluster.root().resolve("cluster.json"));
+                var clients = new Clients(settings, cluster.webhookSecret(), new Population(0, 0), 1, 0,
+                        new Recorder())) {
+            stage.archiveTrial().run(health, clients.readBack(PATIENCE), stage.findings());
+        }
     }
 
     private List<ReadAccount> reads() {

@@ -30,15 +30,24 @@ public enum Scenario {
     OUTDATED_COPY,
     CLOCKS_AHEAD_AT_RESTART,
     REVOKED_KEYS,
-    RESTORED_BACKUP;
+    RESTORED_BACKUP,
+    DESTROYED_CLUSTER,
+    DESTROYED_SHARDS,
+    OUTDATED_COPY_WITH_ARCHIVE;
 
     /** Each node has a replica of every shard, unless each shard has nodes of its own. */
     int nodes() {
-        return this == OUTDATED_COPY ? Stage.SHARDS * replicas() : replicas();
+        return this == OUTDATED_COPY || this == DESTROYED_SHARDS || this == OUTDATED_COPY_WITH_ARCHIVE
+                ? Stage.SHARDS * replicas()
+                : replicas();
     }
 
     int replicas() {
         return this == RESTORED_MACHINES_OF_FIVE || this == RIVAL_ORDERS ? 5 : 3;
+    }
+
+    boolean hasArchive() {
+        return this == DESTROYED_CLUSTER || this == DESTROYED_SHARDS || this == OUTDATED_COPY_WITH_ARCHIVE;
     }
 
     boolean needsMachines() {
@@ -77,7 +86,10 @@ public enum Scenario {
             case OUTDATED_COPY -> orders.outdatedCopy();
             case CLOCKS_AHEAD_AT_RESTART -> new ClockScripts(stage, stage.bed()).aheadAtRestart();
             case REVOKED_KEYS -> new AccessScripts(stage, stage.bed()).revokedKeys();
-            case RESTORED_BACKUP -> new RestoreScript(stage).play();
+            case RESTORED_BACKUP -> new RestoreScript(stage).fromBackup();
+            case DESTROYED_CLUSTER -> new RestoreScript(stage).fromArchive();
+            case DESTROYED_SHARDS -> new ArchiveScripts(stage, stage.bed()).destroyedShards();
+            case OUTDATED_COPY_WITH_ARCHIVE -> new ArchiveScripts(stage, stage.bed()).outdatedCopy();
         }
     }
 

@@ -27,6 +27,7 @@ import org.payledger.server.auth.ApiKey;
 import org.payledger.server.auth.Secrets;
 import org.payledger.tools.chaos.check.Checker;
 import org.payledger.tools.chaos.check.Findings;
+import org.payledger.tools.chaos.fault.ArchiveFaults;
 import org.payledger.tools.chaos.fault.Testbed;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.History;
@@ -67,7 +68,8 @@ public final class Stage implements AutoCloseable {
     private final Health health;
     private final int shardsPerNode;
 
-    private Stage(Path directory, int nodes, int replicas) throws IOException, InterruptedException, TimeoutException {
+    private Stage(Path directory, int nodes, int replicas, boolean hasArchive)
+            throws IOException, InterruptedException, TimeoutException {
         shardsPerNode = SHARDS * replicas / nodes;
         this.directory = Files.createDirectories(directory);
         commands = new Commands(directory.resolve("commands.log"));
@@ -75,6 +77,7 @@ public final class Stage implements AutoCloseable {
         int port = LocalCluster.freePorts(2 * nodes);
         List<String> init = new ArrayList<>(
                 List.of("init", "--dir=" + root, "--shards=" + SHARDS, "--replicas=" + replicas));
+        if (hasArchive) init.add("--archive=" + ArchiveFaults.locationIn(root));
         IntStream.range(0, nodes).forEach(node -> init.add("127.0.0.1:" + (port + 2 * node)));
         commands.run(init);
         bed = new Testbed(root, nodes, SHARDS, port);
@@ -85,7 +88,7 @@ public final class Stage implements AutoCloseable {
     /** Plays a scenario in a new directory, where it leaves the nodes' logs, and after a failure all the evidence. */
     public static Findings perform(Scenario scenario, Path directory)
             throws IOException, InterruptedException, TimeoutException {
-        try (var stage = new Stage(directory, scenario.nodes(), scenario.replicas())) {
+        try (var stage = new Stage(directory, scenario.nodes(), scenario.replicas(), scenario.hasArchive())) {
             stage.perform(scenario);
             return stage.findings;
         }
@@ -97,6 +100,9 @@ public final class Stage implements AutoCloseable {
             open(scenario);
             scenario.play(this);
             feed = finish();
+            // The archive of a destroyed cluster has an heir.
+            if (scenario.hasArchive() && scenario != Scenario.DESTROYED_CLUSTER)
+                archiveTrial().run(health, feed, findings);
         } catch (TimeoutException e) {
             findings.fail(RECOVERY, "gave up waiting: " + e.getMessage());
         }
@@ -136,6 +142,17 @@ public final class Stage implements AutoCloseable {
             health.audit(findings);
             return feed;
         }
+    }
+
+    ArchiveTrial archiveTrial() {
+        return new ArchiveTrial(ArchiveFaults.locationIn(bed.cluster().root()), bed.spare("archive-trial"),
+                commands.log());
+    }
+
+    /** Waits until the archive holds all that has been acknowledged. No clock here is ahead of this machine's. */
+    void awaitArchived() throws IOException, InterruptedException, TimeoutException {
+        step("wait for the archive");
+        health.awaitArchived(Instant.now(), PATIENCE);
     }
 
     Testbed bed() {
@@ -222,6 +239,10 @@ public final class Stage implements AutoCloseable {
         Reply reply = teller.unrecorded(node, Request.get("/v1/status"));
         if (reply.status() == 401) turnRootOn(node);
         return reply.succeeded() ? reply.as(JsonNode.class) : MissingNode.getInstance();
+    }
+
+    boolean listens(int node) {
+        return teller.unrecorded(node, Request.get("/metrics")).succeeded();
     }
 
     /** A node shows its status to the root key even before it knows whether that is still on. */

@@ -1,7 +1,8 @@
-package org.payledger.server.backup;
+package org.payledger.server.archive;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.payledger.codec.Codec;
 import org.payledger.ledger.model.LedgerRules;
@@ -31,9 +32,11 @@ public final class RestoredShard {
      * Rewrites a checkpoint's directory, which is empty for a shard that held nothing. It works beside it.
      *
      * @param timeMicros the backup's
+     * @param revoked the hashes of API keys that are known to have been revoked, even after that time
      * @param random names the files that it writes
      */
-    public static void prepare(int shard, Path checkpoint, LedgerRules rules, long timeMicros, RandomGenerator random)
+    public static void prepare(int shard, Path checkpoint, LedgerRules rules, long timeMicros, List<String> revoked,
+            RandomGenerator random)
             throws IOException {
         Path work = checkpoint.resolveSibling(checkpoint.getFileName() + ".work");
         try (DurableStore store = Storage.create(MEMORY_BYTES, random).open(work)) {
@@ -43,7 +46,7 @@ public final class RestoredShard {
             LostClaims.restartCount(store);
             LostClaims.noteRestore(store, timeMicros);
             if (shard == 0) {
-                turnApiKeysOff(store);
+                turnApiKeysOff(store, revoked);
                 // Forced quorums are counted from 0 again, so this would pass for the next one's.
                 store.delete(Table.REGISTERS, RowKeys.register(Rescue.REGISTER));
                 set(store, LATEST_REGISTER, Codec.of(Long.class).encode(timeMicros));
@@ -59,12 +62,12 @@ public final class RestoredShard {
         store.put(Table.REGISTERS, RowKeys.register(register), REGISTER.encode(new Register(1, value)));
     }
 
-    private static void turnApiKeysOff(Store store) {
+    private static void turnApiKeysOff(Store store, List<String> revoked) {
         byte[] key = RowKeys.register(KeyTable.REGISTER);
         byte[] row = store.get(Table.REGISTERS, key);
         if (row == null) return;
         Register keys = REGISTER.decode(row);
         store.put(Table.REGISTERS, key,
-                REGISTER.encode(new Register(keys.version() + 1, KeyTable.of(keys).restored().encode())));
+                REGISTER.encode(new Register(keys.version() + 1, KeyTable.of(keys).restored(revoked).encode())));
     }
 }

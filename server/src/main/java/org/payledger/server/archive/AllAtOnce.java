@@ -1,0 +1,36 @@
+package org.payledger.server.archive;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+
+/** Runs blocking work for several shards on an executor. */
+public final class AllAtOnce {
+    /** The work for one shard. */
+    @FunctionalInterface
+    public interface Task<T> {
+        T run(int shard) throws IOException;
+    }
+
+    private AllAtOnce() {}
+
+    /** The results in the shards' order, or the first shard's failure that there is. */
+    public static <T> List<T> run(List<Integer> shards, Executor executor, Task<T> task) throws IOException {
+        List<CompletableFuture<T>> started = shards.stream().map(shard -> CompletableFuture.supplyAsync(() -> {
+            try {
+                return task.run(shard);
+            } catch (IOException e) {
+                throw new CompletionException(e);
+            }
+        }, executor)).toList();
+        try {
+            return started.stream().map(CompletableFuture::join).toList();
+        } catch (CompletionException e) {
+            started.forEach(waiting -> waiting.cancel(false));
+            if (e.getCause() instanceof IOException failure) throw failure;
+            throw e;
+        }
+    }
+}

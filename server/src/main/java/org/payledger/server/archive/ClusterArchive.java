@@ -1,0 +1,77 @@
+package org.payledger.server.archive;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Fixed;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.objects.BadObject;
+import org.payledger.server.objects.ObjectStore;
+
+/** One cluster's part of an archive. */
+public record ClusterArchive(ObjectStore store, String cluster) {
+    /**
+     * @param identity random, so that nodes can tell whether they see the same archive
+     * @param begunMicros the date when it was written. The store's own would not survive a copy
+     */
+    public record Origin(@Fixed long identity, long begunMicros, LedgerRules rules, SlotMap genesis) {}
+
+    private static final String PREFIX = "cluster-";
+    private static final String ORIGIN = "origin";
+    private static final String REVOKED = "revoked/";
+    private static final Sealed<Origin> FORMAT = new Sealed<>(0x504c414f, Origin.class);
+
+    /** Every cluster that has anything in a store. */
+    public static List<ClusterArchive> in(ObjectStore store) throws IOException {
+        List<ClusterArchive> all = new ArrayList<>();
+        for (ObjectStore.Listed each : store.list("")) {
+            if (each.isFolder() && each.name().startsWith(PREFIX) && isOwn(store.list(each.name())))
+                all.add(new ClusterArchive(store, each.name().substring(PREFIX.length(), each.name().length() - 1)));
+        }
+        return all;
+    }
+
+    /** The cluster's id, if a store is that of one cluster's folder, which has this name. */
+    public static @Nullable String clusterOf(String name, ObjectStore folder) throws IOException {
+        return name.startsWith(PREFIX) && isOwn(folder.list("")) ? name.substring(PREFIX.length()) : null;
+    }
+
+    /** One that has lost its origin must not be passed over for an older cluster. */
+    private static boolean isOwn(List<ObjectStore.Listed> folder) {
+        return folder.stream().anyMatch(each -> each.name().equals(ORIGIN) || each.name().equals("shard-0/"));
+    }
+
+    public ShardArchive shard(int number) {
+        return new ShardArchive(this, number);
+    }
+
+    public Origin origin() throws IOException {
+        return FORMAT.read(store, folder() + ORIGIN);
+    }
+
+    /** The origin that is there. One that is missing or damaged is first replaced by this one. */
+    public Origin begin(Origin fresh) throws IOException {
+        try {
+            return origin();
+        } catch (BadObject e) {
+            if (!e.isMissing()) store.delete(folder() + ORIGIN);
+            return store.create(folder() + ORIGIN, FORMAT.seal(fresh)) ? fresh : origin();
+        }
+    }
+
+    /** The hashes of the API keys that were ever revoked. */
+    public List<String> revoked() throws IOException {
+        return store.list(folder() + REVOKED).stream().map(ObjectStore.Listed::name)
+                .filter(name -> name.matches("[0-9a-f]+")).toList();
+    }
+
+    public void revoke(String hash) throws IOException {
+        store.create(folder() + REVOKED + hash, new byte[]{'\n'});
+    }
+
+    public String folder() {
+        return PREFIX + cluster + "/";
+    }
+}

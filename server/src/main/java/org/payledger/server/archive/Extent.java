@@ -1,0 +1,30 @@
+package org.payledger.server.archive;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the archive holds of one stretch.
+ *
+ * @param checkpoints oldest first
+ * @param last its last chunk that can be read
+ * @param damage why a later chunk cannot be, in which case nothing can be added to the stretch
+ */
+public record Extent(Stretch stretch, List<Checkpoint.Name> checkpoints, Chunk.@Nullable Head last,
+        @Nullable String damage) {
+    /** The earliest time that it could be restored to, once its log reaches that far. */
+    long fromMicros() {
+        return checkpoints.isEmpty() ? Long.MAX_VALUE : checkpoints.getFirst().timeMicros();
+    }
+
+    /** The shard's clock must have passed a time, since more could otherwise happen at it. */
+    public long untilMicros() {
+        return last == null ? -1 : last.end().timeMicros() - 1;
+    }
+
+    /** The same, but not beyond where a lineage that overrules it can be restored. */
+    long untilMicrosAmong(List<Extent> all) {
+        return all.stream().filter(other -> Stretch.BY_LINEAGE.compare(other.stretch, stretch) > 0)
+                .mapToLong(other -> other.fromMicros() - 1).reduce(untilMicros(), Math::min);
+    }
+}

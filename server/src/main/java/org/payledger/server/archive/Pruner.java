@@ -1,0 +1,146 @@
+package org.payledger.server.archive;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.payledger.server.objects.DirectoryStore;
+import org.payledger.server.objects.ObjectStore;
+import org.payledger.server.objects.ObjectStore.Listed;
+import org.payledger.storage.lsm.CheckpointFiles;
+
+/**
+ * Deletes what no restore of one shard can need any more. A thing is old only if both the store's dates and ledger time say so,
+ * since either can jump. Checkpoints go first and files last, so whatever is left by a failure is whole.
+ */
+public final class Pruner {
+    /** So a restore or an upload that is under way needs no lock. */
+    static final Duration GRACE = Duration.ofDays(2);
+
+    private final ShardArchive archive;
+    private final ObjectStore store;
+    private final Duration window;
+    private final List<RestorePoint.Route> pinned = new ArrayList<>();
+    private final Set<String> neededFiles = new HashSet<>();
+    private long nowMillis;
+    private long nowMicros;
+
+    private Pruner(ShardArchive archive, Duration window) {
+        this.archive = archive;
+        this.window = window;
+        store = archive.store();
+    }
+
+    /**
+     * It fails before it deletes any file that a damaged backup or checkpoint might need.
+     *
+     * @param latest has just been uploaded, and so tells the time
+     */
+    public static void run(ShardArchive archive, int restoreDays, Stretch stretch, Checkpoint.Name latest)
+            throws IOException {
+        new Pruner(archive, GRACE.plusDays(restoreDays)).run(stretch, latest);
+    }
+
+    private void run(Stretch current, Checkpoint.Name latest) throws IOException {
+        nowMicros = latest.timeMicros();
+        nowMillis = store.list(archive.folderOf(current) + ShardArchive.CHECKPOINTS).stream()
+                .filter(each -> each.name().equals(latest.text())).mapToLong(Listed::modifiedMillis).findAny()
+                .orElse(0);
+        readBackups();
+        List<Extent> extents = archive.survey();
+        if (extents.stream()
+                .noneMatch(extent -> extent.stretch().equals(current) && extent.checkpoints().contains(latest)))
+            throw new IOException(store.describe(archive.folderOf(current)) + " does not list its new checkpoint");
+        for (Extent extent : extents) {
+            // A replica that a forced quorum has overruled may still run, and must leave the later lineage alone.
+            boolean overrules = Stretch.BY_LINEAGE.compare(extent.stretch(), current) > 0;
+            prune(extent, overrules || extent.stretch().equals(current));
+        }
+        for (Listed file : store.list(archive.files())) {
+            if (!neededFiles.contains(file.name()) && file.modifiedMillis() < nowMillis - GRACE.toMillis()
+                    && CheckpointFiles.couldHave(DirectoryStore.withoutDraft(file.name())))
+                store.delete(archive.files() + file.name());
+        }
+    }
+
+    private void readBackups() throws IOException {
+        for (Listed each : store.list("")) {
+            if (!RestorePoint.isBackup(each.name())) continue;
+            RestorePoint.Replays replays = RestorePoint.read(store, each.name()).replays();
+            if (replays != null && replays.cluster().equals(archive.cluster().cluster())
+                    && archive.shard() < replays.shards().size())
+                pinned.add(replays.shards().get(archive.shard()));
+        }
+    }
+
+    private void prune(Extent extent, boolean goesOn) throws IOException {
+        Stretch stretch = extent.stretch();
+        String folder = archive.folderOf(stretch);
+        List<RestorePoint.Route> pins = pinned.stream().filter(route -> route.stretch().equals(stretch)).toList();
+        Set<String> pinnedNames = pins.stream().map(route -> route.checkpoint().text()).collect(Collectors.toSet());
+        boolean hasEnded = !goesOn && isOver(extent);
+        List<Checkpoint.Name> all = extent.checkpoints();
+        int dropped = hasEnded ? all.size() : Math.max(0, countOld(folder, all) - 1);
+        for (Checkpoint.Name name : all.subList(0, dropped)) {
+            if (pinnedNames.contains(name.text()))
+                store.create(folder + ShardArchive.KEPT + name.text(),
+                        Checkpoint.FORMAT.seal(archive.checkpoint(stretch, name)));
+            store.delete(folder + ShardArchive.CHECKPOINTS + name.text());
+        }
+        for (Listed kept : store.list(folder + ShardArchive.KEPT)) {
+            if (!pinnedNames.contains(kept.name())) store.delete(folder + ShardArchive.KEPT + kept.name());
+        }
+        List<Checkpoint.Name> left = all.subList(dropped, all.size());
+        long firstNeeded = hasEnded
+                ? Chunk.BEYOND_ALL
+                : left.stream().mapToLong(Checkpoint.Name::chunk).min().orElse(0);
+        pruneLog(folder + ShardArchive.LOG, firstNeeded, pins);
+        for (Checkpoint.Name name : Stream.concat(left.stream(), pins.stream().map(RestorePoint.Route::checkpoint))
+                .toList())
+            archive.checkpoint(stretch, name).files().forEach(file -> neededFiles.add(file.name()));
+        if (!hasEnded) return;
+        for (String empty : List.of(ShardArchive.LOG, ShardArchive.CHECKPOINTS, ShardArchive.KEPT, ""))
+            store.delete(folder + empty);
+    }
+
+    /** Whether the whole stretch lies before the window. */
+    private boolean isOver(Extent extent) throws IOException {
+        Chunk.Head last = extent.last();
+        String folder = archive.folderOf(extent.stretch());
+        List<Listed> latest = last == null
+                ? store.list(folder + ShardArchive.CHECKPOINTS)
+                : store.list(folder + ShardArchive.LOG, Chunk.nameOf(last.first() - 1));
+        return !latest.isEmpty() && latest.stream().allMatch(each -> isOld(each, extent.untilMicros()));
+    }
+
+    /** How many of the checkpoints, from the first on, lie before the window. */
+    private int countOld(String folder, List<Checkpoint.Name> all) throws IOException {
+        Map<String, Listed> listed = store.list(folder + ShardArchive.CHECKPOINTS).stream()
+                .collect(Collectors.toMap(Listed::name, each -> each));
+        return (int) all.stream().takeWhile(name -> {
+            Listed object = listed.get(name.text());
+            return object == null || isOld(object, name.timeMicros());
+        }).count();
+    }
+
+    private void pruneLog(String folder, long firstNeeded, List<RestorePoint.Route> pins) throws IOException {
+        for (Listed chunk : store.list(folder, "", Chunk.nameOf(firstNeeded))) {
+            String name = DirectoryStore.withoutDraft(chunk.name());
+            if (!Chunk.isName(name)) continue;
+            long first = Long.parseLong(name);
+            if (pins.stream().noneMatch(pin -> pin.checkpoint().chunk() <= first && first <= pin.lastChunk()))
+                store.delete(folder + chunk.name());
+        }
+    }
+
+    private boolean isOld(Listed object, long timeMicros) {
+        return object.modifiedMillis() < nowMillis - window.toMillis()
+                && timeMicros < nowMicros - TimeUnit.MILLISECONDS.toMicros(window.toMillis());
+    }
+}

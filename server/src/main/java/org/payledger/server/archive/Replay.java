@@ -1,0 +1,138 @@
+package org.payledger.server.archive;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import org.payledger.consensus.LogEntry;
+import org.payledger.consensus.LogMark;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.shard.Shard;
+import org.payledger.server.host.log.Batch;
+import org.payledger.server.objects.BadObject;
+import org.payledger.storage.DurableStore;
+import org.payledger.storage.Storage;
+import org.payledger.storage.files.Disk;
+
+/** Rebuilds one shard's state from a checkpoint and the log after it, in a directory of its own. */
+final class Replay implements AutoCloseable {
+    private static final long MEMORY_BYTES = 64 << 20;
+    /** An entry names its leader's digest of a few entries before. */
+    private static final int DIGESTS = 256;
+
+    final DurableStore store;
+    final Shard shard;
+
+    private final ShardArchive archive;
+    private final Stretch stretch;
+    private final Path work;
+    private final LongConsumer copied;
+    private final NavigableMap<Long, Long> digests = new TreeMap<>();
+    private LogMark mark;
+    private long nextChunk;
+    private boolean differs;
+
+    private Replay(ShardArchive archive, Stretch stretch, Checkpoint.Name from, Workshop workshop) throws IOException {
+        this.archive = archive;
+        this.stretch = stretch;
+        work = workshop.directory();
+        copied = workshop.copied();
+        Checkpoint checkpoint = archive.checkpoint(stretch, from);
+        mark = checkpoint.mark();
+        nextChunk = from.chunk();
+        Disk.deleteTree(work);
+        Path files = Files.createDirectories(work.resolve("checkpoint"));
+        String manifest = checkpoint.manifest();
+        var shared = new SharedFiles(archive.store(), archive.files());
+        if (manifest != null) shared.fetchAll(manifest, files, copied);
+        store = Storage.create(MEMORY_BYTES, workshop.random().split()).open(work.resolve("store"));
+        try {
+            if (manifest != null) store.restore(files);
+            Disk.deleteTree(files);
+            shard = new Shard(archive.shard(), workshop.rules(), workshop.genesis(), store);
+            if (manifest != null && shard.clock() != from.timeMicros()) throw shared.damaged(manifest);
+        } catch (IOException | RuntimeException e) {
+            store.close();
+            throw e;
+        }
+    }
+
+    /**
+     * Where and by what rules a shard is rebuilt.
+     *
+     * @param directory is emptied first, and deleted afterwards
+     * @param copied told of the bytes as they are fetched
+     */
+    record Workshop(Path directory, LedgerRules rules, SlotMap genesis, RandomGenerator.SplittableGenerator random,
+            LongConsumer copied, Consumer<String> warn) {}
+
+    /** Starts from a checkpoint, or from an earlier one if that cannot be read. */
+    static Replay from(ShardArchive archive, Stretch stretch, Checkpoint.Name latest, Workshop workshop)
+            throws IOException {
+        try {
+            return new Replay(archive, stretch, latest, workshop);
+        } catch (BadObject e) {
+            for (Checkpoint.Name earlier : archive.checkpoints(stretch).reversed()) {
+                if (earlier.index() >= latest.index()) continue;
+                try {
+                    var replay = new Replay(archive, stretch, earlier, workshop);
+                    workshop.warn().accept(e.getMessage() + ", so an earlier checkpoint is used");
+                    return replay;
+                } catch (BadObject again) {
+                    e.addSuppressed(again);
+                }
+            }
+            throw e;
+        }
+    }
+
+    LogMark mark() {
+        return mark;
+    }
+
+    /** Applies the entries of the next chunk, until the shard's clock has passed a time. */
+    void applyChunk(long timeMicros) throws IOException {
+        long index = nextChunk;
+        for (LogEntry entry : archive.entries(stretch, nextChunk)) {
+            if (index++ <= mark.index() || shard.clock() > timeMicros) continue;
+            if (entry.isData()) apply(Batch.decode(ByteBuffer.wrap(entry.data())));
+            mark = mark.after(entry);
+            copied.accept(entry.data().length);
+        }
+        nextChunk = index;
+    }
+
+    /**
+     * Throws if the state is not the one that the shard's leader had. Digests that have once differed do so for ever, so a later
+     * match shows that an earlier leader was the one in the wrong.
+     */
+    void requireLeadersState() throws IOException {
+        if (differs) {
+            throw new IOException("replaying " + archive.store().describe(archive.folderOf(stretch)) + " up to entry "
+                    + mark.index() + " gives another state than the shard's leader had");
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        store.close();
+        Disk.deleteTree(work);
+    }
+
+    private void apply(Batch batch) {
+        digests.put(shard.clock(), shard.digest());
+        if (digests.size() > DIGESTS) digests.pollFirstEntry();
+        Long own = digests.get(batch.digestTime());
+        if (own != null) differs = own != batch.digest();
+        batch.beginOn(shard);
+        for (Batch.Part frame : batch.frames())
+            shard.apply(frame.calls(), false, frame.id());
+        shard.end();
+    }
+}

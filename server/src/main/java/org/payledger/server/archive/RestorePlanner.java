@@ -1,0 +1,204 @@
+package org.payledger.server.archive;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Forcing;
+import org.payledger.server.api.Times;
+import org.payledger.server.objects.BadObject;
+
+/** Works out how one cluster's archive restores a time. It reads only the objects' heads, of many shards at once. */
+public final class RestorePlanner {
+    /**
+     * @param later for each shard that the archive holds more of, a sentence that says how much
+     */
+    public record Plan(RestorePoint point, List<String> later) {}
+
+    /** The archive cannot restore that time. */
+    public static final class NotRestorable extends IOException {
+        /** A time before which the reason does not hold, or -1. */
+        private final long earlierMicros;
+
+        NotRestorable(String why, long earlierMicros) {
+            super(why);
+            this.earlierMicros = earlierMicros;
+        }
+    }
+
+    /** @param beginMicros the time at which the chunk before {@code end} ended */
+    private record Way(RestorePoint.Route route, Checkpoint start, long beginMicros, Standing end) {}
+
+    private final ClusterArchive archive;
+    private final ClusterArchive.Origin origin;
+    private final Executor executor;
+    private final Consumer<String> warn;
+    private final List<List<Extent>> extents = new ArrayList<>();
+    private final List<Coverage> coverage = new ArrayList<>();
+
+    /** Surveys the archive. What is added to it later is not seen. */
+    public RestorePlanner(ClusterArchive archive, Executor executor, Consumer<String> warn) throws IOException {
+        this.archive = archive;
+        this.executor = executor;
+        this.warn = warn;
+        origin = archive.origin();
+        for (int known = origin.genesis().shards(); known > extents.size();) {
+            for (List<Extent> found : forShards(extents.size(), known, shard -> archive.shard(shard).survey())) {
+                coverage.add(Coverage.of(extents.size(), found));
+                extents.add(found);
+                found.stream().map(Extent::damage).filter(Objects::nonNull).forEach(warn);
+            }
+            known = coverage.stream().flatMap(shard -> shard.growth().stream()).mapToInt(Standing.Growth::shards)
+                    .reduce(known, Math::max);
+        }
+    }
+
+    static String beyond(BadObject chunk, long reachedMicros) {
+        return chunk.getMessage() + (reachedMicros == 0
+                ? ""
+                : ". The log before it can restore the time " + Times.format(reachedMicros - 1) + ", with --as-of");
+    }
+
+    public ClusterArchive.Origin origin() {
+        return origin;
+    }
+
+    public List<Span> spans() {
+        return Coverage.ofLedger(coverage, origin.genesis().shards());
+    }
+
+    /** The latest time that can be restored. */
+    public Plan newest() throws IOException {
+        for (long limit = Long.MAX_VALUE;;) {
+            List<Span> spans = Span.intersection(spans(), List.of(new Span(0, limit)));
+            if (spans.isEmpty()) throw new NotRestorable(describe(), -1);
+            try {
+                return at(spans.getLast().untilMicros());
+            } catch (NotRestorable e) {
+                limit = Math.min(e.earlierMicros, spans.getLast().untilMicros() - 1);
+            }
+        }
+    }
+
+    public Plan at(long timeMicros) throws IOException {
+        if (spans().stream().noneMatch(span -> span.holds(timeMicros)))
+            throw new NotRestorable(Times.format(timeMicros) + " cannot be restored: " + describe(), -1);
+        int shards = 0;
+        while (Coverage.neededFrom(coverage, origin.genesis().shards(), shards) <= timeMicros)
+            shards++;
+        List<Way> ways = forShards(0, shards, shard -> wayOf(shard, timeMicros));
+        requireOneHistory(ways, timeMicros);
+        SlotMap slots = Objects.requireNonNullElse(ways.getFirst().end.slots(), origin.genesis());
+        int founded = ways.stream().mapToInt(way -> way.end.founded()).reduce(Math.max(shards, slots.shards()),
+                Math::max);
+        var point = new RestorePoint(timeMicros, origin.rules(), origin.genesis(),
+                new SlotMap(slots.version(), founded, slots.ranges()), List.of(),
+                new RestorePoint.Replays(archive.cluster(), ways.stream().map(Way::route).toList()));
+        return new Plan(point, IntStream.range(0, extents.size())
+                .mapToObj(shard -> laterOf(shard, shard < ways.size() ? ways.get(shard).end.position() : 0))
+                .flatMap(Optional::stream).toList());
+    }
+
+    /** What can be restored, as part of a sentence. */
+    public String describe() {
+        String place = archive.store().describe(archive.folder());
+        List<Span> spans = spans();
+        if (!spans.isEmpty())
+            return place + " reaches from "
+                    + spans.stream().map(Span::toString).collect(Collectors.joining(", and from "));
+        List<Integer> lacking = coverage.stream().filter(shard -> shard.spans().isEmpty()).map(Coverage::shard)
+                .toList();
+        return place + " holds no time that can be restored"
+                + (lacking.isEmpty() ? "" : ", since it lacks a checkpoint or the log of the shards " + lacking);
+    }
+
+    private Way wayOf(int shard, long timeMicros) throws IOException {
+        List<Extent> all = extents.get(shard);
+        Extent extent = all.stream()
+                .filter(each -> new Span(each.fromMicros(), each.untilMicrosAmong(all)).holds(timeMicros))
+                .max(Comparator.comparingLong(Extent::fromMicros)).orElseThrow();
+        ShardArchive source = archive.shard(shard);
+        var files = new SharedFiles(archive.store(), source.files());
+        Map<String, Long> sizes = files.sizes();
+        BadObject failure = null;
+        for (Checkpoint.Name name : extent.checkpoints().reversed()) {
+            if (name.timeMicros() > timeMicros) continue;
+            Checkpoint start;
+            try {
+                start = source.checkpoint(extent.stretch(), name);
+                for (Checkpoint.File file : start.files()) {
+                    Long size = sizes.get(file.name());
+                    if (size == null) throw BadObject.missing(archive.store(), source.files() + file.name());
+                    if (size != file.bytes()) throw files.damaged(file.name());
+                }
+            } catch (BadObject e) {
+                if (failure == null) failure = e;
+                continue;
+            }
+            if (failure != null) warn.accept(failure.getMessage() + ", so an earlier checkpoint is used");
+            return follow(source, extent.stretch(), name, start, timeMicros);
+        }
+        throw Objects.requireNonNull(failure);
+    }
+
+    private static Way follow(ShardArchive source, Stretch stretch, Checkpoint.Name name, Checkpoint start,
+            long timeMicros)
+            throws IOException {
+        long reached = 0;
+        for (long first = name.chunk();;) {
+            Chunk.Head head;
+            try {
+                head = source.head(stretch, first);
+            } catch (BadObject e) {
+                throw new IOException(beyond(e, Math.max(reached, name.timeMicros())), e);
+            }
+            if (head.end().timeMicros() > timeMicros)
+                return new Way(new RestorePoint.Route(stretch, name, first), start, reached, head.end());
+            reached = head.end().timeMicros();
+            first = head.last() + 1;
+        }
+    }
+
+    /**
+     * A lineage that was given up may have run ahead of the one that took its place, or on beside it. It must not be restored with
+     * a shard that has heard from the other. A forcing that a checkpoint already had, and that no lineage here claims, is from
+     * before a restore that left its shard empty.
+     */
+    private void requireOneHistory(List<Way> ways, long timeMicros) throws NotRestorable {
+        for (Way way : ways) {
+            for (Forcing forcing : way.end.forcings()) {
+                if (forcing.isOrder() || forcing.shard() >= ways.size()
+                        || ways.get(forcing.shard()).end.forcings().contains(forcing))
+                    continue;
+                boolean isClaimed = extents.get(forcing.shard()).stream().map(Extent::last).filter(Objects::nonNull)
+                        .anyMatch(last -> last.end().forcings().contains(forcing));
+                if (isClaimed || !way.start.forcings().contains(forcing)) {
+                    throw new NotRestorable(
+                            Times.format(timeMicros) + " cannot be restored, since it lies between a forced"
+                                    + " quorum of shard " + forcing.shard() + " and its next checkpoint",
+                            way.beginMicros - 1);
+                }
+            }
+        }
+    }
+
+    private Optional<String> laterOf(int shard, long position) {
+        return extents.get(shard).stream().filter(extent -> extent.last() != null)
+                .max(Comparator.comparing(Extent::stretch, Stretch.BY_LINEAGE).thenComparingLong(Extent::untilMicros))
+                .map(Extent::last).map(Chunk.Head::end).filter(end -> end.position() > position)
+                .map(end -> "Shard " + shard + " has at least " + (end.position() - position)
+                        + " later records in the archive, up to " + Times.format(end.timeMicros()) + ".");
+    }
+
+    private <T> List<T> forShards(int from, int to, AllAtOnce.Task<T> task) throws IOException {
+        return AllAtOnce.run(IntStream.range(from, to).boxed().toList(), executor, task);
+    }
+}

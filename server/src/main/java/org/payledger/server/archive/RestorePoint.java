@@ -1,0 +1,60 @@
+package org.payledger.server.archive;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Since;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.objects.ObjectStore;
+import org.payledger.storage.lsm.CheckpointFiles;
+
+/**
+ * All that a new cluster needs besides the objects. A backup is one of these under a name. Each shard's state is either a cut that
+ * was copied from a node, or is replayed from the archive. Those of {@code slots} that follow the last of either had never held
+ * a slot, and start empty.
+ *
+ * @param slots as they were shortly before the time; the restored cluster repeats any move that they lack
+ * @param cuts by shard
+ */
+public record RestorePoint(long timeMicros, LedgerRules rules, SlotMap genesis, SlotMap slots, List<Cut> cuts,
+        @Since(6) @Nullable Replays replays) {
+    private static final String SUFFIX = ".backup";
+    private static final Sealed<RestorePoint> FORMAT = new Sealed<>(0x504c424b, RestorePoint.class);
+
+    /** The next backup asks the same node, since only that replica has the files already copied. */
+    public record Cut(String nodeUrl, String manifest) {
+        public Cut {
+            if (!CheckpointFiles.isManifest(manifest) || !manifest.matches("[a-z0-9][a-z0-9.-]*"))
+                throw new IllegalArgumentException("impossible manifest name");
+        }
+    }
+
+    /** @param shards by number */
+    public record Replays(String cluster, List<Route> shards) {}
+
+    /** How one shard reaches the time: from a checkpoint, through the chunks up to the one that begins at an index. */
+    public record Route(Stretch stretch, Checkpoint.Name checkpoint, long lastChunk) {}
+
+    public static boolean isBackup(String name) {
+        return name.endsWith(SUFFIX);
+    }
+
+    public static String backupName(String stem) {
+        return stem + SUFFIX;
+    }
+
+    public static RestorePoint read(ObjectStore store, String name) throws IOException {
+        return FORMAT.read(store, name);
+    }
+
+    /** Makes it a backup, once all that it needs is in the store. */
+    public void write(ObjectStore store, String name) throws IOException {
+        store.create(name, FORMAT.seal(this));
+    }
+
+    /** How many shards held anything. */
+    public int shards() {
+        return replays == null ? cuts.size() : replays.shards().size();
+    }
+}

@@ -1,0 +1,72 @@
+package org.payledger.server.archive;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import org.payledger.server.objects.BadObject;
+import org.payledger.server.objects.ObjectStore;
+import org.payledger.storage.DamagedStore;
+import org.payledger.storage.files.Disk;
+import org.payledger.storage.lsm.CheckpointFiles;
+
+/** A folder of the store's files, which several checkpoints share. A file's name fixes its contents. */
+public record SharedFiles(ObjectStore store, String folder) {
+    /** The files of the backups that were copied from the nodes. It is named so that no folder of the user's is pruned. */
+    public static SharedFiles ofBackups(ObjectStore store) {
+        return new SharedFiles(store, "payledger-files/");
+    }
+
+    /** Each file's size, by name. */
+    public Map<String, Long> sizes() throws IOException {
+        return store.list(folder).stream()
+                .collect(Collectors.toMap(ObjectStore.Listed::name, ObjectStore.Listed::bytes));
+    }
+
+    /** Copies a manifest to a file, and reads it. */
+    public CheckpointFiles manifest(String name, Path copy) throws IOException {
+        store.download(folder + name, copy);
+        try {
+            return new CheckpointFiles(copy);
+        } catch (DamagedStore _) {
+            throw damaged(name);
+        }
+    }
+
+    /** Copies one of a checkpoint's files, and checks all of it. */
+    public void fetch(CheckpointFiles checkpoint, String name, Path copy) throws IOException {
+        store.download(folder + name, copy);
+        verify(checkpoint, name, copy);
+    }
+
+    /** Checks a copy of one of a checkpoint's files, and blames the object. */
+    public void verify(CheckpointFiles checkpoint, String name, Path copy) throws IOException {
+        if (Files.notExists(copy)) throw BadObject.missing(store, folder + name);
+        try {
+            checkpoint.verify(name, copy);
+        } catch (DamagedStore _) {
+            throw damaged(name);
+        }
+    }
+
+    /** Copies a whole checkpoint into a directory, durably. */
+    void fetchAll(String manifest, Path directory, LongConsumer copied) throws IOException {
+        CheckpointFiles checkpoint = manifest(manifest, directory.resolve(manifest));
+        for (String name : checkpoint.names()) {
+            fetch(checkpoint, name, directory.resolve(name));
+            copied.accept(checkpoint.bytesOf(name));
+        }
+        Disk.syncTree(directory);
+    }
+
+    /** Adds a file under its own name. */
+    void add(Path file) throws IOException {
+        store.upload(folder + file.getFileName(), file);
+    }
+
+    BadObject damaged(String name) {
+        return BadObject.damaged(store, folder + name, "it fails its checksum, or has the wrong size");
+    }
+}

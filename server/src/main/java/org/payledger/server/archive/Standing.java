@@ -1,0 +1,48 @@
+package org.payledger.server.archive;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Forcing;
+
+/**
+ * What a restore must know of a shard at the end of a chunk, without replaying it. The time and the slots may be from a little
+ * earlier, and the rest from a little later.
+ *
+ * @param position of its journal's last record
+ * @param growth the counts of shards that it has known, the latest last
+ * @param founded how many shards slots might have been on their way to
+ * @param forcings the forced quorums that it has heard of
+ * @param slots as the cluster map had them. Only shard 0 says
+ */
+public record Standing(long timeMicros, long position, List<Growth> growth, int founded, List<Forcing> forcings,
+        @Nullable SlotMap slots) {
+    private static final int MAX_GROWTHS = 16;
+
+    /** That a shard knew of so many shards, at the earliest from a time on. */
+    public record Growth(int shards, long fromMicros) {}
+
+    public Standing {
+        if (growth.isEmpty()) throw new IllegalArgumentException("a shard knows at least of itself");
+    }
+
+    public int shardsKnown() {
+        return growth.getLast().shards();
+    }
+
+    /** This standing, for a chunk that ends at a time and follows another. */
+    public Standing following(Standing before, long endMicros) {
+        List<Growth> all = new ArrayList<>(before.growth);
+        if (shardsKnown() > before.shardsKnown()) all.add(new Growth(shardsKnown(), before.timeMicros));
+        if (all.size() > MAX_GROWTHS) {
+            all.removeFirst();
+            all.set(0, new Growth(all.getFirst().shards(), 0));
+        }
+        return new Standing(Math.max(before.timeMicros, endMicros), position, all, founded, forcings, before.slots);
+    }
+
+    public Standing withSlots(@Nullable SlotMap later) {
+        return new Standing(timeMicros, position, growth, founded, forcings, later);
+    }
+}

@@ -1,0 +1,224 @@
+package org.payledger.server.shipping;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.ReplicaStatus;
+import org.payledger.net.Network;
+import org.payledger.net.Service;
+import org.payledger.runtime.Loop;
+import org.payledger.server.archive.ArchiveReport;
+import org.payledger.server.archive.ArchiveSettings;
+import org.payledger.server.archive.ArchiveStatus;
+import org.payledger.server.cluster.Chore;
+import org.payledger.server.cluster.Maps;
+import org.payledger.server.cluster.NodeReport;
+import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.host.Hosts;
+import org.payledger.server.host.ShardHost;
+import org.payledger.server.objects.Location;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** All that a node does for the archive. It belongs to the cluster's loop, but any thread may ask for what it reports. */
+public final class Archiver implements AutoCloseable {
+    /** What other threads may see. */
+    private record Shown(@Nullable ArchiveReport report, List<String> problems, long lagNanos) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
+    private static final long PROMISED_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** A node that leads nothing must be able to take over, so it checks this often that it reaches the archive. */
+    private static final long PROBE_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final int ROUNDS_PER_CHUNK = 4;
+    /** For the chunks that the node's shards are shipping. Each is held three times over. */
+    private static final long CHUNK_MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 32;
+    private static final int MIN_CHUNK_BYTES = 256 << 10;
+
+    private final Loop loop;
+    private final Maps maps;
+    private final Hosts hosts;
+    private final Network network;
+    private final NodeDirectory directory;
+    private final Archiving archiving;
+    private final MeterRegistry registry;
+    private final Archivist archivist;
+    private final Copies copies;
+    private final Map<Integer, Shipper> shippers = new TreeMap<>();
+    private final Map<Integer, Long> shipped = new ConcurrentHashMap<>();
+    private final Chore rounds;
+    private @Nullable Destination destination;
+    private @Nullable Overview overview;
+    private boolean probing;
+    private long probeNanos;
+    private long reachedNanos;
+    private @Nullable String unreachable;
+    private volatile Shown shown = new Shown(null, List.of(), 0);
+
+    /** Make it before the replicas are opened. */
+    public Archiver(Loop loop, Maps maps, Hosts hosts, Network network, NodeDirectory directory, Archiving archiving,
+            MeterRegistry registry) {
+        this.loop = loop;
+        this.maps = maps;
+        this.hosts = hosts;
+        this.network = network;
+        this.directory = directory;
+        this.archiving = archiving;
+        this.registry = registry;
+        archivist = new Archivist(network.self(), loop, directory.archiveUploads());
+        copies = new Copies(loop, directory, maps, hosts, this::destination);
+        hosts.keepLogsAfter(
+                shard -> maps.current().archive() == null ? Long.MAX_VALUE : shipped.getOrDefault(shard, 0L));
+        network.serve(Service.ARCHIVE, (_, request, responder) -> {
+            Notice notice = Notice.CODEC.decode(request);
+            loop.enter(() -> responder.reply(Notice.Answer.CODEC.encode(hear(notice))));
+        });
+        Gauge.builder("payledger.archive.lag", () -> shown.lagNanos / 1e9).baseUnit("seconds")
+                .description("How far the archive is behind, on the worst of the shards that this node leads")
+                .register(registry);
+        rounds = Chore.of(loop, "ship the logs", archiving.chunkEvery().dividedBy(ROUNDS_PER_CHUNK), this::round);
+    }
+
+    /** Null if the cluster has no archive. */
+    public @Nullable ArchiveReport report() {
+        return shown.report;
+    }
+
+    /** Sentences for an operator. */
+    public List<String> problems() {
+        return shown.problems;
+    }
+
+    /** What the nodes' reports come to. It does not fail. */
+    public CompletableFuture<ArchiveStatus.Survey> survey(List<NodeReport> reports) {
+        return Chore.DONE.thenComposeAsync(_ -> destination() == null || overview == null
+                ? CompletableFuture.completedFuture(ArchiveStatus.Survey.NONE)
+                : overview.of(maps.current(), reports), loop);
+    }
+
+    /** Fails unless this node can write to an archive. */
+    CompletableFuture<?> tryOut(ArchiveSettings settings) {
+        return Chore.DONE.thenComposeAsync(_ -> {
+            Destination tried = open(settings);
+            return tried.write(identity -> identity).whenComplete((_, _) -> release(tried));
+        }, loop);
+    }
+
+    /** Starts nothing more. What has begun may still be written. */
+    @Override
+    public void close() {
+        rounds.close();
+    }
+
+    private void round() {
+        Destination current = destination();
+        boolean lacksLeader = hosts.all().stream()
+                .anyMatch(host -> host.replica().status().leader() == ReplicaStatus.NO_LEADER);
+        if (current != null || lacksLeader) copies.look();
+        if (current == null) {
+            shown = new Shown(null, List.of(), 0);
+            return;
+        }
+        shippers.values()
+                .removeIf(shipper -> !shipper.host.leads() || !shipper.host.equals(hosts.get(shipper.host.number())));
+        for (ShardHost host : hosts.all()) {
+            if (host.leads()) {
+                shippers.computeIfAbsent(host.number(),
+                        _ -> new Shipper(host, loop, maps, current, archiving.chunkEvery(),
+                                new Checkpointing(host, loop, network, current, archiving.checkpointEvery()),
+                                this::show));
+            }
+        }
+        long share = Math.max(MIN_CHUNK_BYTES, CHUNK_MEMORY_BYTES / Math.max(1, shippers.size()));
+        shippers.values().forEach(shipper -> shipper.round((int) Math.min(archiving.chunkBytes(), share)));
+        probe(current);
+        show();
+    }
+
+    /** Follows the map. */
+    private @Nullable Destination destination() {
+        ArchiveSettings settings = maps.current().archive();
+        Destination old = destination;
+        if (Objects.equals(settings, old == null ? null : old.settings)) return old;
+        if (old != null) release(old);
+        else
+            archivist.clearUp();
+        Destination next = settings == null ? null : open(settings);
+        LOG.info("The archive is {}", next == null ? "off" : next.location);
+        destination = next;
+        overview = next == null ? null : new Overview(loop, next);
+        shippers.clear();
+        shipped.clear();
+        probing = false;
+        unreachable = null;
+        probeNanos = loop.nanoTime();
+        reachedNanos = probeNanos;
+        return next;
+    }
+
+    private Destination open(ArchiveSettings settings) {
+        Location location = settings.from(directory.root());
+        return new Destination(settings, location, new MeteredStore(archiving.stores().apply(location), registry),
+                maps.current(), loop);
+    }
+
+    private void release(Destination old) {
+        loop.offload(Loop.Workers.BACKGROUND, () -> {
+            old.archive.store().close();
+            return true;
+        });
+    }
+
+    private void probe(Destination current) {
+        if (probing || loop.nanoTime() - probeNanos < 0) return;
+        if (unreachable == null) reachedNanos = loop.nanoTime();
+        probing = true;
+        current.write(identity -> identity).whenComplete((_, failure) -> {
+            if (!current.equals(destination)) return;
+            probing = false;
+            unreachable = failure == null ? null : Destination.reasonOf(failure);
+            if (failure == null) probeNanos = loop.nanoTime() + PROBE_NANOS;
+            show();
+        });
+    }
+
+    private Notice.Answer hear(Notice notice) {
+        Destination current = destination();
+        ShardHost host = hosts.get(notice.shard());
+        if (current == null || host == null || !current.settings.location().equals(notice.location()))
+            return Notice.Answer.UNABLE;
+        shipped.put(notice.shard(), notice.shipped());
+        return notice.wanted() == null ? Notice.Answer.UNABLE : archivist.answer(host, current, notice.wanted());
+    }
+
+    private void show() {
+        Destination current = destination;
+        if (current == null) return;
+        List<String> problems = new ArrayList<>();
+        List<Shipper> behind = shippers.values().stream().filter(shipper -> shipper.lagNanos() > PROMISED_NANOS)
+                .toList();
+        long lagNanos = shippers.values().stream().mapToLong(Shipper::lagNanos).max().orElse(0);
+        if (!behind.isEmpty()) {
+            problems.add("The archive is " + TimeUnit.NANOSECONDS.toSeconds(lagNanos) + " s behind on the shards "
+                    + behind.stream().map(shipper -> shipper.host.number()).toList() + ": "
+                    + behind.getFirst().reason());
+        } else if ((probing || unreachable != null) && loop.nanoTime() - reachedNanos > PROMISED_NANOS) {
+            problems.add("It cannot reach the archive: "
+                    + Objects.requireNonNullElse(unreachable, current.location + " does not answer"));
+        }
+        shippers.values().stream().filter(shipper -> shipper.checkpointProblem() != null).limit(1)
+                .forEach(shipper -> problems
+                        .add("The archive of shard " + shipper.host.number() + " needs care: "
+                                + shipper.checkpointProblem()));
+        shown = new Shown(new ArchiveReport(current.settings.location(), current.identity(),
+                shippers.values().stream().map(Shipper::coverage).filter(Objects::nonNull).toList()), problems,
+                lagNanos);
+    }
+}

@@ -1,0 +1,126 @@
+package org.payledger.server.shipping;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.LogMark;
+import org.payledger.runtime.Loop;
+import org.payledger.server.archive.Checkpoint;
+import org.payledger.server.archive.CheckpointUpload;
+import org.payledger.server.archive.Pruner;
+import org.payledger.server.archive.ShardArchive;
+import org.payledger.server.archive.Stretch;
+import org.payledger.server.host.ShardHost;
+import org.payledger.storage.files.Disk;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Uploads the checkpoints that leaders want of this node, one at a time, and prunes after each. */
+final class Archivist {
+    /** Each attempt makes the store flush, so one that has failed is not repeated at once. */
+    private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final Logger LOG = LoggerFactory.getLogger(Archivist.class);
+
+    private static final class Job {
+        final Destination destination;
+        final Stretch stretch;
+        Notice.Answer answer = new Notice.Answer(Notice.State.WORKING, null);
+        long endedNanos;
+
+        Job(Destination destination, Stretch stretch) {
+            this.destination = destination;
+            this.stretch = stretch;
+        }
+    }
+
+    private record Export(Checkpoint.Name name, Checkpoint described, CompletableFuture<Void> written) {}
+
+    private final int self;
+    private final Loop loop;
+    private final Path work;
+    private final Map<Integer, Job> jobs = new HashMap<>();
+    private CompletableFuture<?> queue;
+
+    /** @param work a directory of its own, on the stores' file system */
+    Archivist(int self, Loop loop, Path work) {
+        this.self = self;
+        this.loop = loop;
+        this.work = work;
+        queue = CompletableFuture.completedFuture(true);
+    }
+
+    /** A leader that has been told that a checkpoint is done looks for it, and asks again only if it wants another. */
+    Notice.Answer answer(ShardHost host, Destination destination, Notice.Wanted wanted) {
+        Job job = jobs.get(host.number());
+        if (job != null) {
+            Notice.State state = job.answer.state();
+            boolean isSame = job.destination.equals(destination) && job.stretch.equals(wanted.stretch());
+            if (state == Notice.State.WORKING) return job.answer;
+            if (state == Notice.State.FAILED && isSame && loop.nanoTime() - job.endedNanos < RETRY_NANOS)
+                return job.answer;
+            jobs.remove(host.number());
+            if (state == Notice.State.DONE && isSame) return job.answer;
+        }
+        if (!host.isTrusted() || !host.replica().status().caughtUp()) return Notice.Answer.UNABLE;
+        var next = new Job(destination, wanted.stretch());
+        jobs.put(host.number(), next);
+        queue = queue.thenCompose(_ -> upload(host, destination, wanted)).handleAsync((answer, failure) -> {
+            if (failure != null) {
+                host.replica().reportFault(Destination.causeOf(failure));
+                LOG.warn("Could not upload a checkpoint of shard {}: {}", host.number(), Destination.reasonOf(failure));
+            }
+            next.endedNanos = loop.nanoTime();
+            next.answer = failure == null
+                    ? answer
+                    : new Notice.Answer(Notice.State.FAILED,
+                            "cannot upload a checkpoint: " + Destination.reasonOf(failure));
+            return true;
+        }, loop).thenCompose(_ -> clear()).exceptionally(_ -> false);
+        return next.answer;
+    }
+
+    /** Deletes the links that a process has left. */
+    void clearUp() {
+        queue = queue.thenCompose(_ -> clear()).exceptionally(_ -> false);
+    }
+
+    private CompletableFuture<Notice.Answer> upload(ShardHost host, Destination destination, Notice.Wanted wanted) {
+        Path state = work.resolve(Long.toHexString(loop.random().nextLong()));
+        ShardArchive archive = destination.archive.shard(host.number());
+        return host.locally((shard, store) -> {
+            LogMark mark = host.replica().appliedLog().end();
+            if (!wanted.stretch().isInLineageOf(mark) || mark.index() < wanted.chunk() - 1)
+                return Optional.<Export>empty();
+            return Optional.of(new Export(new Checkpoint.Name(mark.index(), shard.clock(), wanted.chunk()),
+                    new Checkpoint(mark, shard.forcings(), self, null, List.of()), store.export(state)));
+        }).exceptionally(_ -> Optional.empty()).thenCompose(found -> found.map(export -> export.written
+                .thenCompose(_ -> loop.offload(Loop.Workers.BACKGROUND, () -> {
+                    CheckpointUpload.run(archive, wanted.stretch(), export.name, export.described, state);
+                    return new Notice.Answer(Notice.State.DONE, prune(archive, destination, wanted, export.name));
+                }))).orElse(CompletableFuture.completedFuture(Notice.Answer.UNABLE)));
+    }
+
+    private static @Nullable String prune(ShardArchive archive, Destination destination, Notice.Wanted wanted,
+            Checkpoint.Name latest) {
+        try {
+            Pruner.run(archive, destination.settings.restoreDays(), wanted.stretch(), latest);
+            return null;
+        } catch (IOException e) {
+            LOG.warn("Could not prune the archive of shard {}: {}", archive.shard(), Destination.reasonOf(e));
+            return "cannot prune it: " + Destination.reasonOf(e);
+        }
+    }
+
+    private CompletableFuture<Boolean> clear() {
+        return loop.offload(Loop.Workers.BACKGROUND, () -> {
+            Disk.deleteTree(work);
+            return true;
+        });
+    }
+}

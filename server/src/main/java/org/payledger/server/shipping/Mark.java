@@ -1,0 +1,36 @@
+package org.payledger.server.shipping;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.payledger.codec.Codec;
+import org.payledger.consensus.LogMark;
+import org.payledger.ledger.model.Register;
+import org.payledger.ledger.model.ShardStatus;
+import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.store.Table;
+import org.payledger.server.archive.Standing;
+import org.payledger.server.auth.KeyTable;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.host.ShardHost;
+
+/**
+ * A place in a leader's log at which a chunk can end, with what the shard was like there.
+ *
+ * @param revoked the hashes of revoked API keys, which only shard 0 has
+ */
+record Mark(LogMark log, Standing standing, Supplier<List<String>> revoked, long takenNanos) {
+    /** Call it between two entries, on the replica's loop. */
+    static Mark of(ShardHost host, Shard shard, StoreReader store, ClusterMap map) {
+        ShardStatus status = shard.status();
+        boolean isFirst = host.number() == 0;
+        byte[] keys = isFirst ? store.get(Table.REGISTERS, RowKeys.register(KeyTable.REGISTER)) : null;
+        var standing = new Standing(shard.clock(), status.lastPosition(),
+                List.of(new Standing.Growth(shard.slots().shards(), 0)), map.slotsAmongFounded().shards(),
+                shard.forcings(), isFirst ? map.slots() : null);
+        return new Mark(host.replica().appliedLog().end(), standing,
+                () -> keys == null ? List.of() : KeyTable.of(Codec.of(Register.class).decode(keys)).revoked(),
+                host.loop().nanoTime());
+    }
+}

@@ -1,0 +1,293 @@
+package org.payledger.server.shipping;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.LogEntry;
+import org.payledger.consensus.LogMark;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.runtime.Loop;
+import org.payledger.server.archive.Checkpoint;
+import org.payledger.server.archive.Chunk;
+import org.payledger.server.archive.Coverage;
+import org.payledger.server.archive.Extent;
+import org.payledger.server.archive.ShardArchive;
+import org.payledger.server.archive.Standing;
+import org.payledger.server.archive.Stretch;
+import org.payledger.server.cluster.Maps;
+import org.payledger.server.host.ShardHost;
+import org.payledger.server.host.log.Batch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ships one shard's log for as long as this node leads it. It trusts nothing but the archive: it looks up where the log ends
+ * there, and a chunk is written only if its name is free. So a deposed leader that still ships does no harm.
+ */
+final class Shipper {
+    /** Where the next chunk goes. Its standing is that at the end of the last. */
+    private record Tail(Stretch stretch, long last, long lastHash, Standing standing) {}
+
+    private record Survey(long identity, List<Extent> extents, List<String> revoked) {}
+
+    /** @param head null if the archive is no longer the one that was surveyed */
+    private record Written(Chunk.@Nullable Head head, Checkpoint.@Nullable Name emptyCheckpoint) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(Shipper.class);
+    private static final int MAX_MARKS = 1024;
+
+    final ShardHost host;
+
+    private final Loop loop;
+    private final Maps maps;
+    private final Destination destination;
+    private final ShardArchive archive;
+    private final Duration chunkEvery;
+    private final Checkpointing checkpointing;
+    private final Runnable changed;
+    private final List<Mark> marks = new ArrayList<>();
+    private final Set<String> revoked = new HashSet<>();
+    /** Null until the archive has been looked at, and when it must be again. */
+    private @Nullable Long identity;
+    private List<Extent> extents = List.of();
+    private @Nullable Tail tail;
+    private boolean busy;
+    private long dueNanos;
+    private long freshNanos;
+    private @Nullable String failure;
+    private @Nullable Coverage coverage;
+
+    /** @param changed is run when there is something new to report */
+    Shipper(ShardHost host, Loop loop, Maps maps, Destination destination, Duration chunkEvery,
+            Checkpointing checkpointing, Runnable changed) {
+        this.changed = changed;
+        this.host = host;
+        this.loop = loop;
+        this.maps = maps;
+        this.destination = destination;
+        this.chunkEvery = chunkEvery;
+        this.checkpointing = checkpointing;
+        archive = destination.archive.shard(host.number());
+        freshNanos = loop.nanoTime();
+        dueNanos = freshNanos;
+    }
+
+    /** Marks where the log ends now, and ships if that is due. */
+    void round(int chunkBytes) {
+        host.locally((shard, store) -> Mark.of(host, shard, store, maps.current())).thenAcceptAsync(mark -> {
+            add(mark);
+            if (!busy && loop.nanoTime() - dueNanos >= 0) ship(chunkBytes);
+        }, loop);
+    }
+
+    /** Null until the archive has been looked at. */
+    @Nullable
+    Coverage coverage() {
+        return coverage;
+    }
+
+    /** For how long the shard has done what the archive could not restore, as far as this leader has seen. */
+    long lagNanos() {
+        return loop.nanoTime() - freshNanos;
+    }
+
+    /** Why it lags, if it does. */
+    String reason() {
+        if (failure != null) return failure;
+        Tail known = tail;
+        if (known != null && known.last > marks.getLast().log().index())
+            return "it holds more of the log than the leader has";
+        return known == null || hasCheckpoint(known) ? "it is slow" : "a first checkpoint is being uploaded";
+    }
+
+    @Nullable
+    String checkpointProblem() {
+        return checkpointing.problem();
+    }
+
+    private void add(Mark mark) {
+        if (!marks.isEmpty() && !marks.getLast().log().sharesLineageWith(mark.log())) {
+            marks.clear();
+            forget();
+        }
+        if (!marks.isEmpty() && marks.getLast().log().index() == mark.log().index()) marks.removeLast();
+        // During a long outage the earliest stay, as they are the ones that the next chunks can end at.
+        if (marks.size() == MAX_MARKS) marks.removeLast();
+        marks.add(mark);
+    }
+
+    private void forget() {
+        identity = null;
+        tail = null;
+    }
+
+    private void ship(int chunkBytes) {
+        busy = true;
+        Mark latest = marks.getLast();
+        lookUp(latest).thenCompose(from -> read(from, latest, chunkBytes)).whenCompleteAsync((more, failed) -> {
+            busy = false;
+            String reason = failed == null ? null : Destination.reasonOf(failed);
+            if (reason != null && failure == null)
+                LOG.warn("Could not ship the log of shard {}: {}", host.number(), reason);
+            failure = reason;
+            changed.run();
+            if (failed != null || !host.leads()) return;
+            Tail end = tail;
+            if (more) ship(chunkBytes);
+            else if (end != null) tellReplicas(end, latest);
+        }, loop);
+    }
+
+    private CompletableFuture<Tail> lookUp(Mark latest) {
+        if (identity != null && tail != null) return CompletableFuture.completedFuture(tail);
+        return destination.write(found -> new Survey(found, archive.survey(),
+                host.number() == 0 ? destination.archive.revoked() : List.of())).thenApply(survey -> {
+                    survey.extents.stream().map(Extent::damage).filter(Objects::nonNull)
+                            .forEach(damage -> LOG.error("The archive's log ends early, since {}", damage));
+                    identity = survey.identity;
+                    revoked.clear();
+                    revoked.addAll(survey.revoked);
+                    show(survey.extents);
+                    Tail kept = tail;
+                    tail = kept != null && kept.stretch.isInLineageOf(latest.log()) ? kept : tailAmongExtents(latest);
+                    return tail;
+                });
+    }
+
+    private Tail tailAmongExtents(Mark latest) {
+        Extent longest = extents.stream()
+                .filter(extent -> extent.stretch().isInLineageOf(latest.log()) && extent.last() != null)
+                .max(Comparator.comparingLong(Extent::untilMicros)).orElse(null);
+        Chunk.Head last = longest == null ? null : longest.last();
+        if (longest != null && last != null && longest.damage() == null)
+            return new Tail(longest.stretch(), last.last(), last.lastHash(), last.end());
+        if (!extents.isEmpty() || !latest.log().sharesLineageWith(LogMark.START)) return tailAt(latest);
+        SlotMap genesis = maps.current().genesis();
+        return new Tail(Stretch.after(LogMark.START), 0, 0, new Standing(0, 0,
+                List.of(new Standing.Growth(genesis.shards(), 0)), 0, List.of(), host.number() == 0 ? genesis : null));
+    }
+
+    private static Tail tailAt(Mark mark) {
+        return new Tail(Stretch.after(mark.log()), mark.log().index(), mark.log().hash(), mark.standing());
+    }
+
+    /** Completes with whether there is more to ship at once. */
+    private CompletableFuture<Boolean> read(Tail from, Mark latest, int chunkBytes) {
+        return host.replica().appliedLog().read(from.last, from.lastHash, latest.log(), chunkBytes)
+                .thenComposeAsync(found -> {
+                    if (!from.equals(tail)) return CompletableFuture.completedFuture(false);
+                    if (found.isEmpty()) {
+                        if (from.last >= from.stretch.firstIndex())
+                            LOG.warn("Shard {} no longer has the log after the archive's, which gets a gap",
+                                    host.number());
+                        tail = tailAt(latest);
+                    }
+                    List<LogEntry> entries = found.orElse(List.of());
+                    // A shard that has no slots yet may never have had an entry of its own, and then needs no archive.
+                    boolean isUnused = from.last == 0 && entries.stream().noneMatch(LogEntry::isData);
+                    if (!entries.isEmpty() && !isUnused) return upload(from, entries, latest);
+                    if (latest.standing().timeMicros() == 0 || from.last == latest.log().index())
+                        freshNanos = latest.takenNanos();
+                    return CompletableFuture.completedFuture(false);
+                }, loop);
+    }
+
+    private CompletableFuture<Boolean> upload(Tail from, List<LogEntry> read, Mark latest) {
+        long reach = from.last + read.size();
+        Mark end = marks.reversed().stream()
+                .filter(mark -> mark.log().index() > from.last && mark.log().index() <= reach)
+                .findFirst().orElse(null);
+        List<LogEntry> entries = end == null ? read : read.subList(0, (int) (end.log().index() - from.last));
+        Mark next = end != null
+                ? end
+                : marks.stream().filter(mark -> mark.log().index() > reach).findFirst().orElse(latest);
+        Standing standing = next.standing().following(from.standing,
+                end != null ? end.standing().timeMicros() : earliestEnd(entries));
+        Long surveyed = identity;
+        Set<String> known = Set.copyOf(revoked);
+        return destination.write(found -> {
+            if (surveyed == null || found != surveyed) return new Written(null, null);
+            for (String hash : latest.revoked().get()) {
+                if (!known.contains(hash)) destination.archive.revoke(hash);
+            }
+            Checkpoint.Name empty = from.last == 0
+                    ? archive.addEmptyCheckpoint(from.stretch, start(read, latest))
+                    : null;
+            return new Written(archive.append(from.stretch, from.last + 1, entries, standing), empty);
+        }).thenApply(written -> {
+            Chunk.Head head = written.head;
+            if (head == null || !from.equals(tail)) {
+                forget();
+                return false;
+            }
+            revoked.addAll(latest.revoked().get());
+            boolean reachedMark = end != null && head.last() == end.log().index()
+                    && head.lastHash() == end.log().hash();
+            advance(from.stretch, head, written.emptyCheckpoint, reachedMark ? end : null);
+            return head.last() < latest.log().index();
+        });
+    }
+
+    private void advance(Stretch stretch, Chunk.Head head, Checkpoint.@Nullable Name added, @Nullable Mark reached) {
+        var next = new Tail(stretch, head.last(), head.lastHash(),
+                reached == null ? head.end() : head.end().withSlots(reached.standing().slots()));
+        tail = next;
+        List<Checkpoint.Name> checkpoints = added != null ? List.of(added) : checkpointsOf(next);
+        show(Stream.concat(extents.stream().filter(extent -> !extent.stretch().equals(stretch)),
+                Stream.of(new Extent(stretch, checkpoints, head, null))).toList());
+        if (reached != null && !checkpoints.isEmpty()) freshNanos = reached.takenNanos();
+        marks.subList(0, marks.size() - 1).removeIf(mark -> mark.log().index() <= head.last());
+    }
+
+    private void tellReplicas(Tail end, Mark latest) {
+        boolean hasChunk = end.last >= end.stretch.firstIndex();
+        // Rounds come a second apart, so this falls between two of them.
+        if (hasChunk && hasCheckpoint(end)) dueNanos = latest.takenNanos() + chunkEvery.toNanos() * 7 / 8;
+        checkpointing.tell(end.stretch, end.last, hasChunk ? checkpointsOf(end) : null, latest.standing().timeMicros())
+                .thenAccept(uploaded -> {
+                    if (!uploaded) return;
+                    identity = null;
+                    dueNanos = loop.nanoTime();
+                });
+    }
+
+    private void show(List<Extent> all) {
+        extents = all;
+        coverage = Coverage.of(host.number(), all);
+    }
+
+    private boolean hasCheckpoint(Tail end) {
+        return !checkpointsOf(end).isEmpty();
+    }
+
+    private List<Checkpoint.Name> checkpointsOf(Tail end) {
+        return extents.stream().filter(extent -> extent.stretch().equals(end.stretch)).map(Extent::checkpoints)
+                .findAny()
+                .orElse(List.of());
+    }
+
+    /** Each entry has the time that its leader's state had reached, which is not later than its own. */
+    private static long earliestEnd(List<LogEntry> entries) {
+        return batches(entries.reversed()).mapToLong(Batch::digestTime).findFirst().orElse(0);
+    }
+
+    /** When the empty state ends. A shard that was added has been empty for as long as the ledger has existed. */
+    private long start(List<LogEntry> entries, Mark latest) {
+        return host.number() >= maps.current().genesis().shards()
+                ? 0
+                : Math.clamp(batches(entries).findFirst().orElseThrow().clockMicros(), 0,
+                        latest.standing().timeMicros());
+    }
+
+    private static Stream<Batch> batches(List<LogEntry> entries) {
+        return entries.stream().filter(LogEntry::isData).map(entry -> Batch.decode(ByteBuffer.wrap(entry.data())));
+    }
+}

@@ -1,0 +1,55 @@
+package org.payledger.tools.backup;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.payledger.client.LedgerClient;
+import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.archive.RestorePlanner;
+import org.payledger.server.archive.RestorePoint;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.objects.BadObject;
+import org.payledger.server.objects.Location;
+import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.cli.MapAnswers;
+
+/** Takes a backup into the cluster's own archive, which copies nothing: it names a time that the archive already holds. */
+final class ArchivedPoint {
+    private static final Duration PATIENCE = Duration.ofSeconds(40);
+    private static final Duration POLL = Duration.ofSeconds(1);
+
+    private ArchivedPoint() {}
+
+    /** Empty unless the vault is where the cluster keeps its archive. */
+    static Optional<RestorePoint> take(LedgerClient ledger, Vault vault, Consumer<String> warn)
+            throws IOException, InterruptedException {
+        ClusterMap map = MapAnswers.parse(ledger.get("/v1/cluster", "placements"));
+        var archive = new ClusterArchive(vault.store, map.cluster());
+        if (map.archive() == null || !isAt(ledger, vault.location)) return Optional.empty();
+        long timeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, ledger.snapshot().asOf());
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (;; Thread.sleep(POLL)) {
+                try {
+                    return Optional.of(new RestorePlanner(archive, threads, warn).at(timeMicros).point());
+                } catch (RestorePlanner.NotRestorable | BadObject e) {
+                    if (System.nanoTime() - deadline > 0) {
+                        throw new CommandFailure(
+                                e.getMessage() + ". See what `payledger status` says of the archive, or"
+                                        + " back up to another place",
+                                CommandFailure.UNKNOWN);
+                    }
+                }
+            }
+        }
+    }
+
+    private static boolean isAt(LedgerClient ledger, Location place) {
+        return ledger.get("/v1/status", "nodes").path("archive").path("location").asString("").equals(place.text());
+    }
+}

@@ -1,0 +1,75 @@
+package org.payledger.tools.cluster;
+
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.payledger.server.archive.ArchiveSettings;
+import org.payledger.server.config.NodeDirectory;
+import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.cli.LocalPaths;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+import tools.jackson.databind.JsonNode;
+
+/** The archive of a cluster that is being written. */
+public final class ArchiveOptions {
+    static final String NONE = "none";
+    static final String LOCATION = "A directory that every node has mounted, s3://bucket/prefix, or `none`.";
+    static final String DAYS = "How many days back `restore --as-of` reaches.";
+    static final String NO_ARCHIVE = "There is no archive, so losing the cluster loses everything since the last backup."
+            + " `payledger cluster archive LOCATION` sets one.";
+
+    @Option(names = "--archive", paramLabel = "LOCATION", description = LOCATION
+            + " Default: none; for `up`, D/archive")
+    private @Nullable String location;
+
+    @Option(names = "--restore-days", paramLabel = "N", description = DAYS + " Default: 30")
+    private @Nullable Integer days;
+
+    /** Null for no archive. */
+    public @Nullable ArchiveSettings settings(@Nullable String defaultLocation) {
+        String chosen = location == null ? defaultLocation : location.equals(NONE) ? null : locationOf(location);
+        if (days != null && (days < 1 || days > ArchiveSettings.MAX_RESTORE_DAYS))
+            throw new CommandFailure("--restore-days must be from 1 to " + ArchiveSettings.MAX_RESTORE_DAYS,
+                    ExitCode.USAGE);
+        if (chosen == null && days != null) throw new CommandFailure("--restore-days needs --archive", ExitCode.USAGE);
+        return chosen == null
+                ? null
+                : new ArchiveSettings(chosen, Objects.requireNonNullElse(days, ArchiveSettings.DEFAULT_RESTORE_DAYS));
+    }
+
+    /** Refuses options that an existing cluster contradicts. */
+    void requireSameAs(@Nullable ArchiveSettings settings, NodeDirectory node) {
+        String present = settings == null ? NONE : settings.from(node.root()).text();
+        boolean agrees = (location == null || present.equals(location.equals(NONE) ? NONE : locationOf(location)))
+                && (days == null || (settings != null && days == settings.restoreDays()));
+        if (!agrees) {
+            throw new CommandFailure(
+                    "the cluster in this directory has another --archive or --restore-days: leave them out,"
+                            + " and change them with `payledger cluster archive` once it runs");
+        }
+    }
+
+    static String locationOf(String text) {
+        try {
+            return LocalPaths.parseLocation(text).text();
+        } catch (TypeConversionException e) {
+            throw new CommandFailure("the archive's location is wrong: " + e.getMessage(), ExitCode.USAGE);
+        }
+    }
+
+    /** The archive's part of the status, in sentences. */
+    static String describe(JsonNode archive) {
+        if (!archive.path("location").isString()) return NO_ARCHIVE;
+        String place = "The archive in " + archive.path("location").asString();
+        if (!archive.path("restorable_until").isString()) return place + " cannot restore any time yet.";
+        return place + " can restore from " + archive.path("restorable_from").asString() + " to "
+                + archive.path("restorable_until").asString()
+                + archive.path("gaps").valueStream()
+                        .map(gap -> ", but not between " + gap.path("after").asString() + " and "
+                                + gap.path("before").asString())
+                        .collect(Collectors.joining())
+                + ".";
+    }
+}

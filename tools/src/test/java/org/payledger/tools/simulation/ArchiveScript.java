@@ -1,0 +1,131 @@
+package org.payledger.tools.simulation;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.payledger.server.archive.ArchiveStatus;
+import org.payledger.server.archive.Restoration;
+import org.payledger.server.archive.RestorePlanner;
+import org.payledger.server.archive.RestorePoint;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.shipping.CopyRequest;
+import org.payledger.simulator.Simulation;
+import org.payledger.tools.chaos.history.Operation;
+import org.payledger.tools.chaos.history.Operation.OpenAccount;
+import org.payledger.tools.chaos.history.Operation.ReadAccount;
+import org.payledger.tools.chaos.history.Operation.Transfer;
+import org.payledger.tools.chaos.history.Views;
+
+/** A {@link Script} whose cluster has an archive, and one account whose balance counts the deposits. */
+final class ArchiveScript implements AutoCloseable {
+    final Script script;
+    final Cluster cluster;
+    final Bucket bucket;
+    final SimulatedStore store;
+    private int deposits;
+
+    ArchiveScript(Plan plan) {
+        script = new Script(1, plan);
+        cluster = script.cluster;
+        bucket = cluster.bucket;
+        store = bucket.store;
+        script.change(0, map -> map.withArchive(Bucket.SETTINGS));
+        script.callers.await(new OpenAccount("ann", "customer", "USD", 0, 0));
+    }
+
+    /** Adds one to the balance, and returns a ledger time at which that has happened. */
+    long deposit() {
+        script.callers.await(new Transfer("deposit-" + deposits++, "funding:USD", "ann", 1, "USD"));
+        return micros(script.callers.await(new Operation.TakeSnapshot()).as(Views.Snapshot.class).asOf());
+    }
+
+    /** The same, and waits until the archive holds it. */
+    long depositAndShip() {
+        long time = deposit();
+        cluster.demand("the archive", () -> bucket.planner(cluster.map()).map(RestorePlanner::spans)
+                .filter(spans -> !spans.isEmpty() && spans.getLast().untilMicros() >= time).isPresent());
+        return time;
+    }
+
+    RestorePlanner planner() {
+        return bucket.planner(cluster.map()).orElseThrow();
+    }
+
+    /** As the last of the nodes that run sees it. */
+    ArchiveStatus.Survey status() {
+        List<NodeProcess> nodes = cluster.running();
+        var asked = nodes.getLast().surveyArchive(nodes.stream().map(NodeProcess::report).toList());
+        cluster.demand("the status", asked::isDone);
+        return asked.join();
+    }
+
+    List<String> problems() {
+        return cluster.running().stream().flatMap(node -> node.report().problems().stream()).toList();
+    }
+
+    /** Stops every node, lets days pass for the nodes and for the store, and starts them again. */
+    void passDays(int forNodes, int forStore) {
+        cluster.ids().forEach(id -> {
+            script.kill(id);
+            cluster.machine(id).shiftClock(Duration.ofDays(forNodes));
+        });
+        bucket.dateShift = bucket.dateShift.plusDays(forStore);
+        cluster.ids().forEach(cluster::start);
+        script.awaitWell();
+        script.runFor(15);
+    }
+
+    /** Has a node bring its replica up to the archive, as {@code force-quorum} does, and returns what it says. */
+    List<String> fetchCopy(int node, int shard) throws IOException {
+        var request = new CopyRequest(NodeProcess.directoryOn(cluster.machine(node).disk()), shard);
+        request.make(script.recorded);
+        for (int second = 0; second < 60; second++) {
+            script.runFor(1);
+            Optional<CopyRequest.Answer> answer = request.answer()
+                    .filter(found -> found.stage() == CopyRequest.Stage.DONE);
+            if (answer.isPresent()) return answer.get().news();
+        }
+        throw new AssertionError("node " + node + " does not answer the request");
+    }
+
+    /** At the latest time that the archive holds. */
+    long balanceAfterADeposit() throws IOException {
+        depositAndShip();
+        return balanceAt(planner().newest().point());
+    }
+
+    long balanceAt(long timeMicros) throws IOException {
+        return balanceAt(planner().at(timeMicros).point());
+    }
+
+    /** The balance in a cluster that is restored to a point. */
+    long balanceAt(RestorePoint point) {
+        var simulation = new Simulation(2);
+        var random = new SplittableRandom(3);
+        try (var diary = new Diary(simulation.scheduler(), _ -> {})) {
+            var restored = new Cluster(simulation, Plan.calm(), diary,
+                    ClusterMap.empty(3, point.rules(), point.genesis(), point.slots()), (shard, directory) -> {
+                        new Restoration("", point, List.of()).fetch(store, shard, Files.createDirectories(directory),
+                                random,
+                                new Restoration.Listener(_ -> {}, _ -> {}));
+                        return directory;
+                    });
+            restored.ids().forEach(restored::start);
+            return new Traffic(restored).callers.await(new ReadAccount("ann", null)).as(Views.Account.class).balance();
+        }
+    }
+
+    static long micros(Instant time) {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, time);
+    }
+
+    @Override
+    public void close() {
+        script.close();
+    }
+}

@@ -1,0 +1,181 @@
+package org.payledger.tools.simulation;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.payledger.server.archive.ArchiveStatus;
+import org.payledger.server.archive.Restoration;
+import org.payledger.server.archive.RestorePlanner;
+import org.payledger.server.archive.Span;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.tools.chaos.history.History;
+
+/**
+ * Gives some seeds an archive, which fails beside their other faults. In the end it must have caught up, and a cluster is restored
+ * from it to some time of the run.
+ */
+final class Archives {
+    private static final boolean ALWAYS = Boolean.getBoolean("simulation.archive");
+
+    /** A ledger time that covers all that was answered before a moment, and how many quorums had been forced by then. */
+    private record Moment(long nanos, long timeMicros, int forcings) {}
+
+    private final Cluster cluster;
+    private final Bucket bucket;
+    private final SplittableRandom random;
+    private final boolean isOn;
+    private final boolean hasFaults;
+    private final boolean damages;
+    private final List<Moment> moments = new ArrayList<>();
+    private final Set<String> damaged = new TreeSet<>();
+    private boolean isSet;
+    private boolean hasRelented;
+
+    /** Make it before the nodes start. */
+    Archives(Cluster cluster) {
+        this.cluster = cluster;
+        bucket = cluster.bucket;
+        random = cluster.scheduler.random().split();
+        isOn = random.nextInt(3) == 0 || ALWAYS;
+        hasFaults = random.nextInt(4) != 0;
+        damages = random.nextInt(4) == 0;
+        if (!isOn) return;
+        bucket.chunkEvery = Duration.ofMillis(250L << random.nextInt(5));
+        bucket.checkpointEvery = Duration.ofSeconds(1L << random.nextInt(1, 8));
+        bucket.chunkBytes = 1 << random.nextInt(10, 20);
+    }
+
+    /** From now on, it sets the archive at some moment, and hurts it at others. */
+    void begin() {
+        if (!isOn) return;
+        cluster.scheduler.after(Duration.ofMillis(random.nextInt(4) != 0 ? 0 : random.nextInt(8000)), this::set);
+        tick();
+    }
+
+    /** Once the cluster is well, the archive must reach the present, and the status must claim no time that it lacks. */
+    void relent() {
+        if (!isOn) return;
+        hasRelented = true;
+        bucket.failing.clear();
+        if (cluster.map().archive() == null) return;
+        int before = moments.size();
+        cluster.demand("a snapshot", () -> {
+            if (moments.size() == before) noteMoment();
+            return moments.size() > before;
+        });
+        long now = moments.getLast().timeMicros;
+        cluster.demand("an archive that reaches the present", () -> bucket.planner(cluster.map())
+                .map(RestorePlanner::spans).filter(spans -> !spans.isEmpty() && spans.getLast().untilMicros() >= now)
+                .isPresent() || !damaged.isEmpty());
+        if (damaged.isEmpty()) checkStatus();
+    }
+
+    void restore(Backups backups, History history, Consumer<String> log) {
+        RestorePlanner planner = cluster.map().archive() == null ? null : bucket.planner(cluster.map()).orElse(null);
+        if (planner == null || planner.spans().isEmpty()) return;
+        List<Span> spans = planner.spans();
+        if (spans.size() > 1) cluster.diary.reached.add(Rare.ARCHIVE_HAS_A_GAP);
+        Span span = spans.get(random.nextInt(spans.size()));
+        // Before the first moment, the accounts that the checks need may not be open.
+        long first = moments.isEmpty() ? Long.MAX_VALUE : moments.getFirst().timeMicros;
+        List<Long> times = Stream
+                .concat(moments.stream().map(Moment::timeMicros), Stream.of(span.fromMicros(), span.untilMicros()))
+                .map(time -> random.nextBoolean() ? time : time + random.nextInt(50_000))
+                .filter(time -> time >= Math.max(first, span.fromMicros())
+                        && time <= Math.min(span.untilMicros(), moments.getLast().timeMicros))
+                .toList();
+        if (times.isEmpty()) return;
+        long timeMicros = times.get(random.nextInt(times.size()));
+        List<Moment> before = moments.stream().filter(moment -> moment.timeMicros <= timeMicros).toList();
+        try {
+            var restoration = new Restoration("", planner.at(timeMicros).point(), List.of());
+            backups.check(new Backups.Source(restoration, bucket.store,
+                    before.stream().mapToLong(Moment::nanos).max().orElse(-1),
+                    before.stream().anyMatch(moment -> moment.forcings == cluster.lineages.forcings())
+                            || !cluster.lostWrites),
+                    history, log);
+            cluster.diary.reached.add(Rare.ARCHIVE_RESTORED);
+        } catch (RestorePlanner.NotRestorable e) {
+            Aftermath.require(cluster.lostWrites, "a time in the archive's spans can be restored: " + e.getMessage());
+        } catch (IOException | UncheckedIOException e) {
+            Aftermath.require(damaged.stream().anyMatch(String.valueOf(e.getMessage())::contains),
+                    "a restore fails only on a damaged object, which it names: " + e);
+            cluster.diary.reached.add(Rare.DAMAGED_OBJECT_NAMED);
+        }
+    }
+
+    /** It is refused until an upgrade is finalized. */
+    private void set() {
+        List<NodeProcess> nodes = cluster.running();
+        isSet = cluster.map().archive() != null;
+        if (hasRelented) return;
+        if (!isSet && !nodes.isEmpty() && cluster.map().format() == ClusterMap.FORMAT) {
+            nodes.get(random.nextInt(nodes.size()))
+                    .change(map -> map.format() == ClusterMap.FORMAT ? map.withArchive(Bucket.SETTINGS) : map);
+        }
+        cluster.scheduler.after(Duration.ofMillis(isSet ? 2000 : 200), this::set);
+    }
+
+    private void tick() {
+        if (hasRelented) return;
+        noteMoment();
+        if (hasFaults && random.nextInt(6) == 0) strike();
+        if (damages && random.nextInt(8) == 0) damage();
+        cluster.scheduler.after(Duration.ofMillis(random.nextInt(1500)), this::tick);
+    }
+
+    private void noteMoment() {
+        List<NodeProcess> nodes = cluster.running();
+        if (nodes.isEmpty()) return;
+        long nanos = cluster.scheduler.nowNanos();
+        int forcings = cluster.lineages.forcings();
+        nodes.get(random.nextInt(nodes.size())).enter(random,
+                gateway -> gateway.snapshot().thenAccept(now -> moments.add(new Moment(nanos, now.asOf(), forcings))));
+    }
+
+    private void strike() {
+        double share = random.nextBoolean() ? 1 : random.nextDouble(0.5);
+        List<Integer> nodes = cluster.ids().stream().filter(_ -> random.nextInt(4) != 0).toList();
+        cluster.diary.note("FAULT: the archive fails " + share + " of the requests of " + nodes);
+        nodes.forEach(node -> bucket.failing.put(node, share));
+        cluster.scheduler.after(Duration.ofMillis(random.nextLong(1L << random.nextInt(8, 15))),
+                () -> nodes.forEach(bucket.failing::remove));
+    }
+
+    private void damage() {
+        List<String> names = bucket.store.namesWith("");
+        if (names.isEmpty()) return;
+        String name = names.get(random.nextInt(names.size()));
+        cluster.diary.note("FAULT: " + name + " is damaged");
+        damaged.add(name);
+        if (random.nextBoolean()) bucket.store.objects.remove(name);
+        else
+            bucket.store.flipBit(name, random);
+    }
+
+    private void checkStatus() {
+        List<NodeProcess> nodes = cluster.running();
+        CompletableFuture<ArchiveStatus.Survey> asked = nodes.getFirst()
+                .surveyArchive(nodes.stream().map(NodeProcess::report).toList());
+        cluster.demand("the archive's status", asked::isDone);
+        ArchiveStatus status = asked.join().status();
+        List<Span> spans = bucket.planner(cluster.map()).orElseThrow().spans();
+        Stream.concat(Stream.of(status.restorableFrom(), status.restorableUntil()),
+                status.gaps().stream().flatMap(gap -> Stream.of(gap.after(), gap.before()))).filter(Objects::nonNull)
+                .map(time -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(time)))
+                .forEach(time -> Aftermath.require(
+                        spans.stream().anyMatch(span -> span.fromMicros() <= time && time <= span.untilMicros()),
+                        status + " claims only what the archive holds, which is " + spans));
+    }
+}

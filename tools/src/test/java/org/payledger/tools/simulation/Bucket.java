@@ -1,0 +1,66 @@
+package org.payledger.tools.simulation;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.payledger.server.archive.ArchiveSettings;
+import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.archive.RestorePlanner;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.shipping.Archiving;
+import org.payledger.simulator.Machine;
+import org.payledger.simulator.Scheduler;
+
+/** The object store that a cluster's nodes reach, with its faults. Every location is the same store. */
+final class Bucket {
+    static final ArchiveSettings SETTINGS = new ArchiveSettings("s3://simulated", 1);
+
+    /** As an operator's command sees it, which meets no fault. */
+    final SimulatedStore store;
+    /** The share of each node's requests that fail. */
+    final Map<Integer, Double> failing = new TreeMap<>();
+    /** The nodes that, once they restart, find an empty store of their own in its place. */
+    final Set<Integer> elsewhere = new TreeSet<>();
+    /** Added to the dates of new objects. */
+    Duration dateShift = Duration.ZERO;
+    Duration chunkEvery = Archiving.DEFAULT.chunkEvery();
+    Duration checkpointEvery = Archiving.DEFAULT.checkpointEvery();
+    int chunkBytes = Archiving.DEFAULT.chunkBytes();
+
+    private final Scheduler scheduler;
+    private final SplittableRandom random = new SplittableRandom(0);
+
+    Bucket(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        store = new SimulatedStore(() -> Machine.START.plusNanos(scheduler.nowNanos()).plus(dateShift).toEpochMilli());
+    }
+
+    Archiving seenBy(int node) {
+        SimulatedStore view = (elsewhere.contains(node) ? new SimulatedStore(() -> 0) : store).failing(
+                () -> luckOf(node),
+                write -> scheduler.after(Duration.ofMillis(random.nextInt(1 << random.nextInt(4, 14))), write));
+        return new Archiving(_ -> view, chunkEvery, checkpointEvery, chunkBytes);
+    }
+
+    /** Surveys a cluster's archive, as {@code restore} does. Empty if that fails. */
+    Optional<RestorePlanner> planner(ClusterMap map) {
+        try {
+            return Optional.of(new RestorePlanner(new ClusterArchive(store, map.cluster()), Runnable::run, _ -> {}));
+        } catch (IOException _) {
+            return Optional.empty();
+        }
+    }
+
+    private SimulatedStore.Luck luckOf(int node) {
+        double share = failing.getOrDefault(node, 0.0);
+        if (share == 1) return SimulatedStore.Luck.REFUSED;
+        return share == 0 || random.nextDouble() >= share
+                ? SimulatedStore.Luck.ANSWERED
+                : SimulatedStore.Luck.values()[random.nextInt(1, SimulatedStore.Luck.values().length)];
+    }
+}
