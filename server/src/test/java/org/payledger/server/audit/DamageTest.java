@@ -390,6 +390,21 @@ class DamageTest {
         assertThat(node.copies).isEmpty();
     }
 
+    @Test
+    void aCopyIsFreedThoughTheDeadReplicaThatItReplacesLeavesDuringTheComparison() {
+        Rig.Node node = rig.nodes.get(1);
+        PeerWatch watch = new PeerWatch(node, node.findings(0));
+        node.copies.put(0, new Origin(0, 7));
+        rig.nodes.get(2).down = true;
+        watch.step(node.peers, Duration.ofMinutes(1));
+        assertThat(node.copies).isNotEmpty();
+
+        rig.nodes.get(2).removed = true;
+        for (int step = 0; step < 20 && !node.copies.isEmpty(); step++)
+            watch.step(node.peers, Duration.ofMinutes(1));
+        assertThat(node.copies).isEmpty();
+    }
+
     /** The audit's own questions would otherwise fail with those of other shards' audits, and leave a replica out. */
     @Test
     void aReadOfAWrongRowDoesNotFailThoseThatShareItsFrame() {

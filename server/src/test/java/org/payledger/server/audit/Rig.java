@@ -62,6 +62,7 @@ final class Rig implements AutoCloseable {
         final Map<Integer, Boolean> suspected = new ConcurrentHashMap<>();
         volatile boolean behind;
         volatile boolean down;
+        volatile boolean removed;
         volatile Optional<String> logDamage = Optional.empty();
         private final Map<Integer, Findings> known = new ConcurrentHashMap<>();
         private final int number;
@@ -190,7 +191,7 @@ final class Rig implements AutoCloseable {
 
         @Override
         public List<Integer> holders(int shard) {
-            return nodes.stream().map(Node::self).toList();
+            return nodes.stream().filter(node -> !node.removed).map(Node::self).toList();
         }
 
         @Override
