@@ -261,3 +261,6 @@ One history is outside those stories, which have only one order of an older rele
 A third copy with that payment in its tail is cut there, though the shard last served with it and with the entries after it. The key had then been paid twice, which is [a listed limit](../docs/mending.md#limits).
 
 The reviewer then wrote `Stranding` and the narrower erasing in `Rescue`, which nobody else has checked. `Stranding` is a new excuse: it ends a seed in which the old operator would have erased a replica and gone on to read the books.
+
+The simulated operator no longer repeats an order on a copy that lacks a forced quorum while lost nodes may yet return. In seed 45009454 it retried every such copy after each of four nodes, all were rightly declined,
+and the wait of two minutes ended before it had started the right node. No limit changed.

@@ -29,6 +29,8 @@ final class Rescue {
     private final RandomGenerator random;
     private final Orders orders;
     private final Set<Holder> declined = new HashSet<>();
+    /** The copies that lack a forced quorum. No node's return changes that, so they are not tried while others may come. */
+    private final Set<Holder> outdated = new HashSet<>();
     private final Map<Integer, Long> retryNanos = new HashMap<>();
     /** When each node that may still hold an abandoned copy was started. */
     private final Map<Integer, Long> returnedNanos = new TreeMap<>();
@@ -47,6 +49,7 @@ final class Rescue {
     /** Goes on until every shard has a leader, or something else comes first. */
     void force(BooleanSupplier interrupted) {
         declined.clear();
+        outdated.clear();
         if (random.nextInt(8) == 0) isolateASurvivor();
         cluster.demand("the forced quorums", () -> {
             List<Integer> leaderless = orders.shards().filter(this::needsALeader).boxed().toList();
@@ -135,6 +138,7 @@ final class Rescue {
     }
 
     private void ended(Holder copy, Fate fate) {
+        if (fate == Fate.LACKS_A_FORCING) outdated.add(copy);
         if (fate.lasts()) declined.add(copy);
         else if (fate != Fate.OBEYED && fate != Fate.VOID) retryLater(copy.shard());
         if (fate == Fate.NODE_IS_SILENT) heal();
@@ -146,6 +150,7 @@ final class Rescue {
         List<Holder> copies = new ArrayList<>(orders.copiesOf(shard).filter(copy -> !declined.contains(copy)).toList());
         if (copies.stream().anyMatch(this::mayYetServe)) return;
         copies.removeIf(copy -> !cluster.lineages.logOf(copy).exists());
+        if (!cluster.stopped().isEmpty()) copies.removeAll(outdated);
         Collections.shuffle(copies, random);
         if (copies.isEmpty()) findMoreCopies();
         // A careless operator gives the order on every copy at once.
