@@ -153,6 +153,35 @@ So did a run of contending debits, and one against an exact model. That model fi
 
 Not tried with a forced quorum: TLS, `--gone`, a key's expiry, Stripe, healing, and a large ledger.
 
+## Benching, joining and stops in 0.6.0
+
+A tester who wrote none of the product made 25 runs on real processes, at five commits from 45a6b5a7 to 98d88fe2, with a load and a checker of its own. Most carried under 200 payments a second.
+**No payment was lost or applied twice, and no read was wrong.** As a control, a quorum was forced on an old disk, and the checker reported 3,740 faults.
+
+| Promise | Checked | Broken |
+|---|---|---|
+| An acknowledged payment is applied once | 1,525,674 payments, against 720 final balances | 0 |
+| A key keeps its answer, and refuses another body | 2,272,434 repeats; 8,070 other bodies | 0 |
+| A read holds all that was acknowledged | 150,212 balances; 13,246 look-ups | 0 |
+| `insufficient_funds` is true | 453,013 refusals | 0 |
+| Benching loses nothing, and a shard outlasts a second reboot or pause | 22 rounds with old and empty disks, on 3 and 5 replicas; 6 second faults | 0 |
+| A token admits one node | 18 races, 12 of them with a leader killed, paused or cut off; 20 used, revoked or expired tokens | 0 |
+| A loaded 0.5.0 upgrades one node at a time | 2 upgrades, each with a step back | 0 |
+| Paged filters and floods forget no key | 2 runs with 1 MB for filters, 1.5 million keys and 1,644 refusals with 429 | 0 |
+| Returning nodes lose nothing while the survivor is in reach | 10 runs, with the load at rest during each loss | 0 |
+| Every shard serves after `can-stop` says yes | 36 stops | **5** |
+
+| Find | State |
+|---|---|
+| `can-stop` allowed the leader to stop while its followers could not reach each other, and the shard halted | 208937e9 mends a link that has been cut for 15 s. At 98d88fe2 it still said yes one second after the cut |
+| A dead node's replacement stayed uncompared, so `can-stop` never said yes, in 6 of 10 replacements | Changed in 28d015ed. At 6e22ead1 it said yes within 30 s in 5 of 5 further replacements |
+| An earlier survivor that never led overruled a replica which had just joined the serving lineage. No payment was lost | Seen in one run. Changed in 4082979c, and not seen in three runs since |
+
+`verify` passed in 19 runs. In four it could not reach an earlier survivor that waited for an empty disk, and in one a node that the rig had stopped. One run was left unchecked,
+since its only voter rebooted beside such a survivor, and waited as the known issues say.
+
+Not checked: a single lagging shard, floods on streams, the hand-over from a slow disk, TLS, tokens after a restore or a forced quorum, more than one cell, holds, notifications, card payments and the archive.
+
 ## Results for 0.3.0
 
 Every run of the unaltered ledger is listed, and none broke a promise. No fault in the ledger was found; the one finding
