@@ -72,12 +72,13 @@ paths:
   /v1/accounts/{id}/entries:
     get:
       operationId: listEntries
-      summary: Read an account's statement, oldest first
+      summary: Read an account's statement
       description: The first page fixes the range in the cursor, so paging neither skips nor repeats.
       parameters:
         - $ref: '#/components/parameters/id'
         - $ref: '#/components/parameters/from'
         - $ref: '#/components/parameters/to'
+        - $ref: '#/components/parameters/order'
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/limit'
       responses:
@@ -132,11 +133,12 @@ paths:
         - {name: customer, in: query, schema: {type: string}}
         - $ref: '#/components/parameters/from'
         - $ref: '#/components/parameters/to'
+        - $ref: '#/components/parameters/order'
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/limit'
       responses:
         '200':
-          description: With `key`, the payment as it is now. Otherwise a page of payments, oldest first.
+          description: With `key`, the payment as it is now. Otherwise a page of payments.
           content:
             application/json:
               schema:
@@ -1089,6 +1091,11 @@ components:
     as_of: {name: as_of, in: query, description: A past time. A future one is 400., schema: {$ref: '#/components/schemas/Time'}}
     from: {name: from, in: query, description: Only what came after this time., schema: {$ref: '#/components/schemas/Time'}}
     to: {name: to, in: query, description: Only what came up to this time. Defaults to now., schema: {$ref: '#/components/schemas/Time'}}
+    order:
+      name: order
+      in: query
+      description: Oldest first, or with `desc` newest first. Give the same with every page. `desc` gets 503 until an upgrade is finalized.
+      schema: {type: string, enum: [asc, desc], default: asc}
     cursor: {name: cursor, in: query, description: The `next_cursor` of the page before. It gets 400 from another list or if a restore or a forced quorum has changed the pages., schema: {type: string}}
     limit:
       name: limit

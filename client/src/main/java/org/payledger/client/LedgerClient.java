@@ -23,6 +23,7 @@ import org.payledger.client.model.Balance;
 import org.payledger.client.model.Capture;
 import org.payledger.client.model.ExceptionCase;
 import org.payledger.client.model.Hold;
+import org.payledger.client.model.ListOrder;
 import org.payledger.client.model.NewAccount;
 import org.payledger.client.model.NewHold;
 import org.payledger.client.model.NewPayment;
@@ -177,7 +178,11 @@ public final class LedgerClient {
 
     /** The entries after {@code from}, up to and including {@code to}. Null means the beginning, and now. */
     public Statement statement(String account, @Nullable Instant from, @Nullable Instant to) {
-        Query query = Query.of("/v1/accounts/%s/entries", account).with("from", from).with("to", to);
+        return statement(account, from, to, ListOrder.OLDEST_FIRST);
+    }
+
+    public Statement statement(String account, @Nullable Instant from, @Nullable Instant to, ListOrder order) {
+        Query query = Query.of("/v1/accounts/%s/entries", account).within(from, to, order);
         JsonNode first = readPage(query, null);
         Range range = as(Range.class).apply(first);
         return new Statement(range.openingBalance(), range.closingBalance(), range.asOf(),
@@ -211,13 +216,19 @@ public final class LedgerClient {
     }
 
     public Pages<Payment> paymentsTo(String merchant, @Nullable Instant from, @Nullable Instant to) {
-        return list(Query.of("/v1/payments").with("merchant", merchant).with("from", from).with("to", to),
-                Payment.class);
+        return paymentsTo(merchant, from, to, ListOrder.OLDEST_FIRST);
+    }
+
+    public Pages<Payment> paymentsTo(String merchant, @Nullable Instant from, @Nullable Instant to, ListOrder order) {
+        return list(Query.of("/v1/payments").with("merchant", merchant).within(from, to, order), Payment.class);
     }
 
     public Pages<Payment> paymentsBy(String customer, @Nullable Instant from, @Nullable Instant to) {
-        return list(Query.of("/v1/payments").with("customer", customer).with("from", from).with("to", to),
-                Payment.class);
+        return paymentsBy(customer, from, to, ListOrder.OLDEST_FIRST);
+    }
+
+    public Pages<Payment> paymentsBy(String customer, @Nullable Instant from, @Nullable Instant to, ListOrder order) {
+        return list(Query.of("/v1/payments").with("customer", customer).within(from, to, order), Payment.class);
     }
 
     public Optional<Transfer> findTransfer(String id) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URLEncoder;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
+import org.payledger.client.model.ListOrder;
 
 /** A path with its query string. Every value is escaped, so no id or key can change which resource is meant. */
 record Query(String text) {
@@ -22,6 +23,11 @@ record Query(String text) {
         if (value == null) return this;
         String written = value instanceof Instant time ? Json.time(time) : value.toString();
         return new Query(text + (text.contains("?") ? "&" : "?") + name + "=" + escape(written));
+    }
+
+    /** The usual order is not named, since a node of 0.5.0 would refuse the parameter. */
+    Query within(@Nullable Instant from, @Nullable Instant to, ListOrder order) {
+        return with("from", from).with("to", to).with("order", order == ListOrder.NEWEST_FIRST ? "desc" : null);
     }
 
     private static String escape(String value) {

@@ -4,7 +4,7 @@ import java.math.BigInteger;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
-/** An account's entries in a range of time, oldest first. Iterating over them fetches further pages. */
+/** An account's entries in a range of time. Iterating over them fetches further pages. */
 public record Statement(BigInteger openingBalance, BigInteger closingBalance, Instant asOf, Iterable<Line> entries) {
     /** One entry of the account. */
     public record Line(String transaction, String type, long amount, Instant time, @Nullable String payment) {}

@@ -29,6 +29,7 @@ import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.gateway.history.Listings;
 import org.payledger.ledger.gateway.history.PaymentList;
 import org.payledger.ledger.gateway.history.PaymentPages;
+import org.payledger.ledger.gateway.history.Range;
 import org.payledger.ledger.gateway.history.Snapshot;
 import org.payledger.ledger.gateway.history.Snapshots;
 import org.payledger.ledger.gateway.history.Statement;
@@ -306,18 +307,34 @@ public final class Gateway {
     /** The account's entries after {@code from}, up to and including {@code to} or the present, whichever is first. */
     public CompletableFuture<Optional<Statement>> statement(String id, @Nullable Long from, @Nullable Long to,
             @Nullable String cursor, int limit) {
-        return Futures.attempt(() -> statements.page(id, from, to, cursor, limit, false))
-                .thenApply(paged -> paged.map(Statements.Paged::statement));
+        return statement(id, new Range(from, to, false), cursor, limit);
+    }
+
+    public CompletableFuture<Optional<Statement>> statement(String id, Range range, @Nullable String cursor, int limit) {
+        return entries(id, range, cursor, limit, false).thenApply(paged -> paged.map(Statements.Paged::statement));
     }
 
     /** The account's payments, as they are now. */
     public CompletableFuture<Optional<PaymentList>> payments(String id, @Nullable Long from, @Nullable Long to,
             @Nullable String cursor, int limit) {
-        return Futures.attempt(() -> statements.page(id, from, to, cursor, limit, true)).thenCompose(statement -> {
+        return payments(id, new Range(from, to, false), cursor, limit);
+    }
+
+    public CompletableFuture<Optional<PaymentList>> payments(String id, Range range, @Nullable String cursor, int limit) {
+        return entries(id, range, cursor, limit, true).thenCompose(statement -> {
             if (statement.isEmpty()) return completedFuture(Optional.empty());
             Statement found = statement.get().statement();
             return new PaymentPages(calls).track(found.page(), statement.get().cursorAfter())
                     .thenApply(page -> Optional.of(new PaymentList(found.asOf(), page)));
+        });
+    }
+
+    private CompletableFuture<Optional<Statements.Paged>> entries(String id, Range range, @Nullable String cursor,
+            int limit, boolean paymentsOnly) {
+        return Futures.attempt(() -> {
+            if (range.newestFirst() && clusterVersion() < VERSION_6)
+                throw new Unavailable("lists go newest first only once an operator has run `payledger cluster finalize`", false);
+            return statements.page(id, range, cursor, limit, paymentsOnly);
         });
     }
 

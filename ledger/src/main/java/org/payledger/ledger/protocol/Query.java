@@ -19,7 +19,7 @@ public sealed interface Query {
     /** Whether the reply can be long, so that the query should have a frame to itself. */
     default boolean bulky() {
         return switch (this) {
-            case Homes _,Entries _,Records _,Cases _,ParkedNotices _,Referrals _,Claims _,Packed _,FormerHomes _,ImpliedClaims _,MilestonesOf _,RivalResults _,NextToDiscard _,RivalRows _ ->
+            case Homes _,Entries _,EarlierEntries _,Records _,Cases _,ParkedNotices _,Referrals _,Claims _,Packed _,FormerHomes _,ImpliedClaims _,MilestonesOf _,RivalResults _,NextToDiscard _,RivalRows _ ->
                 true;
             default -> false;
         };
@@ -72,12 +72,26 @@ public sealed interface Query {
     record Entries(String account, long afterTime, long afterPosition, long asOf, int limit,
             @Since(value = 5, ignorable = true) @Nullable Share share) implements Query {
         /** This shard's part of the size of a page that many shards fill. */
-        public record Share(int bytes) {}
+        public record Share(int bytes) {
+            public int fullBytes() {
+                return Math.clamp(bytes, 1, Frames.FULL_PAGE_BYTES);
+            }
+        }
 
         public int fullBytes() {
-            return share == null ? Frames.FULL_PAGE_BYTES : Math.clamp(share.bytes, 1, Frames.FULL_PAGE_BYTES);
+            return share == null ? Frames.FULL_PAGE_BYTES : share.fullBytes();
         }
     }
+
+    /**
+     * A part's transactions that precede a time and position, newest first.
+     *
+     * @param after the time at which the list ends, which is not in it
+     */
+    @Tag(245)
+    @Since(6)
+    record EarlierEntries(String account, long after, long beforeTime, long beforePosition, long asOf, int limit,
+            Entries.Share share) implements Query {}
 
     /** The transactions that follow the one with this position and time, or with position 0 the time alone. */
     @Tag(6)

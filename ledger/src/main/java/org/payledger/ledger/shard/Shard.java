@@ -569,6 +569,7 @@ public final class Shard {
             case Query.BalanceAt balance -> accounts.balanceAt(balance);
             case Query.Homes homes -> lost.asSoundHome(homes.slot(), () -> accounts.homes(homes));
             case Query.Entries entries -> accounts.entries(entries);
+            case Query.EarlierEntries entries -> accounts.earlierEntries(entries);
             case Query.Records(long position, long time, int limit) -> journal.after(position, time, limit);
             case Query.Timeline timeline -> journal.timeline(timeline);
             case Query.Recount asked -> recount.answer(asked);

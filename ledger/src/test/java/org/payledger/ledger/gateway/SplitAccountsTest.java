@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Invalid;
 import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.gateway.history.Range;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.Fact;
@@ -18,6 +19,7 @@ import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.protocol.Command;
 
 final class SplitAccountsTest extends LedgerScript {
@@ -131,6 +133,54 @@ final class SplitAccountsTest extends LedgerScript {
         assertThat(account(shop).owed()).isZero();
         assertThat(world.await(gateway.statement(shop, null, null, null, 100)).orElseThrow().page().data())
                 .map(row -> Math.abs(row.transaction().entryOf(shop).amount())).containsOnly(Checks.MAX_AMOUNT);
+    }
+
+    @Test
+    void newestFirstIsTheSameListBackwardsWhereverItsRangeAndPagesEnd() {
+        for (int batch = 0; batch < 6; batch++) {
+            String prefix = "batch-" + batch + "-";
+            world.await(Futures.all(IntStream.range(0, 150).boxed().toList(),
+                    i -> gateway.submit(prefix + i, payment(customers.get(i % 4), shop, 2, i % 7 == 0 ? 2 : 0))));
+            if (batch == 3) sweepAfter(LedgerRules.defaults(1).idleMicros());
+        }
+        List<Long> times = entries(new Range(null, null, false), 1000).stream().map(Recorded::time).toList();
+        assertThat(times.stream().distinct().count()).as("entries share their times").isLessThan(times.size() / 2);
+        for (int limit : new int[]{1, 7, 32, 1000}) {
+            for (int skipped : new int[]{0, 100, 300}) {
+                Long from = skipped == 0 ? null : times.get(skipped);
+                Long to = skipped == 0 ? null : times.get(times.size() - skipped);
+                assertThat(entries(new Range(from, to, true), limit)).isNotEmpty()
+                        .isEqualTo(entries(new Range(from, to, false), 1000).reversed());
+                assertThat(payments(new Range(from, to, true), limit))
+                        .isEqualTo(payments(new Range(from, to, false), 1000).reversed());
+            }
+        }
+    }
+
+    @Test
+    void aCursorIsRefusedByTheListInTheOtherOrder() {
+        customers.forEach(customer -> applied(payment(customer, shop, 1, 0)));
+        for (boolean newestFirst : new boolean[]{false, true}) {
+            String cursor = world.await(gateway.statement(shop, new Range(null, null, newestFirst), null, 1))
+                    .orElseThrow().page().nextCursor();
+            assertThatThrownBy(() -> world.await(gateway.statement(shop, new Range(null, null, !newestFirst), cursor, 1)))
+                    .isInstanceOf(Invalid.class);
+        }
+    }
+
+    @Test
+    void noListGoesNewestFirstBeforeAnUpgradeIsFinalized() {
+        var early = new Gateway(world.newPort(), LedgerRules.defaults(1), world::map, () -> 5);
+        assertThatThrownBy(() -> world.await(early.statement(shop, new Range(null, null, true), null, 1)))
+                .isInstanceOf(Unavailable.class).hasMessageContaining("finalize");
+    }
+
+    private List<Recorded> entries(Range range, int limit) {
+        return all(cursor -> gateway.statement(shop, range, cursor, limit).thenApply(list -> list.orElseThrow().page()));
+    }
+
+    private List<Tracked> payments(Range range, int limit) {
+        return all(cursor -> gateway.payments(shop, range, cursor, limit).thenApply(list -> list.orElseThrow().page()));
     }
 
     @Test

@@ -100,12 +100,12 @@ final class AccountRoutes {
     }
 
     private static CompletableFuture<Response> statement(Request request) {
-        Query query = request.query("from", "to", "cursor", "limit");
+        Query query = request.query("from", "to", "order", "cursor", "limit");
         Paging paging = Paging.of(query);
         String id = request.parameter();
         Ids ids = request.gateway().ids();
         return request.gateway()
-                .statement(id, Times.parse(query, "from"), Times.parse(query, "to"), paging.cursor(), paging.limit())
+                .statement(id, Paging.range(query), paging.cursor(), paging.limit())
                 .thenApply(found -> found.orElseThrow(() -> Refusals.noAccount(id)))
                 .thenApply(statement -> Response.json(200, json -> {
                     Paging.write(json.startObject(), statement.page(),

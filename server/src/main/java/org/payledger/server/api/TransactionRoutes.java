@@ -105,7 +105,7 @@ final class TransactionRoutes {
     }
 
     private static CompletableFuture<Response> payments(Request request) {
-        Query query = request.query("key", "merchant", "customer", "from", "to", "cursor", "limit");
+        Query query = request.query("key", "merchant", "customer", "from", "to", "order", "cursor", "limit");
         String key = query.get("key");
         String merchant = query.get("merchant");
         String customer = query.get("customer");
@@ -120,7 +120,7 @@ final class TransactionRoutes {
         Paging paging = Paging.of(query);
         Ids ids = request.gateway().ids();
         return Precedents.read(request.gateway(), account, () -> request.gateway()
-                .payments(account, Times.parse(query, "from"), Times.parse(query, "to"), paging.cursor(),
+                .payments(account, Paging.range(query), paging.cursor(),
                         paging.limit()))
                 .thenApply(found -> found.orElseThrow(() -> Refusals.noAccount(account)))
                 .thenApply(list -> {

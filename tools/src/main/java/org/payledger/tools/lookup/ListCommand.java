@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.Json;
+import org.payledger.client.model.ListOrder;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Output;
@@ -27,6 +28,9 @@ abstract class ListCommand implements Runnable {
     @Option(names = "--limit", paramLabel = "N", description = "Stop after this many rows, and any more with the same time as the last. Default: all")
     private @Nullable Integer limit;
 
+    @Option(names = "--newest-first", description = "Start with the latest row. Default: oldest first")
+    boolean newestFirst;
+
     @Mixin
     ClusterOptions cluster;
 
@@ -36,9 +40,13 @@ abstract class ListCommand implements Runnable {
     /**
      * The rows to show, which are read as they are shown if there is no limit.
      *
-     * @param cut the time of the last, if the limit left some out
+     * @param cut the time at which the range is divided, if the limit left some out
      */
     record Rows<T>(Iterable<T> rows, @Nullable Instant cut) {}
+
+    ListOrder order() {
+        return newestFirst ? ListOrder.NEWEST_FIRST : ListOrder.OLDEST_FIRST;
+    }
 
     /** Batched rows share a time, and {@code --from} cannot start among them. So the limit never falls among them. */
     <T> Rows<T> take(Iterable<T> list, Function<T, Instant> time) {
@@ -47,9 +55,10 @@ abstract class ListCommand implements Runnable {
         var rows = new ArrayList<T>();
         for (T row : list) {
             if (rows.size() >= limit && !time.apply(row).equals(time.apply(rows.getLast()))) {
-                Instant cut = time.apply(rows.getLast());
+                // A range includes its end and not its start, so the cut is the time of the older row.
+                Instant cut = time.apply(newestFirst ? row : rows.getLast());
                 output.err().println(
-                        "There is more after these " + rows.size() + " rows. Go on with --from " + Json.time(cut));
+                        "There is more after these " + rows.size() + " rows. Go on with " + (newestFirst ? "--to " : "--from ") + Json.time(cut));
                 return new Rows<>(rows, cut);
             }
             rows.add(row);

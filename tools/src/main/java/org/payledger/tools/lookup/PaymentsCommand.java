@@ -30,8 +30,8 @@ public final class PaymentsCommand extends ListCommand {
     }
 
     private Pages<Payment> list() {
-        if (merchant != null && customer == null) return cluster.client().paymentsTo(merchant, from, to);
-        if (customer != null && merchant == null) return cluster.client().paymentsBy(customer, from, to);
+        if (merchant != null && customer == null) return cluster.client().paymentsTo(merchant, from, to, order());
+        if (customer != null && merchant == null) return cluster.client().paymentsBy(customer, from, to, order());
         throw new CommandFailure("give either --merchant or --customer", CommandLine.ExitCode.USAGE);
     }
 }

@@ -1,7 +1,9 @@
 package org.payledger.tools.lookup;
 
 import java.math.BigInteger;
+import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.model.Statement;
 import org.payledger.tools.cli.Money;
@@ -10,7 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 /** {@code payledger statement}. */
-@Command(name = "statement", description = "List an account's entries, oldest first, with a running balance.")
+@Command(name = "statement", description = "List an account's entries with a running balance.")
 public final class StatementCommand extends ListCommand {
     @Parameters(paramLabel = "ACCOUNT")
     private String account;
@@ -19,29 +21,41 @@ public final class StatementCommand extends ListCommand {
     public void run() {
         LedgerClient client = cluster.client();
         String currency = ShowCommand.found(client.account(account), "account", account).currency();
-        Statement statement = limited(client.statement(account, from, to));
-        output.print(statement, () -> {
-            Table table = output.table(List.of("time", "type", "transaction", "amount", "balance"));
-            BigInteger balance = statement.openingBalance();
-            table.add(List.of(from == null ? "" : from, "(start)", "", "", Money.format(balance, currency)));
-            for (Statement.Line line : statement.entries()) {
-                balance = balance.add(BigInteger.valueOf(line.amount()));
-                table.add(List.of(line.time(), line.type(), line.transaction(), Money.format(line.amount(), currency),
-                        Money.format(balance, currency)));
-            }
-            table.add(List.of(statement.asOf(), "(end)", "", "", Money.format(statement.closingBalance(), currency)));
-            table.flush();
-        });
+        Statement whole = client.statement(account, from, to, order());
+        Rows<Statement.Line> taken = take(whole.entries(), Statement.Line::time);
+        Statement statement = limited(whole, taken);
+        Instant start = newestFirst && taken.cut() != null ? taken.cut() : from;
+        output.print(statement, () -> print(statement, start, currency));
+    }
+
+    /** Each row has the balance after its entry, in either order. */
+    private void print(Statement statement, @Nullable Instant start, String currency) {
+        List<?> opening = List.of(start == null ? "" : start, "(start)", "", "",
+                Money.format(statement.openingBalance(), currency));
+        List<?> closing = List.of(statement.asOf(), "(end)", "", "", Money.format(statement.closingBalance(), currency));
+        Table table = output.table(List.of("time", "type", "transaction", "amount", "balance"));
+        table.add(newestFirst ? closing : opening);
+        BigInteger balance = newestFirst ? statement.closingBalance() : statement.openingBalance();
+        for (Statement.Line line : statement.entries()) {
+            BigInteger amount = BigInteger.valueOf(line.amount());
+            BigInteger after = newestFirst ? balance : balance.add(amount);
+            table.add(List.of(line.time(), line.type(), line.transaction(), Money.format(line.amount(), currency),
+                    Money.format(after, currency)));
+            balance = newestFirst ? after.subtract(amount) : after;
+        }
+        table.add(newestFirst ? opening : closing);
+        table.flush();
     }
 
     /** A statement that the limit cuts short ends where its rows do, so that it adds up and the next can start there. */
-    private Statement limited(Statement whole) {
-        Rows<Statement.Line> taken = take(whole.entries(), Statement.Line::time);
+    private Statement limited(Statement whole, Rows<Statement.Line> taken) {
         if (taken.cut() == null)
             return new Statement(whole.openingBalance(), whole.closingBalance(), whole.asOf(), taken.rows());
-        BigInteger closing = whole.openingBalance();
+        BigInteger moved = BigInteger.ZERO;
         for (Statement.Line line : taken.rows())
-            closing = closing.add(BigInteger.valueOf(line.amount()));
-        return new Statement(whole.openingBalance(), closing, taken.cut(), taken.rows());
+            moved = moved.add(BigInteger.valueOf(line.amount()));
+        return newestFirst
+                ? new Statement(whole.closingBalance().subtract(moved), whole.closingBalance(), whole.asOf(), taken.rows())
+                : new Statement(whole.openingBalance(), whole.openingBalance().add(moved), taken.cut(), taken.rows());
     }
 }

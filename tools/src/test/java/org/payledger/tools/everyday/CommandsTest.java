@@ -146,6 +146,22 @@ record CommandsTest(TestCluster cluster) {
             from = page.err().strip().replaceFirst(".*Go on with ", "");
         }
         assertThat(listed.stream().sorted()).isEqualTo(paid.stream().sorted().toList());
+
+        var backwards = new ArrayList<String>();
+        for (String to = "--to 2100-01-01"; !to.isEmpty();) {
+            Run page = attempt("statement stall --json --newest-first --limit 170 " + to);
+            JsonNode statement = Json.MAPPER.readTree(page.out());
+            assertThat(statement.get("closing_balance").asLong()).isEqualTo(balance);
+            balance = statement.get("opening_balance").asLong();
+            json("payments --merchant stall --newest-first --limit 170 " + to)
+                    .forEach(row -> backwards.add(row.get("id").asString()));
+            assertThat(backwards).hasSize(1_200 - (int) balance);
+            to = page.err().strip().replaceFirst(".*Go on with ", "");
+        }
+        assertThat(backwards).isEqualTo(listed.reversed());
+        assertThat(run("statement stall --newest-first").lines().skip(2).map(line -> line.replaceAll(" +", " ")))
+                .containsExactlyElementsOf(run("statement stall").lines().skip(1).limit(1_201)
+                        .map(line -> line.replaceAll(" +", " ")).toList().reversed());
     }
 
     @Test

@@ -35,19 +35,23 @@ public final class Statements {
     /** The range's end and balances, and the last entry that has been looked at. */
     private record Cursor(String account, long asOf, Exact opening, Exact closing, long time, int shard,
             long position, @Since(value = 5, ignorable = true) @Nullable Traced traced,
-            @Since(value = 5, ignorable = true) @Nullable Asked asked) {
+            @Since(value = 5, ignorable = true) @Nullable Asked asked,
+            @Since(6) @Nullable Descent descent) {
         String after(Recorded last) {
             return Cursors.format(Cursor.class, at(last));
         }
 
         Cursor at(Recorded last) {
             return new Cursor(account, asOf, opening, closing, last.time(), last.shard(), last.position(), traced,
-                    asked);
+                    asked, descent);
         }
     }
 
     /** The range's start, and its {@linkplain Traces trace}. */
     private record Traced(long after, long trace) {}
+
+    /** Marks a list that goes newest first, down to the range's start. */
+    private record Descent(long after) {}
 
     /** Which of an account's lists was asked for. */
     private record Asked(boolean paymentsOnly, @Nullable Long from, @Nullable Long to) {
@@ -80,14 +84,17 @@ public final class Statements {
         traces = new Traces(calls);
     }
 
-    public CompletableFuture<Optional<Paged>> page(String id, @Nullable Long from, @Nullable Long to,
-            @Nullable String cursor, int limit, boolean paymentsOnly) {
+    public CompletableFuture<Optional<Paged>> page(String id, Range range, @Nullable String cursor, int limit,
+            boolean paymentsOnly) {
+        Long from = range.from();
+        Long to = range.to();
         Request request = new Request(limit, paymentsOnly);
         Asked asked = new Asked(paymentsOnly, from, to);
         if (cursor != null) {
             Cursor resumed = Cursors.parse(Cursor.class, cursor);
             Cursors.check(resumed.account.equals(id) && resumed.asOf > 0 && resumed.time >= 0 && resumed.position >= 0);
             Cursors.check(resumed.asked == null || asked.goesOnWith(resumed.asked, resumed.asOf));
+            Cursors.check(range.newestFirst() == (resumed.descent != null));
             return snapshots.past(resumed.asOf).thenCompose(_ -> page(resumed, request))
                     .thenCompose(page -> checkNothingIsLost(resumed).thenApply(_ -> page));
         }
@@ -95,7 +102,7 @@ public final class Statements {
         // Reading the span brings the clock past every acknowledged entry of the account.
         return spans.read(id).thenCompose(span -> span.isEmpty()
                 ? completedFuture(Optional.empty())
-                : end(id, to).thenCompose(asOf -> start(id, asked, asOf)).thenCompose(start -> page(start, request)));
+                : end(id, to).thenCompose(asOf -> start(id, asked, asOf, range.newestFirst())).thenCompose(start -> page(start, request)));
     }
 
     /** The end of a range, or the present if that is earlier. The clock of the last entry is behind the present. */
@@ -104,12 +111,13 @@ public final class Statements {
         return snapshots.tick(calls.shardOf(SlotMap.slotOf(id))).thenApply(_ -> Math.min(to, calls.clock()));
     }
 
-    private CompletableFuture<Cursor> start(String id, Asked asked, long asOf) {
+    private CompletableFuture<Cursor> start(String id, Asked asked, long asOf, boolean newestFirst) {
         long after = asked.after(asOf);
         return snapshots.past(asOf).thenCompose(_ -> trace(id, after, asOf))
                 .thenCompose(trace -> balance(id, after).thenCombine(balance(id, asOf),
-                        (opening, closing) -> new Cursor(id, asOf, opening, closing, after, Integer.MAX_VALUE, 0,
-                                new Traced(after, trace), asked)));
+                        (opening, closing) -> new Cursor(id, asOf, opening, closing, newestFirst ? asOf : after,
+                                Integer.MAX_VALUE, 0, new Traced(after, trace), asked,
+                                newestFirst ? new Descent(after) : null)));
     }
 
     /** A cursor from before version 5 may have no trace, and then only its closing balance can be compared. */
@@ -148,14 +156,15 @@ public final class Statements {
     }
 
     private CompletableFuture<Optional<Paged>> page(Cursor from, Request request) {
-        return shards(from.account, from.time, from.asOf).thenCompose(shards -> {
+        long earliest = from.descent == null ? from.time : from.descent.after;
+        return shards(from.account, earliest, from.asOf).thenCompose(shards -> {
             Predicate<Recorded> wanted = request.paymentsOnly
                     ? row -> row.cause() instanceof Cause.Payment
                     : row -> row.transaction().entryOf(from.account).amount() != 0;
             return new Merge<Recorded>(
                     (shard, last, count) -> entries(shard, last == null ? from : from.at(last), count,
                             shards.size()),
-                    ORDER,
+                    from.descent == null ? ORDER : ORDER.reversed(),
                     wanted, from::after, request.limit,
                     row -> Transaction.CODEC.encode(row.transaction()).length).page(shards);
         }).thenApply(page -> Optional
@@ -165,9 +174,12 @@ public final class Statements {
 
     private CompletableFuture<Merge.Slice<Recorded>> entries(int shard, Cursor from, int count, int shards) {
         long position = shard == from.shard ? from.position : shard < from.shard ? Long.MAX_VALUE : 0;
-        return calls.read(shard, new Query.Entries(from.account, from.time, position, from.asOf, count,
-                new Query.Entries.Share(ROUND_BYTES / shards)))
-                .thenApply(Reply.Transactions.class::cast)
+        var share = new Query.Entries.Share(ROUND_BYTES / shards);
+        Query query = from.descent == null
+                ? new Query.Entries(from.account, from.time, position, from.asOf, count, share)
+                : new Query.EarlierEntries(from.account, from.descent.after, from.time, position, from.asOf, count,
+                        share);
+        return calls.read(shard, query).thenApply(Reply.Transactions.class::cast)
                 .thenApply(reply -> new Merge.Slice<>(shard, reply.transactions(), reply.full()));
     }
 }

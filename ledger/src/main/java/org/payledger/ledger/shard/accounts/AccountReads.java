@@ -116,6 +116,11 @@ public final class AccountReads {
         return part == null ? new Reply.Transactions(List.of(), false) : history.entries(part, query);
     }
 
+    public Reply earlierEntries(Query.EarlierEntries query) {
+        Account part = book.find(query.account());
+        return part == null ? new Reply.Transactions(List.of(), false) : history.earlierEntries(part, query);
+    }
+
     private @Nullable HomeView view(Account home, long asOf) {
         // See AccountRecovery.asHome.
         if (!home.isHome()) return null;

@@ -99,6 +99,20 @@ public final class History {
         return page.reply();
     }
 
+    Reply earlierEntries(Account account, Query.EarlierEntries query) {
+        long time = query.beforeTime();
+        long beforePosition = Math.min(query.beforePosition(), LAST_POSITION);
+        TransactionPage page = new TransactionPage(query.limit(), query.share().fullBytes(), effort());
+        long position = marksAfter(account, time, beforePosition, 1).getFirst().position;
+        while (position > 0 && !page.full()) {
+            Recorded next = journal.read(position);
+            if (next.time() <= query.after()) break;
+            if (next.time() < time || (next.time() == time && position < beforePosition)) page.add(next);
+            position = before(account.id(), next);
+        }
+        return page.reply();
+    }
+
     /** Up to {@code count} marks from a moment on. The latest entry serves as the last mark. */
     private List<Mark> marksAfter(Account account, long time, long position, int count) {
         List<Mark> found = new ArrayList<>();
