@@ -1,41 +1,64 @@
 // An account: its balance, its statement, and its part on each shard.
 
 import { get, path } from './api.js';
-import { attempt, card, count, el, heading, idLink, money, muted, pagedTable, table, tile, time, words } from './ui.js';
+import { place } from './place.js';
+import { card, count, el, failure, heading, idLink, money, muted, pagedTable, table, tile, time, words } from './ui.js';
 
 const PAGE_SIZE = 50;
-const RANGES = [['All time', null], ['Last 30 days', 30 * 86_400], ['Last day', 86_400], ['Last hour', 3600],
-  ['Last minute', 60]];
+const DAY_MS = 86_400_000;
 
-async function statement({ id, currency }, seconds) {
-  const from = seconds && new Date(Date.now() - seconds * 1000).toISOString();
-  const fetchPage = cursor => get(path`/v1/accounts/${id}/entries`, { from, cursor, limit: PAGE_SIZE });
-  const first = await fetchPage();
-  let balance = BigInt(first.opening_balance);
-  const toRow = line => {
-    balance += BigInt(line.amount);
-    return [time(line.time), words(line.type), idLink(line.payment ?? line.transaction),
-      money(line.amount, currency, { signed: true }), money(balance, currency)];
+/** The last microsecond of a day in UTC, or of one some days later. A range includes its end and not its start. */
+function endOf(day, daysLater = 0) {
+  if (!day) return null;
+  const date = new Date(Date.parse(day) + daysLater * DAY_MS);
+  if (Number.isNaN(date.getTime())) throw new Error(`“${day}” is not a date.`);
+  return `${date.toISOString().slice(0, 10)}T23:59:59.999999Z`;
+}
+
+async function statement({ id, currency }, { from, to, order = 'desc' }) {
+  const here = place;
+  // New entries would push away the rows that a reader has paged down to.
+  const range = { from: endOf(from, -1), to: here.pages > 1 ? here.asOf : endOf(to), order };
+  const read = cursor => get(path`/v1/accounts/${id}/entries`, { ...range, cursor, limit: PAGE_SIZE });
+  const first = await read();
+  const fetchPage = cursor => {
+    here.asOf = first.as_of;
+    return read(cursor);
   };
-  return el('div', {},
+  const newestFirst = order === 'desc';
+  let balance = BigInt(newestFirst ? first.closing_balance : first.opening_balance);
+  const toRow = line => {
+    const after = newestFirst ? balance : balance + BigInt(line.amount);
+    balance = newestFirst ? after - BigInt(line.amount) : after;
+    return [time(line.time), words(line.type), idLink(line.payment ?? line.transaction),
+      money(line.amount, currency, { signed: true }), money(after, currency)];
+  };
+  return [
     muted(['Opens at ', money(first.opening_balance, currency), ' and closes at ',
-      money(first.closing_balance, currency), ', as of ', time(first.as_of), '. Oldest first.']),
-    pagedTable(['Time (UTC)', 'Type', 'Id', '>Amount', '>Balance'], first, fetchPage, toRow, 'No entries.'));
+      money(first.closing_balance, currency), ', as of ', time(first.as_of), '.']),
+    await pagedTable(['Time (UTC)', 'Type', 'Id', '>Amount', '>Balance'], first, fetchPage, toRow, 'No entries.')];
 }
 
-function statementCard(account, initial) {
-  const content = el('div', {}, initial);
-  const range = el('select', {
-    'aria-label': 'Range',
-    onchange: () => attempt(range, content,
-      async () => content.append(await statement(account, RANGES[range.selectedIndex][1]))),
-  }, RANGES.map(([label]) => el('option', {}, label)));
-  return card('Statement', range, content);
+/** The choice goes into the address, so that it can be shared and come back to. */
+function rangeForm(id, choice) {
+  const day = (name, label) => el('label', {}, label, el('input', { type: 'date', name, value: choice[name], max: '9999-12-31' }));
+  const order = (value, label) => el('option', { value, selected: value === choice.order ? '' : null }, label);
+  const onsubmit = event => {
+    event.preventDefault();
+    const target = `${path`#/accounts/${id}`}?${new URLSearchParams([...new FormData(event.target)].filter(([, value]) => value))}`;
+    if (location.hash === target) history.replaceState(null, '');
+    else history.pushState(null, '', target);
+    dispatchEvent(new Event('hashchange'));
+  };
+  return el('form', { class: 'range', onsubmit }, day('from', 'From'), day('to', 'To'),
+    el('select', { name: 'order', 'aria-label': 'Order' }, order('desc', 'Newest first'), order('asc', 'Oldest first')),
+    el('button', {}, 'Show'));
 }
 
-export async function accountPage(id) {
+export async function accountPage(id, choice = {}) {
   const account = await get(path`/v1/accounts/${id}`);
-  const [entries, parts] = await Promise.all([statement(account), get(path`/v1/accounts/${id}/sub_accounts`)]);
+  const [entries, parts] = await Promise.all([statement(account, choice).catch(failure),
+    get(path`/v1/accounts/${id}/sub_accounts`)]);
   const amount = value => money(value, account.currency);
   return [
     heading(`${words(account.kind)} account`, account.id),
@@ -44,7 +67,7 @@ export async function accountPage(id) {
       tile('Available', amount(account.available), ['credit limit ', amount(account.credit_limit)]),
       tile('Held', amount(account.held), 'by open holds'),
       tile('Owed', amount(account.owed), 'for refunds and disputes', account.owed ? 'warn' : 'plain')),
-    el('div', { class: 'columns wide' }, statementCard(account, entries),
+    el('div', { class: 'columns wide' }, card('Statement', rangeForm(id, choice), entries),
       card('Sub-accounts', null, muted('Rights are what a shard may debit without asking another.'),
         table(['Shard', '>Balance', '>Rights'],
           parts.data.toSorted((a, b) => a.shard - b.shard)

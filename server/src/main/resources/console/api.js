@@ -19,14 +19,23 @@ function exact(name, value, context) {
   return BigInt(digits);
 }
 
+/** The last status that this node gave, by which it can be named once it is silent. */
+let status = null;
+
+function silence() {
+  const name = status ? `Node ${status.node} (${location.host})` : location.host;
+  const others = status?.nodes.filter(node => node.id !== status.node && node.state === 'up') ?? [];
+  throw Object.assign(new Error(`${name}, which serves this console, does not answer.`), { others });
+}
+
 async function call(url, options) {
   const response = await fetch(url, {
     ...options,
     headers: { authorization: `Bearer ${session.key}`, ...options.headers },
     cache: 'no-store',
     signal: AbortSignal.timeout(15_000),
-  }).catch(() => { throw new Error('This node does not answer.'); });
-  const body = JSON.parse(await response.text(), exact);
+  }).catch(silence);
+  const body = JSON.parse(await response.text().catch(silence), exact);
   if (response.ok) return body;
   if (response.status === 401) session.signOut('That key was not accepted.');
   throw Object.assign(new Error(body.detail ?? body.code), { status: response.status, code: body.code });
@@ -41,6 +50,16 @@ export function get(url, parameters = {}) {
   const query = Object.entries(parameters).filter(([, value]) => value != null)
     .map(([name, value]) => `${name}=${encodeURIComponent(value)}`).join('&');
   return call(query ? `${url}?${query}` : url, {});
+}
+
+export async function getStatus() {
+  status = await get('/v1/status');
+  return status;
+}
+
+/** Finds out which node this is, for a tab that does not start on the overview. */
+export function meetNode() {
+  if (!status) getStatus().catch(() => {});
 }
 
 export function post(url, body) {

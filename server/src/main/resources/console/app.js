@@ -1,13 +1,15 @@
 // Signing in, and choosing the page from the address.
 
 import { accountPage } from './account.js';
-import { get, path, session } from './api.js';
+import { get, meetNode, path, session } from './api.js';
 import { exceptionsPage } from './exceptions.js';
 import { overviewPage } from './overview.js';
 import { holdPage, paymentPage, transactionPage } from './payment.js';
-import { alertBox, el, idLink, muted } from './ui.js';
+import { arrive, enter, leave } from './place.js';
+import { alertBox, el, failure, idLink, muted } from './ui.js';
 
 const main = document.querySelector('main');
+const search = document.querySelector('#search');
 const PAGES_BY_PREFIX = { pay: paymentPage, hold: holdPage, trf: transactionPage, txn: transactionPage };
 let current = new AbortController();
 
@@ -28,8 +30,11 @@ async function findPage(query) {
 }
 
 function page(signal) {
-  const [name, argument] = location.hash.split('/').slice(1).map(decodeURIComponent);
-  if (name === 'accounts') return accountPage(argument);
+  const [address, query] = location.hash.split('?');
+  const [name, argument] = address.split('/').slice(1).map(decodeURIComponent);
+  search.elements.query.value = name === 'find' ? argument : '';
+  if (name) meetNode();
+  if (name === 'accounts') return accountPage(argument, Object.fromEntries(new URLSearchParams(query)));
   if (name === 'find') return findPage(argument);
   if (name === 'exceptions') return exceptionsPage(argument === 'closed' ? 'closed' : 'open');
   return overviewPage(signal);
@@ -55,6 +60,10 @@ async function route(reason) {
     session.signIn(location.hash.slice('#key='.length));
     history.replaceState(null, '', '#/');
   }
+  leave();
+  enter();
+  // The last page goes at once, or it could be taken for the answer to a slow search.
+  main.replaceChildren(el('p', { class: 'muted', role: 'status' }, 'Loading…'));
   current.abort();
   current = new AbortController();
   const { signal } = current;
@@ -66,14 +75,15 @@ async function route(reason) {
   try {
     content = session.key == null ? signInPage(reason) : await page(signal);
   } catch (error) {
-    content = alertBox(error.message);
+    content = failure(error);
   }
   if (signal.aborted) return;
   main.replaceChildren(el('div', { class: 'stack' }, content));
+  arrive();
   main.querySelector('#key')?.focus();
 }
 
-document.querySelector('#search').addEventListener('submit', event => {
+search.addEventListener('submit', event => {
   event.preventDefault();
   const target = path`#/find/${event.target.elements.query.value.trim()}`;
   if (location.hash === target) route();

@@ -1,9 +1,9 @@
 // The first page: the cluster as it is now. It polls only while it is in view.
 
-import { get } from './api.js';
+import { get, getStatus } from './api.js';
 import { chart, legend, WINDOW_MS } from './chart.js';
 import { clusterMap } from './map.js';
-import { accountLink, alertBox, card, count, el, idLink, money, muted, number, table, tile, time, words } from './ui.js';
+import { accountLink, alertBox, card, count, el, failure, idLink, money, muted, number, table, tile, time, words } from './ui.js';
 
 const RECENT_ROWS = 6;
 const MOST_PROBLEMS = 4;
@@ -78,6 +78,7 @@ export async function overviewPage(signal) {
   const show = status => {
     const at = Date.now();
     samples = [...samples.filter(sample => sample.at >= at - WINDOW_MS), { at, ...status.traffic }];
+    alerts.classList.remove('outdates');
     alerts.replaceChildren(...problems(status));
     tileRow.replaceChildren(...tiles(status));
     chartRow.replaceChildren(...charts());
@@ -93,9 +94,10 @@ export async function overviewPage(signal) {
     if (signal.aborted) return;
     const started = performance.now();
     try {
-      if (!document.hidden || !drawn) show(await get('/v1/status'));
+      if (!document.hidden || !drawn) show(await getStatus());
     } catch (error) {
-      alerts.replaceChildren(alertBox(`${error.message} What is shown below is out of date.`));
+      alerts.replaceChildren(failure(error, ' What is shown below is out of date.'));
+      alerts.classList.add('outdates');
     }
     // A slow answer means a large or struggling cluster, so it is asked less often.
     setTimeout(poll, Math.min(5000, Math.max(1000, 5 * (performance.now() - started))));

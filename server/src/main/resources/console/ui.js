@@ -3,6 +3,7 @@
 import { path } from './api.js';
 // ISO 4217's exponents. The browser's own table differs from them for several currencies.
 import { decimals } from './currencies.js';
+import { place } from './place.js';
 
 function fill(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
@@ -65,12 +66,21 @@ export const muted = text => el('p', { class: 'muted' }, text);
 
 export const alertBox = text => el('p', { class: 'alert', role: 'alert' }, text);
 
+const MOST_OTHER_NODES = 3;
+
+/** If this node is silent, it links to the same page on some others. */
+export function failure({ message, others = [] }, consequence = '') {
+  const links = others.slice(0, MOST_OTHER_NODES).map((node, i) =>
+    [i ? ', ' : ' Try ', el('a', { href: `${node.url}/${location.hash}` }, `node ${node.id}`)]);
+  return alertBox([message, consequence, links, links.length > 0 && '.']);
+}
+
 export const fields = pairs => el('dl', {}, pairs.filter(([, value]) => value != null)
   .map(([label, value]) => [el('dt', {}, label), el('dd', {}, value)]));
 
 /** A table whose `add(rows)` appends. A header that starts with ">" is a column of numbers. */
 export function table(headers, rows = []) {
-  const align = column => ({ class: headers[column].startsWith('>') ? 'right' : null });
+  const align = column => headers[column].startsWith('>') ? { class: 'right', 'data-label': headers[column].slice(1) } : {};
   const body = el('tbody');
   const head = el('thead', {}, el('tr', {}, headers.map((name, i) => el('th', align(i), name.replace(/^>/, '')))));
   const add = more => body.append(...more.map(row => el('tr', {}, row.map((cell, i) => el('td', align(i), cell)))));
@@ -78,11 +88,12 @@ export function table(headers, rows = []) {
   return Object.assign(el('div', { class: 'table' }, el('table', {}, head, body)), { add });
 }
 
-/** A table of a paged list, with a button that fetches the next page. */
-export function pagedTable(headers, first, fetchPage, toRow, whenEmpty) {
+/** A table of a paged list, with a button that fetches the next page. It opens as many as the reader had open. */
+export async function pagedTable(headers, first, fetchPage, toRow, whenEmpty) {
   if (!first.data.length && !first.next_cursor) return muted(whenEmpty);
   const list = table(headers);
   const problem = el('div');
+  const here = place;
   let cursor;
   const show = page => {
     list.add(page.data.map(toRow));
@@ -91,9 +102,13 @@ export function pagedTable(headers, first, fetchPage, toRow, whenEmpty) {
   };
   const more = el('button', {
     class: 'more',
-    onclick: () => attempt(more, problem, async () => show(await fetchPage(cursor))),
+    onclick: () => attempt(more, problem, async () => {
+      show(await fetchPage(cursor));
+      here.pages++;
+    }),
   }, 'Show more');
   show(first);
+  for (let pages = 1; pages < here.pages && cursor; pages++) show(await fetchPage(cursor));
   return [list, problem, more];
 }
 
@@ -104,7 +119,7 @@ export async function attempt(button, problem, action) {
   try {
     await action();
   } catch (error) {
-    problem.append(alertBox(error.message));
+    problem.append(failure(error));
   }
   button.disabled = false;
 }

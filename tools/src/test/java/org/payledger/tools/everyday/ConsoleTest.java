@@ -3,9 +3,14 @@ package org.payledger.tools.everyday;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.security.auth.module.UnixSystem;
+import java.net.URI;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,9 +99,9 @@ class ConsoleTest {
 
     @Test
     void theConsoleAndShowMarkARefundThatIsPairedOnlyByAmount() {
-        client.createAccount(NewAccount.customer("paired-buyer", "SEK", 900)).join().orThrow();
-        client.createAccount(NewAccount.merchant("paired-shop", "SEK")).join().orThrow();
-        String id = client.pay("paired", new NewPayment("paired-buyer", "paired-shop", 900, 0, "SEK", Map.of())).join()
+        client.createAccount(NewAccount.customer("paired-buyer", "CZK", 900)).join().orThrow();
+        client.createAccount(NewAccount.merchant("paired-shop", "CZK")).join().orThrow();
+        String id = client.pay("paired", new NewPayment("paired-buyer", "paired-shop", 900, 0, "CZK", Map.of())).join()
                 .orThrow().id();
         client.refund("paired-refund", new NewRefund(id, 300, null, Map.of())).join().orThrow();
         client.report(new Notification("evt", "refund.succeeded", id, null, "re_1", null, 300L)).join().orThrow();
@@ -161,8 +166,130 @@ class ConsoleTest {
                 .forEach(outcome -> outcome.join().orThrow());
         search("web-rich");
         await("//button[.='Show more']").click();
-        assertThat(await("//tr[51]").getText()).endsWith("459,367,161,991,790,541 JPY");
+        assertThat(await("//tr[51]/td[5]").getText()).isEqualTo("9,007,199,254,740,991 JPY");
+        assertThat(await("//tbody/tr[1]").getText()).endsWith("459,367,161,991,790,541 JPY");
         assertThat(await("//h2[.='Balance']/../strong").getText()).isEqualTo("459,367,161,991,790,541 JPY");
+    }
+
+    /** Opens a merchant with entries of 0.01, 0.02 and so on. */
+    private void openWithEntries(String shop, int entries) {
+        client.createAccount(NewAccount.merchant(shop, "NOK")).join().orThrow();
+        for (int i = 1; i <= entries; i++)
+            client.transfer(shop + i, new NewTransfer("funding:NOK", shop, i, "NOK")).join().orThrow();
+    }
+
+    private void showDates(LocalDate from, LocalDate to) {
+        WebElement form = await("//form[@class='range']");
+        browser.executeScript("arguments[0].from.value = arguments[1]; arguments[0].to.value = arguments[2]", form,
+                from.toString(), to.toString());
+        await("//button[.='Show']").click();
+    }
+
+    private String pay(String name, long amount) {
+        client.createAccount(NewAccount.customer(name + "-buyer", "PLN", amount)).join().orThrow();
+        client.createAccount(NewAccount.merchant(name + "-shop", "PLN")).join().orThrow();
+        return client.pay(name, new NewPayment(name + "-buyer", name + "-shop", amount, 0, "PLN")).join().orThrow().id();
+    }
+
+    @Test
+    void givesAStatementForAnyDatesNewestFirstAndKeepsThemOnAReload() {
+        openWithEntries("web-dated", 3);
+        List<LocalDate> days = StreamSupport.stream(client.statement("web-dated", null, null).entries().spliterator(), false)
+                .map(line -> LocalDate.ofInstant(line.time(), ZoneOffset.UTC)).toList();
+        search("web-dated");
+        showDates(days.getFirst(), days.getLast());
+        browser.navigate().refresh();
+        assertThat(await("//tbody/tr[1]").getText()).endsWith("+0.03 NOK 0.06 NOK");
+        assertThat(await("//tbody/tr[3]").getText()).endsWith("+0.01 NOK 0.01 NOK");
+        assertThat(await("//input[@name='to']").getDomProperty("value")).isEqualTo(days.getLast().toString());
+
+        showDates(days.getFirst().minusDays(9), days.getFirst().minusDays(1));
+        await("//p[.='No entries.']");
+        assertThat(text()).contains("closes at 0.00 NOK");
+        showDates(days.getLast().plusDays(1), days.getLast().plusDays(1));
+        await("//p[starts-with(., 'Opens at 0.06 NOK')]");
+        await("//p[.='No entries.']");
+
+        await("//option[.='Oldest first']").click();
+        showDates(days.getFirst(), days.getLast());
+        assertThat(await("//tbody/tr[td[.='transfer']]").getText()).endsWith("+0.01 NOK 0.01 NOK");
+    }
+
+    @Test
+    void keepsItsPlaceInALongStatementOnBackAndOnAReloadThoughEntriesHaveCome() {
+        openWithEntries("web-long", 110);
+        search("web-long");
+        await("//button[.='Show more']").click();
+        WebElement link = await("//tr[90]//a");
+        browser.executeScript("arguments[0].scrollIntoView({block: 'center'})", link);
+        String id = link.getText();
+        Object scrolled = browser.executeScript("return scrollY");
+        assertThat(scrolled).isNotEqualTo(0L);
+        link.click();
+        await("//h2[.='Entries']");
+        client.transfer("web-long-late", new NewTransfer("funding:NOK", "web-long", 1, "NOK")).join().orThrow();
+
+        for (Runnable comeBack : List.<Runnable>of(browser.navigate()::back, browser.navigate()::refresh)) {
+            comeBack.run();
+            assertThat(await("//tr[90]//a").getText()).isEqualTo(id);
+            assertThat(browser.executeScript("return scrollY")).isEqualTo(scrolled);
+            assertThat(await("//input[@name='query']").getDomProperty("value")).isEqualTo("web-long");
+        }
+    }
+
+    @Test
+    void takesTheLastPaymentOffTheScreenDuringASlowSearch() {
+        String id = pay("web-slow", 100);
+        search(id);
+        await("//h2[.='Timeline']");
+        browser.executeScript("window.fetch = () => new Promise(() => {})");
+        search("another");
+        await("//main/p[.='Loading…']");
+        assertThat(text()).doesNotContain(id);
+    }
+
+    @Test
+    void namesItsOwnNodeWhenThatIsSilentAndLinksToAnother() {
+        browser.executeScript("""
+                const real = fetch;
+                window.fetch = async (url, options) => {
+                  if (url !== '/v1/status') return real(url, options);
+                  const status = await (await real(url, options)).json();
+                  window.fetch = () => Promise.reject(new TypeError());
+                  return Response.json({...status, nodes: [...status.nodes, {id: 7, url: 'https://node7', state: 'up'}]});
+                };
+                """);
+        String host = URI.create(cluster.nodes().urls().getFirst().toString()).getAuthority();
+        assertThat(await("//p[@role='alert' and a[@href='https://node7/#/']]").getText())
+                .startsWith("Node 0 (" + host + "), which serves this console, does not answer.").contains("out of date");
+    }
+
+    @Test
+    void showsTheAmountsOfExceptionsInMajorUnitsWhereItKnowsTheirCurrency() {
+        String id = pay("web-excess", 120_000);
+        client.report(new Notification("evt", "refund.succeeded", id, null, "77", null, 150_050L)).join().orThrow();
+        client.report(new Notification("evt", "refund.succeeded", "pay_" + "8".repeat(32), null, "78", null, 300L)).join();
+        await("//nav/a[.='Exceptions']").click();
+        assertThat(await("//tr[contains(., '" + id + "')]").getText())
+                .contains("by 300.50 PLN: 1,500.50 PLN refunded, 0.00 PLN lost and 0.00 PLN open, after 0 disputes");
+        assertThat(text()).contains("refund.succeeded 78 for 300 minor units");
+    }
+
+    @Test
+    void showsEveryAmountWithinThePhonesScreen() {
+        String id = pay("web-phone", 123_456_789);
+        browser.executeCdpCommand("Emulation.setDeviceMetricsOverride",
+                Map.of("width", 360, "height", 740, "deviceScaleFactor", 1, "mobile", true));
+        try {
+            for (String subject : List.of(id, "web-phone-buyer")) {
+                search(subject);
+                await("//h1[.='" + subject + "']");
+                assertThat(browser.findElements(By.className("money"))).hasSizeGreaterThan(5).allSatisfy(amount ->
+                        assertThat(amount.getRect().getX() + amount.getRect().getWidth()).isBetween(1, 360));
+            }
+        } finally {
+            browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+        }
     }
 
     @Test
