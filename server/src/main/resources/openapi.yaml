@@ -103,6 +103,7 @@ paths:
                         amount: {type: integer, format: int64}
                         time: {$ref: '#/components/schemas/Time'}
                         payment: {type: string}
+                        fact: {$ref: '#/components/schemas/TransactionFact'}
                   next_cursor: {$ref: '#/components/schemas/NextCursor'}
                   opening_balance: {$ref: '#/components/schemas/Sum'}
                   opening_balance_text: {$ref: '#/components/schemas/IntegerText'}
@@ -1522,6 +1523,23 @@ components:
     TransactionType:
       type: string
       enum: [opening, payment, transfer, transaction, notification, refund, hold, hold_end, reversal, shortfall, repayment]
+    TransactionFact:
+      type: object
+      required: [type]
+      properties:
+        type: {type: string, enum: [payment.processing, payment.succeeded, payment.failed, refund.succeeded, refund.failed,
+                                    dispute.opened, dispute.lost, dispute.won]}
+        refund: {type: string}
+        dispute: {type: string}
+        amount: {type: integer, format: int64}
+        charge: {type: string, description: Only the facts of the charge that the payment is bound to count.}
+        processor_account: {type: string}
+        amount_captured: {type: integer, format: int64, description: "The charge's running total."}
+        amount_reinstated: {type: integer, format: int64, description: "The dispute's running total."}
+        refund_request: {type: string, description: The ledger's id of the refund that this one carries out.}
+        charge_amount: {type: integer, format: int64, description: What the charge was made for.}
+        charge_created: {type: string, format: date-time, description: When the processor made the charge.}
+        trusted: {type: boolean, description: "False or absent. It is present if the account was not known to speak for the payment. Its facts then count only if another of them lacks this."}
     Transaction:
       type: object
       required: [id, type, time, entries]
@@ -1534,23 +1552,7 @@ components:
         processor: {type: string}
         metadata: {$ref: '#/components/schemas/Metadata'}
         payment: {type: string}
-        fact:
-          type: object
-          required: [type]
-          properties:
-            type: {type: string, enum: [payment.processing, payment.succeeded, payment.failed, refund.succeeded, refund.failed,
-                                        dispute.opened, dispute.lost, dispute.won]}
-            refund: {type: string}
-            dispute: {type: string}
-            amount: {type: integer, format: int64}
-            charge: {type: string, description: Only the facts of the charge that the payment is bound to count.}
-            processor_account: {type: string}
-            amount_captured: {type: integer, format: int64, description: "The charge's running total."}
-            amount_reinstated: {type: integer, format: int64, description: "The dispute's running total."}
-            refund_request: {type: string, description: The ledger's id of the refund that this one carries out.}
-            charge_amount: {type: integer, format: int64, description: What the charge was made for.}
-            charge_created: {type: string, format: date-time, description: When the processor made the charge.}
-            trusted: {type: boolean, description: "False or absent. It is present if the account was not known to speak for the payment. Its facts then count only if another of them lacks this."}
+        fact: {$ref: '#/components/schemas/TransactionFact'}
         hold: {type: string}
         reverses: {type: string}
     Hold:

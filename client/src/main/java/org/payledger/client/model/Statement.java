@@ -7,5 +7,6 @@ import org.jspecify.annotations.Nullable;
 /** An account's entries in a range of time. Iterating over them fetches further pages. */
 public record Statement(BigInteger openingBalance, BigInteger closingBalance, Instant asOf, Iterable<Line> entries) {
     /** One entry of the account. */
-    public record Line(String transaction, String type, long amount, Instant time, @Nullable String payment) {}
+    public record Line(String transaction, String type, long amount, Instant time, @Nullable String payment,
+            Transaction.@Nullable Fact fact) {}
 }

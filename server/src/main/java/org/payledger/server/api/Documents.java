@@ -237,12 +237,8 @@ final class Documents {
         });
         Metadata metadata = metadataOf(recorded.cause());
         if (!metadata.labels().isEmpty()) metadata(json, metadata);
+        FactDocuments.of(json, recorded.cause());
         switch (recorded.cause()) {
-            case Cause.Notification notification -> FactDocuments.notice(json, Notice.of(notification.fact()));
-            case Cause.Reported reported -> FactDocuments.notice(json, reported.notice());
-            case Cause.Refund refund ->
-                FactDocuments.notice(json,
-                        Notice.of(new Fact(Fact.Type.REFUND_SUCCEEDED, refund.refund(), refund.amount())));
             case Cause.Hold _ -> json.field("hold", ids.format(recorded));
             case Cause.HoldEnd end ->
                 json.field("hold", ids.format(Ids.HOLD, recorded.resolve(end.hold())));
@@ -270,6 +266,7 @@ final class Documents {
         json.field("transaction", ids.format(recorded));
         json.name(AMOUNT).value(recorded.transaction().entryOf(account).amount());
         summary(json, ids, recorded);
+        FactDocuments.of(json, recorded.cause());
         json.endObject();
     }
 

@@ -1,5 +1,6 @@
 package org.payledger.server.api;
 
+import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
@@ -41,8 +42,20 @@ final class FactDocuments {
         json.endArray();
     }
 
-    /** A transaction's {@code fact}. */
-    static void notice(JsonWriter json, Notice notice) {
+    /** A transaction's {@code fact}, if it has one. */
+    static void of(JsonWriter json, Cause cause) {
+        switch (cause) {
+            case Cause.Notification notification -> notice(json, Notice.of(notification.fact()));
+            case Cause.Reported reported -> notice(json, reported.notice());
+            case Cause.Refund refund ->
+                notice(json,
+                        Notice.of(new Fact(Fact.Type.REFUND_SUCCEEDED, refund.refund(), refund.amount())));
+            default -> {
+            }
+        }
+    }
+
+    private static void notice(JsonWriter json, Notice notice) {
         json.name("fact").startObject();
         switch (notice) {
             case Notice.Plain plain -> fact(json, plain.fact());

@@ -53,6 +53,9 @@ public final class ExportCommand implements Callable<Integer> {
             + " Default: a new snapshot")
     private @Nullable Instant asOf;
 
+    @Option(names = "--from", paramLabel = "TIME", converter = Times.class, description = "Only the entries after this time, such as the last export's. Default: all")
+    private @Nullable Instant from;
+
     @Option(names = "--parallel", paramLabel = "N", description = "Partitions to read at once. Default: 8")
     private int parallel = 8;
 
@@ -67,6 +70,8 @@ public final class ExportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         if (parallel < 1) throw new CommandFailure("--parallel must be at least 1", CommandLine.ExitCode.USAGE);
+        if (from != null && source != Source.ENTRIES)
+            throw new CommandFailure("--from is only for entries", CommandLine.ExitCode.USAGE);
         Format chosen = format != null ? format : Format.of(file);
         if (file == null) {
             if (chosen == Format.XLSX) throw new CommandFailure("xlsx needs --output", CommandLine.ExitCode.USAGE);
@@ -93,6 +98,8 @@ public final class ExportCommand implements Callable<Integer> {
         Instant now = snapshot.asOf();
         Instant time = asOf == null ? now : asOf;
         if (time.isAfter(now)) throw new CommandFailure("--as-of is in the future; the ledger is at " + Json.time(now));
+        if (from != null && from.isAfter(time))
+            throw new CommandFailure("--from is later than the export's time, " + Json.time(time));
         PrintWriter err = command.commandLine().getErr();
         err.println("as of " + Json.time(time));
 
@@ -101,7 +108,7 @@ public final class ExportCommand implements Callable<Integer> {
                 ExecutorService readers = Executors.newFixedThreadPool(parallel)) {
             var done = new ExecutorCompletionService<Boolean>(readers);
             IntStream.range(0, partitions)
-                    .forEach(partition -> done.submit(() -> source.read(client, partition, partitions, time, rows -> {
+                    .forEach(partition -> done.submit(() -> source.read(client, partition, partitions, from, time, rows -> {
                         write(sink, rows);
                         progress.add(rows.size());
                     }), true));

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.Pages;
 import org.payledger.client.model.Balance;
@@ -19,12 +20,12 @@ enum Source {
     }
 
     /** Hands each page of a partition to {@code sink}, in order. */
-    void read(LedgerClient client, int partition, int partitions, Instant asOf,
+    void read(LedgerClient client, int partition, int partitions, @Nullable Instant from, Instant asOf,
             Consumer<List<? extends Row>> sink) {
         if (this == BALANCES) {
             readBalances(client.balances(asOf, partition, partitions), sink);
         } else {
-            readEntries(client, partition, asOf, sink);
+            readEntries(client, partition, from, asOf, sink);
         }
     }
 
@@ -38,9 +39,9 @@ enum Source {
         } while (cursor != null);
     }
 
-    private static void readEntries(LedgerClient client, int partition, Instant asOf,
+    private static void readEntries(LedgerClient client, int partition, @Nullable Instant from, Instant asOf,
             Consumer<List<? extends Row>> sink) {
-        Page<Transaction> page = client.feed(partition, null);
+        Page<Transaction> page = from == null ? client.feed(partition, null) : client.feedAfter(partition, from);
         while (!page.data().isEmpty()) {
             sink.accept(page.data().stream().filter(transaction -> !transaction.time().isAfter(asOf))
                     .flatMap(Source::rows).toList());

@@ -3,48 +3,71 @@ package org.payledger.tools.lookup;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.model.Statement;
+import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Money;
 import org.payledger.tools.cli.Table;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code payledger statement}. */
 @Command(name = "statement", description = "List an account's entries with a running balance.")
 public final class StatementCommand extends ListCommand {
+    enum Format {
+        TABLE, CSV
+    }
+
     @Parameters(paramLabel = "ACCOUNT")
     private String account;
 
+    @Option(names = "--format", paramLabel = "FORMAT", description = "table, or csv with amounts in minor units. Default: table")
+    private Format format = Format.TABLE;
+
     @Override
     public void run() {
+        if (format == Format.CSV && output.json())
+            throw new CommandFailure("give either --format csv or --json", CommandLine.ExitCode.USAGE);
         LedgerClient client = cluster.client();
         String currency = ShowCommand.found(client.account(account), "account", account).currency();
         Statement whole = client.statement(account, from, to, order());
         Rows<Statement.Line> taken = take(whole.entries(), Statement.Line::time);
         Statement statement = limited(whole, taken);
         Instant start = newestFirst && taken.cut() != null ? taken.cut() : from;
-        output.print(statement, () -> print(statement, start, currency));
+        output.print(statement, format == Format.CSV ? () -> printCsv(statement, currency) : () -> printTable(statement, start, currency));
     }
 
-    /** Each row has the balance after its entry, in either order. */
-    private void print(Statement statement, @Nullable Instant start, String currency) {
+    private void printTable(Statement statement, @Nullable Instant start, String currency) {
         List<?> opening = List.of(start == null ? "" : start, "(start)", "", "",
                 Money.format(statement.openingBalance(), currency));
         List<?> closing = List.of(statement.asOf(), "(end)", "", "", Money.format(statement.closingBalance(), currency));
         Table table = output.table(List.of("time", "type", "transaction", "amount", "balance"));
         table.add(newestFirst ? closing : opening);
+        forEachLine(statement, (line, balance) -> table.add(List.of(line.time(), line.type(), line.transaction(),
+                Money.format(line.amount(), currency), Money.format(balance, currency))));
+        table.add(newestFirst ? opening : closing);
+        table.flush();
+    }
+
+    private void printCsv(Statement statement, String currency) {
+        try (var csv = new StatementCsv(output.out(), currency)) {
+            forEachLine(statement, csv::add);
+        }
+    }
+
+    /** Gives each line with the balance after its entry, in either order. */
+    private void forEachLine(Statement statement, BiConsumer<Statement.Line, BigInteger> action) {
         BigInteger balance = newestFirst ? statement.closingBalance() : statement.openingBalance();
         for (Statement.Line line : statement.entries()) {
             BigInteger amount = BigInteger.valueOf(line.amount());
             BigInteger after = newestFirst ? balance : balance.add(amount);
-            table.add(List.of(line.time(), line.type(), line.transaction(), Money.format(line.amount(), currency),
-                    Money.format(after, currency)));
+            action.accept(line, after);
             balance = newestFirst ? after.subtract(amount) : after;
         }
-        table.add(newestFirst ? opening : closing);
-        table.flush();
     }
 
     /** A statement that the limit cuts short ends where its rows do, so that it adds up and the next can start there. */

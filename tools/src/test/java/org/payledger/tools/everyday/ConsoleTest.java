@@ -173,9 +173,9 @@ class ConsoleTest {
 
     /** Opens a merchant with entries of 0.01, 0.02 and so on. */
     private void openWithEntries(String shop, int entries) {
-        client.createAccount(NewAccount.merchant(shop, "NOK")).join().orThrow();
+        client.createAccount(NewAccount.merchant(shop, "ZAR")).join().orThrow();
         for (int i = 1; i <= entries; i++)
-            client.transfer(shop + i, new NewTransfer("funding:NOK", shop, i, "NOK")).join().orThrow();
+            client.transfer(shop + i, new NewTransfer("funding:ZAR", shop, i, "ZAR")).join().orThrow();
     }
 
     private void showDates(LocalDate from, LocalDate to) {
@@ -186,9 +186,9 @@ class ConsoleTest {
     }
 
     private String pay(String name, long amount) {
-        client.createAccount(NewAccount.customer(name + "-buyer", "PLN", amount)).join().orThrow();
-        client.createAccount(NewAccount.merchant(name + "-shop", "PLN")).join().orThrow();
-        return client.pay(name, new NewPayment(name + "-buyer", name + "-shop", amount, 0, "PLN")).join().orThrow().id();
+        client.createAccount(NewAccount.customer(name + "-buyer", "NZD", amount)).join().orThrow();
+        client.createAccount(NewAccount.merchant(name + "-shop", "NZD")).join().orThrow();
+        return client.pay(name, new NewPayment(name + "-buyer", name + "-shop", amount, 0, "NZD")).join().orThrow().id();
     }
 
     @Test
@@ -199,20 +199,20 @@ class ConsoleTest {
         search("web-dated");
         showDates(days.getFirst(), days.getLast());
         browser.navigate().refresh();
-        assertThat(await("//tbody/tr[1]").getText()).endsWith("+0.03 NOK 0.06 NOK");
-        assertThat(await("//tbody/tr[3]").getText()).endsWith("+0.01 NOK 0.01 NOK");
+        assertThat(await("//tbody/tr[1]").getText()).endsWith("+0.03 ZAR 0.06 ZAR");
+        assertThat(await("//tbody/tr[3]").getText()).endsWith("+0.01 ZAR 0.01 ZAR");
         assertThat(await("//input[@name='to']").getDomProperty("value")).isEqualTo(days.getLast().toString());
 
         showDates(days.getFirst().minusDays(9), days.getFirst().minusDays(1));
         await("//p[.='No entries.']");
-        assertThat(text()).contains("closes at 0.00 NOK");
+        assertThat(text()).contains("closes at 0.00 ZAR");
         showDates(days.getLast().plusDays(1), days.getLast().plusDays(1));
-        await("//p[starts-with(., 'Opens at 0.06 NOK')]");
+        await("//p[starts-with(., 'Opens at 0.06 ZAR')]");
         await("//p[.='No entries.']");
 
         await("//option[.='Oldest first']").click();
         showDates(days.getFirst(), days.getLast());
-        assertThat(await("//tbody/tr[td[.='transfer']]").getText()).endsWith("+0.01 NOK 0.01 NOK");
+        assertThat(await("//tbody/tr[td[.='transfer']]").getText()).endsWith("+0.01 ZAR 0.01 ZAR");
     }
 
     @Test
@@ -227,7 +227,7 @@ class ConsoleTest {
         assertThat(scrolled).isNotEqualTo(0L);
         link.click();
         await("//h2[.='Entries']");
-        client.transfer("web-long-late", new NewTransfer("funding:NOK", "web-long", 1, "NOK")).join().orThrow();
+        client.transfer("web-long-late", new NewTransfer("funding:ZAR", "web-long", 1, "ZAR")).join().orThrow();
 
         for (Runnable comeBack : List.<Runnable>of(browser.navigate()::back, browser.navigate()::refresh)) {
             comeBack.run();
@@ -271,7 +271,7 @@ class ConsoleTest {
         client.report(new Notification("evt", "refund.succeeded", "pay_" + "8".repeat(32), null, "78", null, 300L)).join();
         await("//nav/a[.='Exceptions']").click();
         assertThat(await("//tr[contains(., '" + id + "')]").getText())
-                .contains("by 300.50 PLN: 1,500.50 PLN refunded, 0.00 PLN lost and 0.00 PLN open, after 0 disputes");
+                .contains("by 300.50 NZD: 1,500.50 NZD refunded, 0.00 NZD lost and 0.00 NZD open, after 0 disputes");
         assertThat(text()).contains("refund.succeeded 78 for 300 minor units");
     }
 
