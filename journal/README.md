@@ -10,6 +10,7 @@ its test. Those that are still open say so.
 |---|---|
 | [The existing project](existing-project.md) | Its limit is a hot row's lock, held through the commit |
 | [Key placement](key-placement.md) | A claim on the key's shard, then one commit on the payer's |
+| [Lists newest first](newest-first.md) | A walk back from a mark; the console formats the amounts in exceptions |
 | [A key's age](key-age.md) | Only time that a leader's monotonic clock saw pass counts |
 | [One horizon for all shards' keys](shared-horizon.md) | A key is forgotten once every shard has seen its life pass |
 | [A hold's two ages](hold-ages.md) | It is captured by the greatest, expires by the least, and waits between them |

@@ -310,7 +310,8 @@ public final class Gateway {
         return statement(id, new Range(from, to, false), cursor, limit);
     }
 
-    public CompletableFuture<Optional<Statement>> statement(String id, Range range, @Nullable String cursor, int limit) {
+    public CompletableFuture<Optional<Statement>> statement(String id, Range range, @Nullable String cursor,
+            int limit) {
         return entries(id, range, cursor, limit, false).thenApply(paged -> paged.map(Statements.Paged::statement));
     }
 
@@ -320,7 +321,8 @@ public final class Gateway {
         return payments(id, new Range(from, to, false), cursor, limit);
     }
 
-    public CompletableFuture<Optional<PaymentList>> payments(String id, Range range, @Nullable String cursor, int limit) {
+    public CompletableFuture<Optional<PaymentList>> payments(String id, Range range, @Nullable String cursor,
+            int limit) {
         return entries(id, range, cursor, limit, true).thenCompose(statement -> {
             if (statement.isEmpty()) return completedFuture(Optional.empty());
             Statement found = statement.get().statement();
@@ -333,7 +335,8 @@ public final class Gateway {
             int limit, boolean paymentsOnly) {
         return Futures.attempt(() -> {
             if (range.newestFirst() && clusterVersion() < VERSION_6)
-                throw new Unavailable("lists go newest first only once an operator has run `payledger cluster finalize`", false);
+                throw new Unavailable(
+                        "lists go newest first only once an operator has run `payledger cluster finalize`", false);
             return statements.page(id, range, cursor, limit, paymentsOnly);
         });
     }

@@ -163,7 +163,8 @@ final class SplitAccountsTest extends LedgerScript {
         for (boolean newestFirst : new boolean[]{false, true}) {
             String cursor = world.await(gateway.statement(shop, new Range(null, null, newestFirst), null, 1))
                     .orElseThrow().page().nextCursor();
-            assertThatThrownBy(() -> world.await(gateway.statement(shop, new Range(null, null, !newestFirst), cursor, 1)))
+            assertThatThrownBy(
+                    () -> world.await(gateway.statement(shop, new Range(null, null, !newestFirst), cursor, 1)))
                     .isInstanceOf(Invalid.class);
         }
     }
@@ -176,7 +177,8 @@ final class SplitAccountsTest extends LedgerScript {
     }
 
     private List<Recorded> entries(Range range, int limit) {
-        return all(cursor -> gateway.statement(shop, range, cursor, limit).thenApply(list -> list.orElseThrow().page()));
+        return all(
+                cursor -> gateway.statement(shop, range, cursor, limit).thenApply(list -> list.orElseThrow().page()));
     }
 
     private List<Tracked> payments(Range range, int limit) {

@@ -108,10 +108,11 @@ public final class ExportCommand implements Callable<Integer> {
                 ExecutorService readers = Executors.newFixedThreadPool(parallel)) {
             var done = new ExecutorCompletionService<Boolean>(readers);
             IntStream.range(0, partitions)
-                    .forEach(partition -> done.submit(() -> source.read(client, partition, partitions, from, time, rows -> {
-                        write(sink, rows);
-                        progress.add(rows.size());
-                    }), true));
+                    .forEach(partition -> done
+                            .submit(() -> source.read(client, partition, partitions, from, time, rows -> {
+                                write(sink, rows);
+                                progress.add(rows.size());
+                            }), true));
             try {
                 for (int i = 0; i < partitions; i++)
                     done.take().get();

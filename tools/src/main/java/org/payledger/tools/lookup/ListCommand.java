@@ -58,7 +58,8 @@ abstract class ListCommand implements Runnable {
                 // A range includes its end and not its start, so the cut is the time of the older row.
                 Instant cut = time.apply(newestFirst ? row : rows.getLast());
                 output.err().println(
-                        "There is more after these " + rows.size() + " rows. Go on with " + (newestFirst ? "--to " : "--from ") + Json.time(cut));
+                        "There is more after these " + rows.size() + " rows. Go on with "
+                                + (newestFirst ? "--to " : "--from ") + Json.time(cut));
                 return new Rows<>(rows, cut);
             }
             rows.add(row);

@@ -38,13 +38,17 @@ public final class StatementCommand extends ListCommand {
         Rows<Statement.Line> taken = take(whole.entries(), Statement.Line::time);
         Statement statement = limited(whole, taken);
         Instant start = newestFirst && taken.cut() != null ? taken.cut() : from;
-        output.print(statement, format == Format.CSV ? () -> printCsv(statement, currency) : () -> printTable(statement, start, currency));
+        output.print(statement,
+                format == Format.CSV
+                        ? () -> printCsv(statement, currency)
+                        : () -> printTable(statement, start, currency));
     }
 
     private void printTable(Statement statement, @Nullable Instant start, String currency) {
         List<?> opening = List.of(start == null ? "" : start, "(start)", "", "",
                 Money.format(statement.openingBalance(), currency));
-        List<?> closing = List.of(statement.asOf(), "(end)", "", "", Money.format(statement.closingBalance(), currency));
+        List<?> closing = List.of(statement.asOf(), "(end)", "", "",
+                Money.format(statement.closingBalance(), currency));
         Table table = output.table(List.of("time", "type", "transaction", "amount", "balance"));
         table.add(newestFirst ? closing : opening);
         forEachLine(statement, (line, balance) -> table.add(List.of(line.time(), line.type(), line.transaction(),
@@ -78,7 +82,8 @@ public final class StatementCommand extends ListCommand {
         for (Statement.Line line : taken.rows())
             moved = moved.add(BigInteger.valueOf(line.amount()));
         return newestFirst
-                ? new Statement(whole.closingBalance().subtract(moved), whole.closingBalance(), whole.asOf(), taken.rows())
+                ? new Statement(whole.closingBalance().subtract(moved), whole.closingBalance(), whole.asOf(),
+                        taken.rows())
                 : new Statement(whole.openingBalance(), whole.openingBalance().add(moved), taken.cut(), taken.rows());
     }
 }

@@ -20,7 +20,8 @@ final class StatementCsv implements AutoCloseable {
     StatementCsv(PrintWriter out, String currency) {
         this.currency = currency;
         writer = CsvWriter.builder().build(out);
-        writer.writeRecord("time", "transaction", "type", "payment", "fact", "fact_id", "currency", "amount", "balance");
+        writer.writeRecord("time", "transaction", "type", "payment", "fact", "fact_id", "currency", "amount",
+                "balance");
     }
 
     void add(Statement.Line line, BigInteger balance) {

@@ -257,10 +257,12 @@ record CommandsTest(TestCluster cluster) {
         run("account create csv-buyer customer MXN --opening-balance 900");
         run("account create csv-shop merchant MXN");
         String id = json("pay csv-buyer csv-shop 900 MXN").get("id").asString();
-        cluster.client().build().report(new Notification("evt", "refund.succeeded", id, null, "=1,2", null, 300L)).join()
+        cluster.client().build().report(new Notification("evt", "refund.succeeded", id, null, "=1,2", null, 300L))
+                .join()
                 .orThrow();
         List<String> lines = run("statement csv-shop --format csv").lines().toList();
-        assertThat(lines).hasSize(3).first().isEqualTo("time,transaction,type,payment,fact,fact_id,currency,amount,balance");
+        assertThat(lines).hasSize(3).first()
+                .isEqualTo("time,transaction,type,payment,fact,fact_id,currency,amount,balance");
         assertThat(lines.get(1)).contains("Z," + id + ",payment,").endsWith(",MXN,900,900");
         assertThat(lines.get(2)).endsWith(",notification," + id + ",refund.succeeded,\"'=1,2\",MXN,-300,600");
         assertThat(run("statement csv-shop --format csv --newest-first").lines())
@@ -274,9 +276,11 @@ record CommandsTest(TestCluster cluster) {
         run("transfer funding:BRL daily 1 BRL");
         String time = json("statement daily").at("/entries/0/time").asString();
         run("transfer funding:BRL daily 2 BRL");
-        assertThat(run("export entries --as-of " + time).lines().filter(line -> line.contains(",daily,"))).singleElement()
+        assertThat(run("export entries --as-of " + time).lines().filter(line -> line.contains(",daily,")))
+                .singleElement()
                 .asString().contains(",BRL,1,");
-        assertThat(run("export entries --from " + time).lines().filter(line -> line.contains(",daily,"))).singleElement()
+        assertThat(run("export entries --from " + time).lines().filter(line -> line.contains(",daily,")))
+                .singleElement()
                 .asString().contains(",BRL,2,");
         assertThat(attempt("export entries --from 2999-01-01").err()).contains("later than");
         assertThat(attempt("export balances --from " + time).err()).contains("only for entries");

@@ -188,13 +188,15 @@ class ConsoleTest {
     private String pay(String name, long amount) {
         client.createAccount(NewAccount.customer(name + "-buyer", "NZD", amount)).join().orThrow();
         client.createAccount(NewAccount.merchant(name + "-shop", "NZD")).join().orThrow();
-        return client.pay(name, new NewPayment(name + "-buyer", name + "-shop", amount, 0, "NZD")).join().orThrow().id();
+        return client.pay(name, new NewPayment(name + "-buyer", name + "-shop", amount, 0, "NZD")).join().orThrow()
+                .id();
     }
 
     @Test
     void givesAStatementForAnyDatesNewestFirstAndKeepsThemOnAReload() {
         openWithEntries("web-dated", 3);
-        List<LocalDate> days = StreamSupport.stream(client.statement("web-dated", null, null).entries().spliterator(), false)
+        List<LocalDate> days = StreamSupport
+                .stream(client.statement("web-dated", null, null).entries().spliterator(), false)
                 .map(line -> LocalDate.ofInstant(line.time(), ZoneOffset.UTC)).toList();
         search("web-dated");
         showDates(days.getFirst(), days.getLast());
@@ -250,25 +252,28 @@ class ConsoleTest {
 
     @Test
     void namesItsOwnNodeWhenThatIsSilentAndLinksToAnother() {
-        browser.executeScript("""
-                const real = fetch;
-                window.fetch = async (url, options) => {
-                  if (url !== '/v1/status') return real(url, options);
-                  const status = await (await real(url, options)).json();
-                  window.fetch = () => Promise.reject(new TypeError());
-                  return Response.json({...status, nodes: [...status.nodes, {id: 7, url: 'https://node7', state: 'up'}]});
-                };
-                """);
+        browser.executeScript(
+                """
+                        const real = fetch;
+                        window.fetch = async (url, options) => {
+                          if (url !== '/v1/status') return real(url, options);
+                          const status = await (await real(url, options)).json();
+                          window.fetch = () => Promise.reject(new TypeError());
+                          return Response.json({...status, nodes: [...status.nodes, {id: 7, url: 'https://node7', state: 'up'}]});
+                        };
+                        """);
         String host = URI.create(cluster.nodes().urls().getFirst().toString()).getAuthority();
         assertThat(await("//p[@role='alert' and a[@href='https://node7/#/']]").getText())
-                .startsWith("Node 0 (" + host + "), which serves this console, does not answer.").contains("out of date");
+                .startsWith("Node 0 (" + host + "), which serves this console, does not answer.")
+                .contains("out of date");
     }
 
     @Test
     void showsTheAmountsOfExceptionsInMajorUnitsWhereItKnowsTheirCurrency() {
         String id = pay("web-excess", 120_000);
         client.report(new Notification("evt", "refund.succeeded", id, null, "77", null, 150_050L)).join().orThrow();
-        client.report(new Notification("evt", "refund.succeeded", "pay_" + "8".repeat(32), null, "78", null, 300L)).join();
+        client.report(new Notification("evt", "refund.succeeded", "pay_" + "8".repeat(32), null, "78", null, 300L))
+                .join();
         await("//nav/a[.='Exceptions']").click();
         assertThat(await("//tr[contains(., '" + id + "')]").getText())
                 .contains("by 300.50 NZD: 1,500.50 NZD refunded, 0.00 NZD lost and 0.00 NZD open, after 0 disputes");
@@ -284,8 +289,8 @@ class ConsoleTest {
             for (String subject : List.of(id, "web-phone-buyer")) {
                 search(subject);
                 await("//h1[.='" + subject + "']");
-                assertThat(browser.findElements(By.className("money"))).hasSizeGreaterThan(5).allSatisfy(amount ->
-                        assertThat(amount.getRect().getX() + amount.getRect().getWidth()).isBetween(1, 360));
+                assertThat(browser.findElements(By.className("money"))).hasSizeGreaterThan(5).allSatisfy(
+                        amount -> assertThat(amount.getRect().getX() + amount.getRect().getWidth()).isBetween(1, 360));
             }
         } finally {
             browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());

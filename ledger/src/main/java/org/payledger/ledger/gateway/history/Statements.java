@@ -102,7 +102,8 @@ public final class Statements {
         // Reading the span brings the clock past every acknowledged entry of the account.
         return spans.read(id).thenCompose(span -> span.isEmpty()
                 ? completedFuture(Optional.empty())
-                : end(id, to).thenCompose(asOf -> start(id, asked, asOf, range.newestFirst())).thenCompose(start -> page(start, request)));
+                : end(id, to).thenCompose(asOf -> start(id, asked, asOf, range.newestFirst()))
+                        .thenCompose(start -> page(start, request)));
     }
 
     /** The end of a range, or the present if that is earlier. The clock of the last entry is behind the present. */
