@@ -272,16 +272,16 @@ record CommandsTest(TestCluster cluster) {
 
     @Test
     void anExportFromTheTimeOfTheLastHasExactlyTheEntriesThatItLacked() {
-        run("account create daily merchant BRL");
-        run("transfer funding:BRL daily 1 BRL");
+        run("account create daily merchant ILS");
+        run("transfer funding:ILS daily 1 ILS");
         String time = json("statement daily").at("/entries/0/time").asString();
-        run("transfer funding:BRL daily 2 BRL");
+        run("transfer funding:ILS daily 2 ILS");
         assertThat(run("export entries --as-of " + time).lines().filter(line -> line.contains(",daily,")))
                 .singleElement()
-                .asString().contains(",BRL,1,");
+                .asString().contains(",ILS,1,");
         assertThat(run("export entries --from " + time).lines().filter(line -> line.contains(",daily,")))
                 .singleElement()
-                .asString().contains(",BRL,2,");
+                .asString().contains(",ILS,2,");
         assertThat(attempt("export entries --from 2999-01-01").err()).contains("later than");
         assertThat(attempt("export balances --from " + time).err()).contains("only for entries");
     }
