@@ -74,7 +74,9 @@ final class Lineages {
     private final Map<Holder, Long> undecided = new LinkedHashMap<>();
     /** For a shard that has yet to serve again, the log for which it answered an order that was then obeyed. */
     private final Map<Integer, StoredLog> countedOn = new HashMap<>();
-    private boolean haveOrdersParted;
+    /** For each of those shards, the ones that obeyed. */
+    private final Map<Integer, Set<Integer>> countedOnBy = new HashMap<>();
+    private final Set<Integer> parted = new HashSet<>();
 
     Lineages(Cluster cluster) {
         this.cluster = cluster;
@@ -87,7 +89,8 @@ final class Lineages {
         if (status.phase() != Phase.LEADING) return;
         if (before.phase() != Phase.LEADING) led.remove(holder);
         StoredLog told = countedOn.remove(holder.shard());
-        haveOrdersParted |= told != null && !logOf(holder).lineage().overrules(told.lineage());
+        Set<Integer> obeyed = countedOnBy.remove(holder.shard());
+        if (told != null && obeyed != null && !logOf(holder).lineage().overrules(told.lineage())) parted.addAll(obeyed);
         Branch branch = led.computeIfAbsent(holder,
                 _ -> branchOf(holder, status.forcedQuorums() == 0 ? Lineage.FIRST : logOf(holder).lineage()));
         branch.reached.putIfAbsent(status.appliedIndex(), now());
@@ -211,9 +214,9 @@ final class Lineages {
                 .anyMatch(loss -> loss.shard == shard && !window.before(loss.during) && !loss.during.before(window));
     }
 
-    /** Whether a shard has served again without the order on which another shard's had counted. */
-    boolean haveOrdersParted() {
-        return haveOrdersParted;
+    /** The shards that obeyed an order which counted on another shard's, though that one then served again without it. */
+    Set<Integer> parted() {
+        return Set.copyOf(parted);
     }
 
     int forcings() {
@@ -274,7 +277,7 @@ final class Lineages {
             long answersFrom = Objects.requireNonNull(ordered.get(other)).givenNanos + ForceOrder.WATCH.toNanos();
             if (until > order.givenNanos + ForceOrder.WATCH.toNanos() && Math.min(until, now()) > answersFrom
                     && cluster.leadersOf(other.shard()).isEmpty())
-                noteCountedOn(other);
+                noteCountedOn(other, copy.shard());
         });
         note(branch, copy, Fate.LACKS_A_FORCING, lineage.fromIndex() + 1);
         noteCrossings(copy.shard(), branch);
@@ -282,11 +285,13 @@ final class Lineages {
         losses.add(new Loss(copy.shard(), new Window(order.heldUntil, now())));
         forcedShards.add(copy.shard());
         countedOn.remove(copy.shard());
+        countedOnBy.remove(copy.shard());
         latest.put(copy.shard(), branch);
         return branch;
     }
 
-    private void noteCountedOn(Holder copy) {
+    private void noteCountedOn(Holder copy, int by) {
+        countedOnBy.computeIfAbsent(copy.shard(), _ -> new HashSet<>()).add(by);
         var milestone = new Milestone(copy.shard(), Fate.LACKS_A_FORCING, now(), null, copy.node());
         milestones.add(milestone);
         Ordered order = Objects.requireNonNull(ordered.get(copy));

@@ -1,37 +1,63 @@
 package org.payledger.tools.simulation;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Case;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Ids;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.ShortRecords;
+import org.payledger.server.host.ShardHost;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Operation;
 
 /**
  * The one wait without end that the manual lists. Shards were ordered together, one obeyed, and another got its lost nodes back
- * instead. The forced shard then refuses until a restore, so the books cannot be read, and only the answers can be judged.
+ * instead. The forced shard then refuses until a restore, so the books cannot be read through the API. The answers are
+ * judged, and the journals in the leaders' stores.
  */
 record Stranding(Cluster cluster, Traffic traffic) {
-    /** Whether orders have parted in that way, and the ledger tells its operator of it. */
+    /**
+     * Whether every shard has a leader, only forced ones are unmended, and the ledger lists as stranded some of those whose orders
+     * have parted in that way, and nothing else.
+     */
     boolean isListed() {
-        if (!cluster.lineages.haveOrdersParted() || cluster.isMended()) return false;
-        var listed = new AtomicBoolean();
+        Set<Integer> unmended = unmended();
+        if (leaders().map(ShardHost::number).distinct().count() < cluster.map().placements().size()
+                || !cluster.lineages.forcedShards().containsAll(unmended))
+            return false;
+        List<String> mayBeListed = cluster.lineages.parted().stream().filter(unmended::contains)
+                .map(shard -> "the slots of shard " + shard).toList();
+        List<String> listed = new ArrayList<>();
         cluster.running().getFirst().enter(cluster.scheduler.random(),
-                gateway -> gateway.cases(true, null, 1000).thenAccept(page -> listed.set(page.data().stream()
-                        .anyMatch(each -> each.toString().contains(Case.Kind.STRANDED_SLOTS.name())))));
-        return cluster.await(listed::get, Duration.ofSeconds(10));
+                gateway -> gateway.cases(true, null, 1000).thenAccept(page -> page.data().stream().map(Case.Listed::raised)
+                        .filter(each -> each.kind() == Case.Kind.STRANDED_SLOTS).forEach(each -> listed.add(each.subject()))));
+        return cluster.await(() -> !listed.isEmpty(), Duration.ofSeconds(10)) && mayBeListed.containsAll(listed);
     }
 
     /** Sends every keyed request once more. A key may succeed anew only if a loss can have taken its earlier success. */
     void check() {
         cluster.diary.reached.add(Rare.STRANDED);
+        Set<Integer> unmended = unmended();
         keyed().stream().map(Exchange::operation).distinct()
                 .forEach(request -> traffic.callers.once(cluster.running().getFirst().id, request));
         cluster.scheduler.runFor(Duration.ofSeconds(20));
-        Aftermath.require(!cluster.isMended(), "a stranded shard goes on refusing");
+        Aftermath.require(!Collections.disjoint(unmended(), unmended), "a stranded shard goes on refusing");
+        List<Recorded> journals = journals();
+        checkNothingElseIsLost(journals);
         if (cluster.plan.shortKeys()) return;
+        checkNoKeyPaidTwice(journals);
         Map<String, Exchange> firstOfKey = new HashMap<>();
         for (Exchange success : keyed().stream().filter(exchange -> exchange.reply().succeeded()).toList()) {
             Exchange first = firstOfKey.computeIfAbsent(((Operation.Keyed) success.operation()).key(), _ -> success);
@@ -40,6 +66,49 @@ record Stranding(Cluster cluster, Traffic traffic) {
                     first + " is replayed, not answered by " + success);
             firstOfKey.put(((Operation.Keyed) success.operation()).key(), success);
         }
+    }
+
+    private void checkNothingElseIsLost(List<Recorded> journals) {
+        var ids = new Ids(cluster.map().rules());
+        Set<String> present = journals.stream().filter(row -> !(row.cause() instanceof Cause.Seal)).map(ids::format)
+                .collect(Collectors.toSet());
+        for (Exchange exchange : keyed()) {
+            Aftermath.require(!exchange.reply().succeeded() || present.contains(Resending.idOf(exchange.reply()))
+                    || cluster.lineages.mayHaveLost(Resending.shardOf(exchange.reply()), exchange.window()),
+                    exchange + " survives");
+        }
+    }
+
+    /** An unmended shard may hold a key's second transaction, since that is one reason why it refuses. It may not hold both. */
+    private void checkNoKeyPaidTwice(List<Recorded> journals) {
+        record Use(long keyPrefix, @Nullable Integer unmendedShard) {}
+        Set<Integer> unmended = unmended();
+        Map<Use, Recorded> uses = new HashMap<>();
+        for (Recorded row : journals) {
+            long prefix = row.transaction().keyPrefix();
+            if (prefix == KeyHash.NO_PREFIX) continue;
+            Recorded first = uses.put(new Use(prefix, unmended.contains(row.shard()) ? row.shard() : null), row);
+            Aftermath.require(first == null, first + " is its key's only transaction, with no " + row);
+        }
+    }
+
+    private List<Recorded> journals() {
+        Map<Integer, List<Recorded>> journals = new TreeMap<>();
+        leaders().forEach(host -> host.locally((_, store) -> {
+            journals.put(host.number(), LongStream.rangeClosed(1, store.lastPosition())
+                    .mapToObj(position -> new Recorded(host.number(), position, ShortRecords.read(store::read, position))).toList());
+            return true;
+        }));
+        cluster.demand("every shard's journal", () -> journals.size() == cluster.map().placements().size());
+        return journals.values().stream().flatMap(List::stream).toList();
+    }
+
+    private Set<Integer> unmended() {
+        return leaders().filter(ShardHost::isUnsound).map(ShardHost::number).collect(Collectors.toSet());
+    }
+
+    private Stream<ShardHost> leaders() {
+        return cluster.running().stream().flatMap(node -> node.hosts().stream()).filter(ShardHost::leads);
     }
 
     /** In the order of their answers. */
