@@ -260,7 +260,23 @@ A reviewer that wrote none of them, a model, read the changes to existing tests 
 One history is outside those stories, which have only one order of an older release, and comes from reading alone. That release forces a survivor, a retry pays on another shard, and it then forces a rival that has the first payment.
 A third copy with that payment in its tail is cut there, though the shard last served with it and with the entries after it. The key had then been paid twice, which is [a listed limit](../docs/mending.md#limits).
 
-The reviewer then wrote `Stranding` and the narrower erasing in `Rescue`, which nobody else has checked. `Stranding` is a new excuse: it ends a seed in which the old operator would have erased a replica and gone on to read the books.
+The reviewer then wrote `Stranding` and the narrower erasing in `Rescue`. `Stranding` is a new excuse: it ends a seed in which the old operator would have erased a replica and gone on to read the books.
 
 The simulated operator no longer repeats an order on a copy that lacks a forced quorum while lost nodes may yet return. In seed 45009454 it retried every such copy after each of four nodes, all were rightly declined,
 and the wait of two minutes ended before it had started the right node. No limit changed.
+
+## 0.6.0: the check of `Stranding`
+
+Another reviewer that wrote none of it, a model, read the test changes of a524422e and e9617831.
+
+| Change | Verdict |
+|---|---|
+| `Stranding` | **It was wider than the listed case.** Once any orders had parted, any `stranded_slots` excused any wait: also that of another shard, a shard with no leader, or the exception that is meant for 0.3.0's moves. Now every shard must have a leader, only forced shards may be unmended, and each that is listed must itself have counted on an order that its shard went on without |
+| Its checks of money | It judged only answers, and a shard that refuses gives none. It now reads every leader's journal. Each success that no loss can have taken must be there, and no key may have two transactions among the shards that serve, or within one that refuses. A shard that refuses may hold a key's second transaction, since that is a reason to refuse |
+| `Rescue` and `Lineages.isAbandoned` | Stricter than before, and what is erased is the listed limit. But `canBeWarned` and `isDisputed` call the product's own comparison of lineages, so a fault in it would widen the excuse, and a disputed copy is erased after 4 s without a look at its status. Only `ReturningNodesTest` demands that status |
+| `Survivors` at version 6 | Stricter |
+
+A stranded seed still ends early, with no check of balances, of the audit or of a restore, and a second forced shard may wait beside the stranded one for a reason that nobody checks.
+
+Seed 62000724 no longer strands, not even at a524422e. So we tried the new checks there with an operator who brings the lost nodes back as soon as one order of several is obeyed. Of 60 seeds of losses 4 stranded, and all 60 passed,
+with the journals of the others read too. That operator is not in the simulation, so no test of the build is known to reach `Stranding`.

@@ -41,8 +41,10 @@ record Stranding(Cluster cluster, Traffic traffic) {
                 .map(shard -> "the slots of shard " + shard).toList();
         List<String> listed = new ArrayList<>();
         cluster.running().getFirst().enter(cluster.scheduler.random(),
-                gateway -> gateway.cases(true, null, 1000).thenAccept(page -> page.data().stream().map(Case.Listed::raised)
-                        .filter(each -> each.kind() == Case.Kind.STRANDED_SLOTS).forEach(each -> listed.add(each.subject()))));
+                gateway -> gateway.cases(true, null, 1000)
+                        .thenAccept(page -> page.data().stream().map(Case.Listed::raised)
+                                .filter(each -> each.kind() == Case.Kind.STRANDED_SLOTS)
+                                .forEach(each -> listed.add(each.subject()))));
         return cluster.await(() -> !listed.isEmpty(), Duration.ofSeconds(10)) && mayBeListed.containsAll(listed);
     }
 
@@ -96,7 +98,9 @@ record Stranding(Cluster cluster, Traffic traffic) {
         Map<Integer, List<Recorded>> journals = new TreeMap<>();
         leaders().forEach(host -> host.locally((_, store) -> {
             journals.put(host.number(), LongStream.rangeClosed(1, store.lastPosition())
-                    .mapToObj(position -> new Recorded(host.number(), position, ShortRecords.read(store::read, position))).toList());
+                    .mapToObj(
+                            position -> new Recorded(host.number(), position, ShortRecords.read(store::read, position)))
+                    .toList());
             return true;
         }));
         cluster.demand("every shard's journal", () -> journals.size() == cluster.map().placements().size());
