@@ -60,3 +60,19 @@ It counts every node that a shard is moving to as a voter: one may be promoted b
 A lease that reserves the stop was left out. It would need shard 0, and a rule for callers that die.
 
 ## The drill
+
+`tools/drills/churn.sh` is meant for 24 nodes, with one destroyed every two minutes for 20 minutes. **That run has not been made.** These had six nodes with 300 MB heaps and only the
+first compiler, all on four cores of a busy machine, with 200 payments a second through the client and a loss every 45 s. The first three losses are all of shard 0's first nodes.
+
+| Run | Losses | `status` clean after | Longest wait | Result |
+|---|---|---|---|---|
+| The first, with TLS | 4 | 10-17 s | 5,231 ms | Nothing lost, but the wait failed it |
+| After the fix below, with TLS, beside two simulations | 4 | 17 s, then never | Over 60 s | A [copy stayed uncompared](bugs/replacement-stays-uncompared.md), and the next loss stopped shard 0 |
+| With TLS, before that was fixed | 4 | 10-18 s | 696 ms | Passed |
+| With both fixes, without TLS | 6 | 10-15 s | 261 ms | Passed |
+
+The five seconds came from promoting the newcomer once its log had caught up, while it still had that log to apply. Of four voters with one dead, every answer needs the newcomer's confirmation,
+so the shard stood still until it had replayed. A learner now gets its vote only once it has applied what was committed 200 ms before.
+
+A cluster of seven nodes of 0.5.0 was also upgraded by hand under 100 payments a second, in three waves by `can-stop --zone`, beside a dead node. The longest wait was 509 ms. `finalize` passed the dead node by,
+and it exited when it returned with 0.5.0. A further node was then killed just before `cluster shards`, which ended in 35 s with `rebuild_after_seconds` at 25.
