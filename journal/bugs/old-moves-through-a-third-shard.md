@@ -14,4 +14,4 @@ counts of changes. But two lost moves cancel in the counts, and a slot that came
 
 **Its neighbour** was seed 8201294, after an order of 0.5.0. A copy lacked the arrival of some slots and their later handover, of which the next target held a page. We took "it does not own them" for "it has handed them over", so it was
 obeyed, and its mending never ended. A copy that is earlier than a move which names it as the source now lacks that move (`Lacks.isBeforeItsOwn`, `OldMovesTest.aCopyThatLacksBothTheArrivalOfSlotsAndTheirHandoverIsDeclined`).
-The first version of that declined a whole copy in seed 8308069, whose old mending had repeated only its own share of a wider move. So the copy must know none of the move.
+The first version of that declined a whole copy in seed 8308069, whose old mending had repeated only its own share of a wider move. In seed 8404068 another shard had repeated all of it. So the rule leaves out a copy that an older release had forced.

@@ -150,9 +150,12 @@ final class Lacks {
         return slotsOf(move).anyMatch(slot -> move.started() > known[slot] && owned.get(slot) == has);
     }
 
-    /** Whether a copy is from before it sent some slots. It may not have them either, if it also lacks their arrival. */
+    /**
+     * Whether a copy is from before it sent some slots. It may not have them either, if it also lacks their arrival. An old
+     * mending may have had another shard repeat the move, so that proves nothing after one.
+     */
     private boolean isBeforeItsOwn(Move move) {
-        return own.isCopy() && move.source() == shard && move.started() > own.older().committedMicros()
+        return own.isCopy() && own.older().oldLossMicros() == null && move.source() == shard && move.started() > own.older().committedMicros()
                 && !move.equals(own.handedOver()) && slotsOf(move).allMatch(slot -> move.started() > known[slot]);
     }
 
