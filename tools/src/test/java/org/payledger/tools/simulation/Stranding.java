@@ -39,12 +39,15 @@ record Stranding(Cluster cluster, Traffic traffic) {
             return false;
         List<String> mayBeListed = cluster.lineages.parted().stream().filter(unmended::contains)
                 .map(shard -> "the slots of shard " + shard).toList();
+        // A caller may have closed it.
         List<String> listed = new ArrayList<>();
-        cluster.running().getFirst().enter(cluster.scheduler.random(),
-                gateway -> gateway.cases(true, null, 1000)
-                        .thenAccept(page -> page.data().stream().map(Case.Listed::raised)
-                                .filter(each -> each.kind() == Case.Kind.STRANDED_SLOTS)
-                                .forEach(each -> listed.add(each.subject()))));
+        for (boolean isOpen : List.of(true, false)) {
+            cluster.running().getFirst().enter(cluster.scheduler.random(),
+                    gateway -> gateway.cases(isOpen, null, 1000)
+                            .thenAccept(page -> page.data().stream().map(Case.Listed::raised)
+                                    .filter(each -> each.kind() == Case.Kind.STRANDED_SLOTS)
+                                    .forEach(each -> listed.add(each.subject()))));
+        }
         return cluster.await(() -> !listed.isEmpty(), Duration.ofSeconds(10)) && mayBeListed.containsAll(listed);
     }
 

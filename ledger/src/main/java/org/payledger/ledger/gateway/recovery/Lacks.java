@@ -155,7 +155,8 @@ final class Lacks {
      * mending may have had another shard repeat the move, so that proves nothing after one.
      */
     private boolean isBeforeItsOwn(Move move) {
-        return own.isCopy() && own.older().oldLossMicros() == null && move.source() == shard && move.started() > own.older().committedMicros()
+        return own.isCopy() && own.older().oldLossMicros() == null && move.source() == shard
+                && move.started() > own.older().committedMicros()
                 && !move.equals(own.handedOver()) && slotsOf(move).allMatch(slot -> move.started() > known[slot]);
     }
 
