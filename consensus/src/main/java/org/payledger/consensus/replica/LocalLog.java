@@ -12,6 +12,7 @@ import org.payledger.consensus.AppliedLog;
 import org.payledger.consensus.ConsensusException;
 import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
+import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Raft;
 import org.payledger.consensus.core.RaftLog;
@@ -21,6 +22,7 @@ import org.payledger.runtime.Loop;
 /** A replica's {@link AppliedLog}, from run to run. */
 final class LocalLog implements AppliedLog {
     private final Loop loop;
+    private final StateMachine<?> machine;
     private final Supplier<@Nullable Run<?>> runs;
     private final Repair repair;
     private final ForcedQuorum order;
@@ -28,8 +30,10 @@ final class LocalLog implements AppliedLog {
     private @Nullable CompletableFuture<Boolean> adoption;
 
     /** @param reopen ends the present run, if there is one, and opens the files by a plan */
-    LocalLog(Loop loop, Supplier<@Nullable Run<?>> runs, Repair repair, ForcedQuorum order, Consumer<Plan> reopen) {
+    LocalLog(Loop loop, StateMachine<?> machine, Supplier<@Nullable Run<?>> runs, Repair repair, ForcedQuorum order,
+            Consumer<Plan> reopen) {
         this.loop = loop;
+        this.machine = machine;
         this.runs = runs;
         this.repair = repair;
         this.order = order;
@@ -59,12 +63,12 @@ final class LocalLog implements AppliedLog {
     @Override
     public CompletableFuture<Boolean> adopt(LogMark mark, Path checkpoint) {
         return onLoop(() -> {
-            Plan first = makingWayFor(mark);
-            if (first == null) return CompletableFuture.completedFuture(false);
-            var adopted = new CompletableFuture<Boolean>();
-            adoption = adopted;
-            reopen.accept(new Plan.Adopt(first, mark, checkpoint));
-            return adopted;
+            if (!(makingWayFor(mark) instanceof Plan.AsTheyAre)) return begin(mark, checkpoint);
+            // Its files are replaced and not set aside, so the state must hold all that it has applied.
+            StateMachine.Ending ending = machine.ending();
+            return loop.offload(Loop.Workers.URGENT, () -> ending.isIn(checkpoint)).thenCompose(continues -> continues
+                    ? begin(mark, checkpoint)
+                    : Jobs.refusal("the copy has another history than this replica"));
         });
     }
 
@@ -78,16 +82,28 @@ final class LocalLog implements AppliedLog {
             waiting.completeExceptionally(new ConsensusException(failure));
     }
 
+    private CompletableFuture<Boolean> begin(LogMark mark, Path checkpoint) {
+        Plan first = makingWayFor(mark);
+        if (first == null) return CompletableFuture.completedFuture(false);
+        var adopted = new CompletableFuture<Boolean>();
+        adoption = adopted;
+        reopen.accept(new Plan.Adopt(first, mark, checkpoint));
+        return adopted;
+    }
+
     /** What must first happen to the replica's files, or null if it should not take the state. */
     private @Nullable Plan makingWayFor(LogMark mark) {
         Lineage theirs = LogReader.lineageOf(mark);
         Run<?> run = runs.get();
         if (adoption != null || order.isDecided()) return null;
         if (run == null) return repair.hasNoFiles() ? new Plan.Join(theirs) : null;
-        if (run.raft.leader() != Raft.NOBODY || run.lineage.overrules(theirs)) return null;
+        if (run.raft.leader() != Raft.NOBODY || run.lineage.overrules(theirs) || theirs.disputes(run.lineage))
+            return null;
         RaftLog log = run.raft.log();
         if (theirs.overrules(run.lineage)) return Plan.overruled(run.lineage, log, theirs);
-        return log.last().isBehind(LogReader.positionOf(mark)) ? new Plan.AsTheyAre() : null;
+        return mark.index() > log.commit() && log.last().isBehind(LogReader.positionOf(mark))
+                ? new Plan.AsTheyAre()
+                : null;
     }
 
     private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> action) {

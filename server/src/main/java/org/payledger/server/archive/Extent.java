@@ -22,9 +22,9 @@ public record Extent(Stretch stretch, List<Checkpoint.Name> checkpoints, Chunk.@
         return last == null ? -1 : last.end().timeMicros() - 1;
     }
 
-    /** The same, but not beyond where a lineage that overrules it can be restored. */
+    /** The same, but not beyond where a stretch that outranks it can be restored. */
     long untilMicrosAmong(List<Extent> all) {
-        return all.stream().filter(other -> Stretch.BY_LINEAGE.compare(other.stretch, stretch) > 0)
+        return all.stream().filter(other -> Stretch.BY_RANK.compare(other.stretch, stretch) > 0)
                 .mapToLong(other -> other.fromMicros() - 1).reduce(untilMicros(), Math::min);
     }
 }

@@ -32,7 +32,7 @@ public final class LastState {
     public static Optional<LastState> in(ShardArchive archive) throws IOException {
         return archive.survey().stream().filter(extent -> !extent.checkpoints().isEmpty())
                 .flatMap(extent -> Stream.ofNullable(extent.last()).map(last -> new LastState(archive, extent, last)))
-                .max(Comparator.comparing((LastState state) -> state.extent.stretch(), Stretch.BY_LINEAGE)
+                .max(Comparator.comparing((LastState state) -> state.extent.stretch(), Stretch.BY_RANK)
                         .thenComparingLong(state -> state.last.last()));
     }
 

@@ -59,7 +59,7 @@ public final class Pruner {
             throw new IOException(store.describe(archive.folderOf(current)) + " does not list its new checkpoint");
         for (Extent extent : extents) {
             // A replica that a forced quorum has overruled may still run, and must leave the later lineage alone.
-            boolean overrules = Stretch.BY_LINEAGE.compare(extent.stretch(), current) > 0;
+            boolean overrules = Stretch.BY_RANK.compare(extent.stretch(), current) > 0;
             prune(extent, overrules || extent.stretch().equals(current));
         }
         for (Listed file : store.list(archive.files())) {

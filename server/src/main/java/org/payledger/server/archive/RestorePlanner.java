@@ -71,6 +71,13 @@ public final class RestorePlanner {
         return origin;
     }
 
+    /** How many restores lie behind this cluster's ledger. */
+    public int restores() {
+        return extents.getFirst().stream().map(Extent::last).filter(Objects::nonNull)
+                .mapToInt(last -> last.end().restores())
+                .max().orElse(0);
+    }
+
     public List<Span> spans() {
         return Coverage.ofLedger(coverage, origin.genesis().shards());
     }
@@ -192,7 +199,7 @@ public final class RestorePlanner {
 
     private Optional<String> laterOf(int shard, long position) {
         return extents.get(shard).stream().filter(extent -> extent.last() != null)
-                .max(Comparator.comparing(Extent::stretch, Stretch.BY_LINEAGE).thenComparingLong(Extent::untilMicros))
+                .max(Comparator.comparing(Extent::stretch, Stretch.BY_RANK).thenComparingLong(Extent::untilMicros))
                 .map(Extent::last).map(Chunk.Head::end).filter(end -> end.position() > position)
                 .map(end -> "Shard " + shard + " has at least " + (end.position() - position)
                         + " later records in the archive, up to " + Times.format(end.timeMicros()) + ".");

@@ -11,6 +11,7 @@ import org.payledger.ledger.shard.recovery.LostClaims;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 import org.payledger.server.auth.KeyTable;
 import org.payledger.server.auth.Rescue;
@@ -20,7 +21,7 @@ import org.payledger.storage.files.Disk;
 
 /** Turns a backup's cut into the first state of a restored shard, before any node has seen it. */
 public final class RestoredShard {
-    /** Shard 0's register with the time of the backup that it was last restored from, in microseconds. */
+    /** Shard 0's register with the time of the backup that it was last restored from, in microseconds. Its version counts the restores. */
     public static final String LATEST_REGISTER = "restored/latest";
 
     private static final long MEMORY_BYTES = 32 << 20;
@@ -49,7 +50,8 @@ public final class RestoredShard {
                 turnApiKeysOff(store, revoked);
                 // Forced quorums are counted from 0 again, so this would pass for the next one's.
                 store.delete(Table.REGISTERS, RowKeys.register(Rescue.REGISTER));
-                set(store, LATEST_REGISTER, Codec.of(Long.class).encode(timeMicros));
+                store.put(Table.REGISTERS, RowKeys.register(LATEST_REGISTER),
+                        REGISTER.encode(new Register(restoresOf(store) + 1L, Codec.of(Long.class).encode(timeMicros))));
             }
             Disk.deleteTree(checkpoint);
             store.export(checkpoint).join();
@@ -58,8 +60,10 @@ public final class RestoredShard {
         }
     }
 
-    private static void set(Store store, String register, byte[] value) {
-        store.put(Table.REGISTERS, RowKeys.register(register), REGISTER.encode(new Register(1, value)));
+    /** How often the ledger in shard 0's rows has been restored. */
+    public static int restoresOf(StoreReader store) {
+        byte[] row = store.get(Table.REGISTERS, RowKeys.register(LATEST_REGISTER));
+        return row == null ? 0 : Math.toIntExact(REGISTER.decode(row).version());
     }
 
     private static void turnApiKeysOff(Store store, List<String> revoked) {

@@ -6,22 +6,29 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.payledger.consensus.LogMark;
 
-/** Names an unbroken part of a shard's log: its lineage, and the index of its first entry. The order is that of lineages. */
-public record Stretch(int forcedQuorums, long lineageId, long firstIndex) {
-    /** Of two lineages, the one that overrules the other is the greater. */
-    static final Comparator<Stretch> BY_LINEAGE = Comparator.comparingInt(Stretch::forcedQuorums)
+/**
+ * Names an unbroken part of a shard's log, by its lineage and the index of its first entry.
+ *
+ * @param rank rises each time that another lineage takes the shard's archive over. The count of forced quorums would not do,
+ *        since an operator may give a survivor up for a copy that was forced less often
+ */
+public record Stretch(int rank, int forcedQuorums, long lineageId, long firstIndex) {
+    /** The order in which replicas overrule each other. */
+    public static final Comparator<Stretch> BY_LINEAGE = Comparator.comparingInt(Stretch::forcedQuorums)
             .thenComparingLong(Stretch::lineageId);
-    private static final Pattern FOLDER = Pattern.compile("([0-9]{1,9})-([0-9a-f]{1,16})-([0-9]{1,18})/");
+    /** Of two stretches, the greater takes the other's place from its first checkpoint on. */
+    public static final Comparator<Stretch> BY_RANK = Comparator.comparingInt(Stretch::rank).thenComparing(BY_LINEAGE);
+    private static final Pattern FOLDER = Pattern.compile("([0-9]{1,9})-([0-9]{1,9})-([0-9a-f]{1,16})-([0-9]{1,18})/");
 
-    public static Stretch after(LogMark mark) {
-        return new Stretch(mark.forcedQuorums(), mark.lineageId(), mark.index() + 1);
+    public static Stretch after(LogMark mark, int rank) {
+        return new Stretch(rank, mark.forcedQuorums(), mark.lineageId(), mark.index() + 1);
     }
 
     static Optional<Stretch> parse(String folder) {
         Matcher name = FOLDER.matcher(folder);
         return name.matches()
-                ? Optional.of(new Stretch(Integer.parseInt(name.group(1)), Long.parseUnsignedLong(name.group(2), 16),
-                        Long.parseLong(name.group(3))))
+                ? Optional.of(new Stretch(Integer.parseInt(name.group(1)), Integer.parseInt(name.group(2)),
+                        Long.parseUnsignedLong(name.group(3), 16), Long.parseLong(name.group(4))))
                 : Optional.empty();
     }
 
@@ -30,6 +37,6 @@ public record Stretch(int forcedQuorums, long lineageId, long firstIndex) {
     }
 
     String folder() {
-        return forcedQuorums + "-" + Long.toHexString(lineageId) + "-" + firstIndex + "/";
+        return rank + "-" + forcedQuorums + "-" + Long.toHexString(lineageId) + "-" + firstIndex + "/";
     }
 }

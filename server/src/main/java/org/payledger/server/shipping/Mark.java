@@ -10,6 +10,7 @@ import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.archive.RestoredShard;
 import org.payledger.server.archive.Standing;
 import org.payledger.server.auth.KeyTable;
 import org.payledger.server.cluster.ClusterMap;
@@ -28,7 +29,7 @@ record Mark(LogMark log, Standing standing, Supplier<List<String>> revoked, long
         byte[] keys = isFirst ? store.get(Table.REGISTERS, RowKeys.register(KeyTable.REGISTER)) : null;
         var standing = new Standing(shard.clock(), status.lastPosition(),
                 List.of(new Standing.Growth(shard.slots().shards(), 0)), map.slotsAmongFounded().shards(),
-                shard.forcings(), isFirst ? map.slots() : null);
+                shard.forcings(), isFirst ? RestoredShard.restoresOf(store) : 0, isFirst ? map.slots() : null);
         return new Mark(host.replica().appliedLog().end(), standing,
                 () -> keys == null ? List.of() : KeyTable.of(Codec.of(Register.class).decode(keys)).revoked(),
                 host.loop().nanoTime());

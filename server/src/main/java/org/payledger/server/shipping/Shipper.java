@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.LogEntry;
@@ -43,6 +44,8 @@ final class Shipper {
 
     private static final Logger LOG = LoggerFactory.getLogger(Shipper.class);
     private static final int MAX_MARKS = 1024;
+    /** How long it may go without learning of a rival lineage. */
+    private static final long SURVEY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
     final ShardHost host;
 
@@ -53,6 +56,7 @@ final class Shipper {
     private final Duration chunkEvery;
     private final Checkpointing checkpointing;
     private final Runnable changed;
+    private final Ranking ranking = new Ranking();
     private final List<Mark> marks = new ArrayList<>();
     private final Set<String> revoked = new HashSet<>();
     /** Null until the archive has been looked at, and when it must be again. */
@@ -60,6 +64,7 @@ final class Shipper {
     private List<Extent> extents = List.of();
     private @Nullable Tail tail;
     private boolean busy;
+    private long surveyedNanos;
     private long dueNanos;
     private long freshNanos;
     private @Nullable String failure;
@@ -102,6 +107,8 @@ final class Shipper {
     /** Why it lags, if it does. */
     String reason() {
         if (failure != null) return failure;
+        if (ranking.isOutranked())
+            return "another copy of the shard, from before or after a forced quorum, writes there";
         Tail known = tail;
         if (known != null && known.last > marks.getLast().log().index())
             return "it holds more of the log than the leader has";
@@ -147,7 +154,8 @@ final class Shipper {
     }
 
     private CompletableFuture<Tail> lookUp(Mark latest) {
-        if (identity != null && tail != null) return CompletableFuture.completedFuture(tail);
+        boolean isKnown = identity != null && !ranking.isOutranked() && loop.nanoTime() - surveyedNanos < SURVEY_NANOS;
+        if (isKnown && tail != null) return CompletableFuture.completedFuture(tail);
         return destination.write(found -> new Survey(found, archive.survey(),
                 host.number() == 0 ? destination.archive.revoked() : List.of())).thenApply(survey -> {
                     survey.extents.stream().map(Extent::damage).filter(Objects::nonNull)
@@ -156,27 +164,33 @@ final class Shipper {
                     revoked.clear();
                     revoked.addAll(survey.revoked);
                     show(survey.extents);
+                    surveyedNanos = loop.nanoTime();
+                    int rank = ranking.rankOf(latest.log(), survey.extents, surveyedNanos);
                     Tail kept = tail;
-                    tail = kept != null && kept.stretch.isInLineageOf(latest.log()) ? kept : tailAmongExtents(latest);
+                    tail = kept != null && kept.stretch.isInLineageOf(latest.log()) && kept.stretch.rank() == rank
+                            ? kept
+                            : tailAmongExtents(latest, rank);
                     return tail;
                 });
     }
 
-    private Tail tailAmongExtents(Mark latest) {
+    private Tail tailAmongExtents(Mark latest, int rank) {
         Extent longest = extents.stream()
-                .filter(extent -> extent.stretch().isInLineageOf(latest.log()) && extent.last() != null)
+                .filter(extent -> extent.stretch().isInLineageOf(latest.log()) && extent.stretch().rank() == rank
+                        && extent.last() != null)
                 .max(Comparator.comparingLong(Extent::untilMicros)).orElse(null);
         Chunk.Head last = longest == null ? null : longest.last();
         if (longest != null && last != null && longest.damage() == null)
             return new Tail(longest.stretch(), last.last(), last.lastHash(), last.end());
-        if (!extents.isEmpty() || !latest.log().sharesLineageWith(LogMark.START)) return tailAt(latest);
+        if (!extents.isEmpty() || !latest.log().sharesLineageWith(LogMark.START)) return tailAt(latest, rank);
         SlotMap genesis = maps.current().genesis();
-        return new Tail(Stretch.after(LogMark.START), 0, 0, new Standing(0, 0,
-                List.of(new Standing.Growth(genesis.shards(), 0)), 0, List.of(), host.number() == 0 ? genesis : null));
+        return new Tail(Stretch.after(LogMark.START, rank), 0, 0, new Standing(0, 0,
+                List.of(new Standing.Growth(genesis.shards(), 0)), 0, List.of(), 0,
+                host.number() == 0 ? genesis : null));
     }
 
-    private static Tail tailAt(Mark mark) {
-        return new Tail(Stretch.after(mark.log()), mark.log().index(), mark.log().hash(), mark.standing());
+    private static Tail tailAt(Mark mark, int rank) {
+        return new Tail(Stretch.after(mark.log(), rank), mark.log().index(), mark.log().hash(), mark.standing());
     }
 
     /** Completes with whether there is more to ship at once. */
@@ -188,7 +202,7 @@ final class Shipper {
                         if (from.last >= from.stretch.firstIndex())
                             LOG.warn("Shard {} no longer has the log after the archive's, which gets a gap",
                                     host.number());
-                        tail = tailAt(latest);
+                        tail = tailAt(latest, from.stretch.rank());
                     }
                     List<LogEntry> entries = found.orElse(List.of());
                     // A shard that has no slots yet may never have had an entry of its own, and then needs no archive.
@@ -243,7 +257,7 @@ final class Shipper {
         List<Checkpoint.Name> checkpoints = added != null ? List.of(added) : checkpointsOf(next);
         show(Stream.concat(extents.stream().filter(extent -> !extent.stretch().equals(stretch)),
                 Stream.of(new Extent(stretch, checkpoints, head, null))).toList());
-        if (reached != null && !checkpoints.isEmpty()) freshNanos = reached.takenNanos();
+        if (reached != null && !checkpoints.isEmpty() && !ranking.isOutranked()) freshNanos = reached.takenNanos();
         marks.subList(0, marks.size() - 1).removeIf(mark -> mark.log().index() <= head.last());
     }
 

@@ -81,7 +81,8 @@ final class RestoreSource {
         for (ClusterArchive archive : ClusterArchive.in(vault.store))
             clusters.add(planner(archive.cluster()));
         // A restored cluster carries the ledger on, even if the one that it came from has run for longer.
-        clusters.sort(Comparator.comparingLong((RestorePlanner each) -> each.origin().begunMicros()).reversed());
+        clusters.sort(Comparator.comparingInt(RestorePlanner::restores)
+                .thenComparingLong(each -> each.origin().begunMicros()).reversed());
         if (clusters.stream().map(each -> each.origin().rules().ledgerId()).distinct().count() > 1) {
             throw new CommandFailure(
                     vault.location + " holds the archives of several ledgers. Give one of these to --from:"

@@ -94,10 +94,10 @@ final class PruningTest {
         archive.script.start(1, 2);
         archive.script.awaitWell();
         live(2);
-        assertThat(archive.store.namesWith("/0-0-1/")).isNotEmpty();
+        assertThat(archive.store.namesWith("/0-0-0-1/")).isNotEmpty();
 
         long last = live(3).getLast();
-        assertThat(archive.store.namesWith("/0-0-1/")).isEmpty();
+        assertThat(archive.store.namesWith("/0-0-0-1/")).isEmpty();
         assertThat(archive.balanceAt(last)).isEqualTo(6);
     }
 

@@ -44,6 +44,8 @@ enum Rare {
     RESTORED_WHILE_MENDING,
     // About one seed of losses in a thousand ends in this.
     STRANDED,
+    // Only a seed of losses that has an archive can reach this.
+    COPY_FROM_THE_ARCHIVE,
     // Few seeds should reach this.
     READ_ON_A_LOOP;
 

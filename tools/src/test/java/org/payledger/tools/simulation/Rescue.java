@@ -28,6 +28,7 @@ final class Rescue {
     private final Cluster cluster;
     private final RandomGenerator random;
     private final Orders orders;
+    private final ArchivedCopies archived;
     private final Set<Holder> declined = new HashSet<>();
     /** The copies that lack a forced quorum. No node's return changes that, so they are not tried while others may come. */
     private final Set<Holder> outdated = new HashSet<>();
@@ -44,6 +45,7 @@ final class Rescue {
         this.cluster = cluster;
         this.random = random;
         orders = new Orders(cluster);
+        archived = new ArchivedCopies(cluster, random);
     }
 
     /** Goes on until every shard has a leader, or something else comes first. */
@@ -149,6 +151,7 @@ final class Rescue {
         if (cluster.running().size() + cluster.stopped().size() < cluster.ids().size()) return;
         List<Holder> copies = new ArrayList<>(orders.copiesOf(shard).filter(copy -> !declined.contains(copy)).toList());
         if (copies.stream().anyMatch(this::mayYetServe)) return;
+        if (!archived.areFetched(shard, copies)) return;
         copies.removeIf(copy -> !cluster.lineages.logOf(copy).exists());
         if (!cluster.stopped().isEmpty()) copies.removeAll(outdated);
         Collections.shuffle(copies, random);

@@ -165,6 +165,32 @@ final class ShippingTest {
     }
 
     @Test
+    void theArchiveFollowsACopyThatWasForcedLessOftenThanTheSurvivorThatItReplaces() throws IOException {
+        try (var archive = new ArchiveScript(Plan.calm())) {
+            Script script = archive.script;
+            archive.depositAndShip();
+            script.kill(2);
+            script.kill(1);
+            script.force(0, 0);
+            archive.cluster.erase(1);
+            script.start(1);
+            archive.cluster.demand("a second voter",
+                    () -> archive.cluster.status(0, 0).orElseThrow().members().size() == 2);
+            script.kill(1);
+            script.force(0, 0);
+            archive.depositAndShip();
+            script.kill(0);
+            archive.cluster.invariants.forgetStates(0, 1);
+            script.start(2);
+            script.force(2, 0);
+
+            archive.deposit();
+            assertThat(archive.balanceAfterADeposit()).as("the deposit that only the first survivor had is lost")
+                    .isEqualTo(3);
+        }
+    }
+
+    @Test
     void aCopyFromTheArchiveCountsForNoMajorityUnlessItIsForced() throws IOException {
         try (var archive = new ArchiveScript(Plan.calm())) {
             archive.depositAndShip();
