@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Connection implements Transport.Receiver {
     /** Refusals are made in advance, since under overload they outnumber the other answers. */
     private static final Response BUSY = Problem
-            .overloaded("this node is taking requests faster than it can answer them")
+            .overloaded("this node has too many requests")
             .response();
     private static final Response FULL = Problem.overloaded("this node has no memory left for requests").response();
     /** The cost of requests under way, and the size of unsent answers, at which a connection starts no more. */
@@ -240,8 +240,9 @@ final class Connection implements Transport.Receiver {
     }
 
     private void refuseKey(Exchange exchange, String key, Problem problem) {
+        long nowNanos = loop.readClock();
         if (problem.retryable())
-            doubt = new Doubt(key, problem, loop.readClock() + (exchange.isCall ? STREAMS_DOUBT_NANOS : 0));
+            doubt = new Doubt(key, problem, nowNanos + (exchange.isCall ? STREAMS_DOUBT_NANOS : 0));
         if (!exchange.answered) answer(exchange, problem.response());
     }
 
@@ -269,6 +270,7 @@ final class Connection implements Transport.Receiver {
     void finish(Exchange exchange, Response response) {
         underWayBytes -= exchange.cost;
         if (response.status() < 300 && exchange.lane == Lane.NOTIFICATIONS) recognize();
+        loop.readClock();
         int bytes = answer(exchange, response);
         loop.admission(exchange.lane).finished(exchange.cost, bytes, !Problem.isRetryable(response.status()));
         if (response.status() < 300 && !exchange.lane.grows && !exchange.lane.hasPages()) lastReadBytes = bytes;
@@ -281,7 +283,7 @@ final class Connection implements Transport.Receiver {
         int status = writer.load(exchange, response);
         int bytes = writer.bodyLength();
         exchange.answered = true;
-        exchange.endpoint.record(status, loop.readClock() - exchange.startNanos());
+        exchange.endpoint.record(status, loop.nowNanos() - exchange.startNanos());
         if (exchange.isVersion10 && writer.rest() != null) exchange.keepAlive = false;
         intake.answered(exchange);
         exchange.release();

@@ -34,7 +34,7 @@ final class Outbox {
     private @Nullable ByteBuf next;
     private int nextBytes;
     private int chunkStart = NO_CHUNK;
-    private int lastChunkBytes;
+    private int lastWriteBytes;
     private long answeredBytes;
     private int writingBytes;
     private long wroteNanos = System.nanoTime();
@@ -189,7 +189,7 @@ final class Outbox {
         }
         int bytes = writer.prepare(exchange, connection.loop.nowNanos());
         if (streaming && chunkStart == NO_CHUNK) {
-            ByteBuf out = reserve(CHUNK_HEAD_BYTES + Math.max(bytes, lastChunkBytes) + 2);
+            ByteBuf out = reserve(CHUNK_HEAD_BYTES + bytes + 2);
             chunkStart = out.writerIndex();
             out.writeZero(CHUNK_HEAD_BYTES);
         }
@@ -202,7 +202,7 @@ final class Outbox {
     }
 
     private ByteBuf reserve(int bytes) {
-        if (next == null) next = ByteBufAllocator.DEFAULT.directBuffer(bytes);
+        if (next == null) next = ByteBufAllocator.DEFAULT.directBuffer(Math.max(bytes, lastWriteBytes));
         return next;
     }
 
@@ -211,10 +211,10 @@ final class Outbox {
             int size = out.writerIndex() - chunkStart - CHUNK_HEAD_BYTES;
             out.setCharSequence(chunkStart, HexFormat.of().toHexDigits(size) + "\r\n", StandardCharsets.US_ASCII);
             ByteBufUtil.writeAscii(out, "\r\n");
-            lastChunkBytes = Math.min(size, WRITE_BYTES);
             chunkStart = NO_CHUNK;
         }
         int bytes = out.readableBytes();
+        lastWriteBytes = Math.min(bytes, WRITE_BYTES);
         next = null;
         nextBytes = 0;
         heardSinceWrite = false;
