@@ -2,7 +2,7 @@
 # Puts three one-core nodes through one hardship, and prints what their callers saw. Needs Linux, curl, and 6 ports from
 # PORT (default 7400). docs/testing.md has the results.
 #
-#   [CORES='0 1 2 3-15'] [PAYLEDGER=another/payledger] tools/drills/hardship.sh HARDSHIP
+#   [CORES='0 1 2 3-15'] [TUNING='"warm_up_seconds": 0'] [PAYLEDGER=another/payledger] tools/drills/hardship.sh HARDSHIP
 #
 #   flood          five times the capacity, from callers that never back off
 #   client-flood   the same through the Java client
@@ -85,10 +85,12 @@ load() {
 }
 
 # Prints when, after a second of the load, payments were first answered and last slow, and then each second's thousands.
+# A second argument of 1 says that they had already stopped.
 recovery() {
   wait "$bench" || true
-  tr -d , <"$dir/log-load" | awk -v from="$1" '$2 == "s" && $1 > from {
-      if (!first && $3 > 0 && $8 > 500) first = $1 - from
+  tr -d , <"$dir/log-load" | awk -v from="$1" -v stopped="${2:-0}" '$2 == "s" && $1 > from {
+      if ($3 == 0) stopped = 1
+      if (stopped && !first && $3 > 0) first = $1 - from
       if ($3 == 0 || $8 > 500) slow = $1 - from
       each = each " " int($3 / 1000) }
     END { print "first answers in second " first "; clear after " slow " s (" each " )" }'
@@ -104,7 +106,7 @@ partition)
   kill -STOP "${pids[1]}" "${pids[2]}"
   sleep 30
   kill -CONT "${pids[1]}" "${pids[2]}"
-  recovery 33
+  recovery 33 1
   ;;
 all-killed)
   found '"warm_up_seconds": 0'
@@ -114,7 +116,7 @@ all-killed)
   recovery 3
   ;;
 start)
-  found ''
+  found "${TUNING:-}"
   echo "new nodes healthy after $(since)"
   rate=$((rate / 5))
   WARM_UP=0 load $((3 + ${AFTER:-75}))

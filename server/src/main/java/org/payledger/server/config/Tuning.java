@@ -74,7 +74,7 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer indexMem
 
     /** The longest that a starting node rehearses before it listens. */
     public Duration warmUp() {
-        return Duration.ofSeconds(requireNonNullElse(warmUpSeconds, 45));
+        return Duration.ofSeconds(requireNonNullElse(warmUpSeconds, 10));
     }
 
     private static void atLeast(String name, @Nullable Integer value, int least) {

@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
 final class Rehearsal implements WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
     private static final int NODES = 3;
+    private static final int MOST_FOUNDINGS = 5;
     private static final long LEAST_HEAP_BYTES = 400L << 20;
     private static final long LEAST_FREE_DISK_BYTES = 2L << 30;
     private static final long LOOK_MILLIS = 500;
@@ -50,11 +51,17 @@ final class Rehearsal implements WarmUp {
     private static final long CALM_COMPILING_MILLIS = LOOK_MILLIS / 4;
 
     private final NodeDirectory real;
+    private final Callable<List<Site>> sites;
     private final ClusterDirectory stage;
     private final List<Server> servers = new CopyOnWriteArrayList<>();
 
     Rehearsal(NodeDirectory real) {
+        this(real, Rehearsal::freeSites);
+    }
+
+    Rehearsal(NodeDirectory real, Callable<List<Site>> sites) {
         this.real = real;
+        this.sites = sites;
         stage = new ClusterDirectory(real.rehearsal());
     }
 
@@ -71,24 +78,28 @@ final class Rehearsal implements WarmUp {
         new CompletableFuture<Boolean>().completeOnTimeout(true, 0, MILLISECONDS).join();
         ThreadFactory factory = stageThreads();
         ExecutorService threads = Executors.newThreadPerTaskExecutor(factory);
+        BooleanSupplier goOn = () -> System.nanoTime() - startNanos < limit.toNanos() && worthwhile.getAsBoolean();
+        Future<Process> load = threads.submit(() -> open(config, threads));
         try {
-            Process load = threads.submit(() -> open(config, threads)).get();
-            try {
-                awaitCompilers(load,
-                        () -> System.nanoTime() - startNanos < limit.toNanos() && worthwhile.getAsBoolean());
-            } finally {
-                load.destroyForcibly();
-            }
+            while (!load.isDone() && goOn.getAsBoolean())
+                Thread.sleep(LOOK_MILLIS / 2);
+            if (load.isDone()) awaitCompilers(load.get(), goOn);
             LOG.info("Warmed up for {} ms", NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         } catch (ExecutionException | InterruptedException e) {
             LOG.warn("Could not warm up, so the first requests will be slow", e);
         } finally {
+            if (load.state() == Future.State.SUCCESS) load.resultNow().destroyForcibly();
             // A node that is needed must not wait for this, which takes seconds on a busy core.
-            factory.newThread(() -> clearAway(threads)).start();
+            factory.newThread(() -> clearAway(load, threads)).start();
         }
     }
 
-    private void clearAway(ExecutorService threads) {
+    private void clearAway(Future<Process> load, ExecutorService threads) {
+        try {
+            load.get().destroyForcibly();
+        } catch (ExecutionException | InterruptedException _) {
+            // There is no load to end.
+        }
         servers.forEach(server -> threads.execute(server::close));
         threads.close();
         servers.clear();
@@ -114,10 +125,23 @@ final class Rehearsal implements WarmUp {
         });
     }
 
-    /** Starts the nodes, and returns their load. */
-    private Process open(NodeConfig config, ExecutorService threads)
-            throws IOException, InterruptedException, ExecutionException {
-        stage.found(new LedgerOptions().newMap(NODES, NODES), freeSites(),
+    /** Starts the nodes, and returns their load. Another process may take a free port before its node has listened. */
+    private Process open(NodeConfig config, ExecutorService threads) throws Exception {
+        for (int foundings = 1;; foundings++) {
+            try {
+                found(config, threads);
+                return startLoad(stage.root());
+            } catch (ExecutionException e) {
+                if (foundings == MOST_FOUNDINGS) throw e;
+                threads.invokeAll(servers.stream().map(server -> Executors.callable(server::close)).toList());
+                servers.clear();
+                Disk.deleteTree(stage.root());
+            }
+        }
+    }
+
+    private void found(NodeConfig config, ExecutorService threads) throws Exception {
+        stage.found(new LedgerOptions().newMap(NODES, NODES), sites.call(),
                 new ClusterDirectory.Security(config.tls() != null, null), "", null);
         List<Callable<Boolean>> starts = new ArrayList<>();
         for (int id : stage.nodes()) {
@@ -130,7 +154,6 @@ final class Rehearsal implements WarmUp {
         }
         for (Future<Boolean> start : threads.invokeAll(starts))
             start.get();
-        return startLoad(stage.root());
     }
 
     private static Process startLoad(Path cluster) throws IOException {
@@ -145,7 +168,7 @@ final class Rehearsal implements WarmUp {
         return builder.redirectErrorStream(true).redirectOutput(cluster.resolve("load.log").toFile()).start();
     }
 
-    private static List<Site> freeSites() throws IOException {
+    static List<Site> freeSites() throws IOException {
         List<ServerSocket> held = new ArrayList<>();
         try {
             List<Site> sites = new ArrayList<>();
