@@ -55,10 +55,10 @@ class LogQueueTest {
             log.info("more");
         reading.complete(true);
         while (queue.getNumberOfElementsInQueue() > 0)
-            Thread.sleep(1);
+            Thread.sleep(100);
         log.info("last");
         while (!output.toString(UTF_8).contains("last"))
-            Thread.sleep(1);
+            Thread.sleep(100);
         assertThat(output.toString(UTF_8)).containsSubsequence("first", "more", "Dropped 100 lines", "last")
                 .hasLineCount(LogQueue.LINES + 2);
     }
