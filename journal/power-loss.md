@@ -48,6 +48,30 @@ On 96 machines at 25,000 payments a second through the client, answers began 12 
 second, the last shard had its leader after 36 s and the last node listened after 50. Nineteen nodes began to warm up, since their neighbours
 were serving by then. The four generators' cores were full of two million retries, and the longest wait was 98 s.
 
+## What would shorten it
+
+The goal for three one-core nodes that are all killed under the mix at 25,000 a second is first answers in 5 s, and no backlog after 20. `tools/drills/hardship.sh all-killed` ran five trial builds at a time on the
+benchmark machine, each three times. Runs that a disturbed host kept from finishing are left out. The ahead-of-time cache was trained for 20 s on the same load.
+
+| | First answers, s | Clear, s |
+|---|---|---|
+| 0.5.0, in another sitting and with no archive of classes | 15, 12, 13 | 57, 45, 45 |
+| An archive of classes, as the launcher makes | 12 | 53 |
+| The ahead-of-time cache | 14 | 47 |
+| That without its profiles | 14 | 51 |
+| The cache, and the optimizing compiler at full priority | 11 | 52 |
+| The cache, and the quick compiler alone | 7 | 47 |
+| The cache, and a checkpoint after 1 s of applying, not 3 | 9, 9, 8 | 45, 45, 49 |
+| That, and full priority | 10, 11, 10 | 47, 54, 47 |
+| The same with the archive in place of the cache | 13, 12 | 46, 50 |
+| The cache, 1 s and full priority, with methods kept longer at the second tier | 11, 9, 10 | 45, 48, 55 |
+| **The cache, 1 s and full priority, with inlining at 80 and 500** | 7, 9, 9 | 33, 36, 35 |
+| That inlining alone, beside the first row | 17, 14, 15 | 65, 47, 45 |
+
+No single change helped, and all four together still miss the goal. The compilers took 42% of the core in a profile of a start, and the cluster is slower than its load until about the twentieth second. It then has only some 10,000 payments a second to spare.
+None was adopted. That inlining cost warm nodes 3% of their batched rate and 0-13% of the mix. Checkpoints that come three times as often make more merges all the time.
+The cache needs a recorded run, which pauses the node when it is written, and JDK 25's cache holds no compiled code. One that did would change this.
+
 ## A node that could never restart
 
 The first loss of power on 96 machines left 95 of them failing at their start, and the other had failed in the same way two minutes

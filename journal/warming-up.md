@@ -118,6 +118,21 @@ At 5,000 payments a second the p99 of each second was usually 50 to 150 ms. In t
 The second row was an accident: in a later build the nodes decided against a rehearsal, probably because they asked their neighbours before the links were up. They were not healthy until they had caught up, and that warmed
 them as well as a rehearsal did. Neither meets the goal of twice the usual p99. It suggests that a restart under load needs no rehearsal at all.
 
+## Ten seconds
+
+A one-core node took 49-52 s to become healthy, and the goal is 15. `tools/drills/hardship.sh start` ran three times with each build on the benchmark machine, at 5,000 payments a second.
+
+| | New nodes healthy, s | A restarted one, s | Worst second's p99 under the first load, ms | After the restart, ms |
+|---|---|---|---|---|
+| 0.5.0, for 45 s | 52, 49, 49 | 51, 52, 52 | 182, 109, 183 | 49, 54, 25 |
+| For 10 s, with less inlining | 15, 14, 14 | 22, 21, 21 | 399, 246, 173 | 311, 321, 116 |
+
+The first pair ran on a disturbed host. Those loads ended two or three seconds after the restarted node was healthy, so the last column may miss a later peak. A restarted node spent ten seconds on catching up, and
+so the limit now counts from the start, and no rehearsal begins with under half of it left. The node is then healthy but not fully compiled: one core cannot do that in 15 s.
+
+"Could not warm up" was not seen in those runs. Its likely cause is that a rehearsal chose six free ports and listened seconds later, while others on the machine did the same. A test shows that failure,
+and the rehearsal now starts again on other ports.
+
 ## Idling
 
 An idle node had 25-26 threads, and its loop woke 152 times a second, for 2.6% of a core. Chores now fall on shared moments, rare work no

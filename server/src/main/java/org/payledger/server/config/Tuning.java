@@ -72,7 +72,7 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer indexMem
         return stopDelaySeconds == null ? null : Duration.ofSeconds(stopDelaySeconds);
     }
 
-    /** The longest that a starting node rehearses before it listens. */
+    /** How long after its start a node may go on rehearsing before it listens. */
     public Duration warmUp() {
         return Duration.ofSeconds(requireNonNullElse(warmUpSeconds, 10));
     }

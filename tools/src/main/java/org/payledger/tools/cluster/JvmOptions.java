@@ -27,8 +27,8 @@ public final class JvmOptions {
             -XX:NewRatio=7
             -XX:MaxTenuringThreshold=4
             # Inlining only small methods halves the time for which a new node is slow, and costs a little top speed.
-            -XX:FreqInlineSize=80
-            -XX:InlineSmallCode=500
+            -XX:FreqInlineSize=120
+            -XX:InlineSmallCode=1000
             """;
     private JvmOptions() {}
 

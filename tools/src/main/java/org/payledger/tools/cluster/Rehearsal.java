@@ -53,6 +53,7 @@ final class Rehearsal implements WarmUp {
     private final NodeDirectory real;
     private final Callable<List<Site>> sites;
     private final ClusterDirectory stage;
+    private final long madeNanos = System.nanoTime();
     private final List<Server> servers = new CopyOnWriteArrayList<>();
 
     Rehearsal(NodeDirectory real) {
@@ -70,8 +71,10 @@ final class Rehearsal implements WarmUp {
         // A node that was killed in a rehearsal has left one.
         Disk.deleteTree(stage.root());
         NodeConfig config = real.readConfig();
-        Duration limit = config.tuningOrDefault().warmUp();
-        if (limit.isZero() || !hasRoom() || !worthwhile.getAsBoolean()) return;
+        Duration allowed = config.tuningOrDefault().warmUp();
+        // Catching up has run much of the same code, and a short rehearsal would only load its own classes.
+        Duration limit = allowed.minusNanos(System.nanoTime() - madeNanos);
+        if (limit.compareTo(allowed.dividedBy(2)) <= 0 || !hasRoom() || !worthwhile.getAsBoolean()) return;
         LOG.info("Warming up for at most {} s before listening", limit.toSeconds());
         long startNanos = System.nanoTime();
         // The JDK's one thread for timeouts takes after whoever starts it, so that must not be the rehearsal.

@@ -50,7 +50,7 @@ class RehearsalTest {
     @Test
     void endsAtItsLimitThoughItsClusterHasYetToStart(@TempDir Path root) throws IOException {
         var never = new CompletableFuture<List<Site>>();
-        new Rehearsal(nodeThatWarmsUpFor(1, root), never::get).run(() -> true);
+        new Rehearsal(nodeThatWarmsUpFor(2, root), never::get).run(() -> true);
         assertThat(never).isNotDone();
         never.cancel(false);
     }
