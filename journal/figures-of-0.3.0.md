@@ -70,7 +70,7 @@ defaults of `payledger up`: three nodes, three shards, fsync and audit on. Every
 
 Steps last 20 s for the mix and flat out, 18 s for batches, and 8-10 s for the rest. They follow each other on one cluster, which
 takes about 45 million payments in six minutes, so they include flushes and merges but not a large ledger's. For that, see
-[a month of payments](../docs/storage.md#a-month-of-payments).
+[a month of payments](storage-engine.md#a-month-of-payments).
 
 - **`baseline`:** today's generator, in steps of 10 s on a new cluster, after one step to compile its code. Its p99 was 17-54 ms at
   10,000/s, 35-131 at 20,000 and 40-210 at 30,000. An earlier sitting [held 30,000/s](baseline.md#figures).

@@ -280,3 +280,15 @@ A stranded seed still ends early, with no check of balances, of the audit or of 
 
 Seed 62000724 no longer strands, not even at a524422e. So we tried the new checks there with an operator who brings the lost nodes back as soon as one order of several is obeyed. Of 60 seeds of losses 4 stranded, and all 60 passed,
 with the journals of the others read too. That operator is not in the simulation, so no test of the build is known to reach `Stranding`.
+
+The reviewer then wrote `Stranding` and the narrower erasing in `Rescue`, which nobody else has checked. `Stranding` is a new excuse: it ends a seed in which the old operator would have erased a replica and gone on to read the books.
+
+## Sealed keys
+
+Nobody else has checked these yet.
+
+| Change | Why |
+|---|---|
+| `NeverBlocksTest.newWorkIsRefusedWhileIndexesFillTheirMemory` is gone, with the end of `ShardHostTest`'s test of a full member | The refusal is gone. `PagingTest` demands instead that memory stays within its limit and nothing is refused. A leader still refuses for a full follower on 0.5.0, and that is still tested |
+| The storage `Model` also writes uses of keys, and `LsmModelTest`, half of `CrashTest`'s seeds and half of the whole-node seeds have little memory for indexes | So that they reach paging and seals. The same seeds now draw other rows |
+| `DamageTest` does not expect damage to a summary to be thrown, and `CrashTest` leaves summaries out of its count of bytes | A summary is made again from its runs. `SealTest` damages it in six ways, and demands every key |

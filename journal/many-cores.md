@@ -196,7 +196,7 @@ and untagged. This release's batches ask for minimal answers, which 0.3.0 does n
 
 - Steps are short: 10 s flat out, 8 s for the mix and 4 s for the client, each after 2-8 s that are not measured. They follow
   each other on one cluster, so the flash sale comes right after an overload. They do not show a large ledger's merges: for those, see
-  [a month of payments](../docs/storage.md#a-month-of-payments).
+  [a month of payments](storage-engine.md#a-month-of-payments).
 - Every answer was checked, except that both generators were changed to accept a first answer marked as a replay, which
   [the promises](../docs/promises.md) allow. The final balances matched after the batches and the mix.
 - Each run was stopped after 155 s. That ended this release's runs before the client's last step, the check of its

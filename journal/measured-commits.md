@@ -12,7 +12,7 @@ The manual gives each figure with its method. These are the commits that were me
 | [Growing from 3 to 12 nodes](../docs/cluster.md) | e09a8f1 to c33a8e6 |
 | [An idle cluster of twelve](../docs/cluster.md) | c33a8e6 |
 | [The simulated processor at 25,000 payments a second](../docs/processor.md) | b67b5a1 |
-| [A month of payments](../docs/storage.md#a-month-of-payments) | loaded at fdb0ab9, measured at b8a9c7b |
+| [A month of payments](storage-engine.md#a-month-of-payments) | loaded at fdb0ab9, measured at b8a9c7b |
 | [The simulation's lines and its largest run](../docs/simulation.md#how-much-it-reaches) | 3dca3c4, and 74840ed for the syncs |
 | [Reconciling](../docs/reconciliation.md) | 4f975a8 |
 | [The simulated processor's drills](../docs/processor.md) | 64967df on three cores; 951f78b for the longest, and for the processor alone |

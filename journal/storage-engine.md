@@ -49,7 +49,7 @@ payments on a busy machine). **The goal of 2 µs is missed.** Most of what is le
 
 **Thirty daily buckets seemed free.** With a month loaded, probing 35 filters took 2 µs for each new key, and p50 for a batch
 rose from 1.0 to 1.7 ms. Huge pages for the filters saved a third of that, so the launcher sets glibc's variable for them.
-Eight buckets cut the filters to 17 or fewer, and keep expired keys for up to four days instead of one. (The month in docs/storage.md was loaded
+Eight buckets cut the filters to 17 or fewer, and keep expired keys for up to four days instead of one. (The month below was loaded
 with daily buckets, and the engine then merged them.) A filter that summarises several buckets would give both, and is not built.
 
 **Sorting a memtable when a scan first needs it seemed cheap, being incremental.** But the sweep for idle sub-accounts scans
@@ -105,3 +105,42 @@ No mapping: a page fault holds up the collector's safepoint, and so every thread
 such as an audit that is stopping, closes it for the shard too. So a read is a seek and a read on a `RandomAccessFile`. Both
 were reasoned, not measured. (The simulated disk later needed channels, so each reader now takes one for itself. That change, and the
 filters that replaced those above, are in [the store on the loop](store-on-the-loop.md).)
+
+## A month of payments
+
+These figures are from before keys could be [sealed](sealed-keys.md), with every filter in memory.
+
+One real shard with 180,000 customers was given 400 million payments over 30 days of ledger time, with every reply checked. Each was claimed and made in one step,
+and only the later ones below were notified. It held 31 GB, and 581 MB of filters and indexes. There was no HTTP or replicated log,
+so storage weighs far more here than in a node, and cold reads were made on the shard's thread.
+
+It ran on one core with a heap of 512 MB. The machine, a 32-core AMD EPYC with one disk, was busy with other work. **Memory was not capped.** Starts and retries began with
+none of the store's files in the page cache, and ended with 0.8 GB in the process and 0.7 GB in the page cache. While paying, the process took 1.1 GB and the page cache 2.9 GB.
+
+| | goal | measured |
+|---|---|---|
+| Memory for a key | 1.5 B | 1.45 B, with the journal's index. A bucket's merge briefly needs more. |
+| New payments, against a young ledger that shared the core at the same time | within 20% | **Missed.** CPU: 8.3, 10.1, 10.7 µs against 4.4, 4.2, 4.0. The rest went to 22 to 30 filters, a merge and the false reads. |
+| A retry of the oldest keys, 2,000 at random | under 10 ms | p50 under 1 ms, p99 8.7 to 9.8 ms, **worst 19 ms**, in three runs |
+| From the process's start to its first answer, with no log to replay | 5 s | 3.9, 3.9 and **7.6 s** |
+| Expiry, while paying | no stall | One run freed 6 GB. Its p99 for a batch of 250 was 12 ms against 8 ms before, and its **worst 66 ms** against 21 ms. |
+
+With a million customers, the store alone takes 1.9 to 2.6 µs of CPU for a payment, background work included. `CostTrial` measures that.
+
+To repeat it, with about 40 GB of disk:
+
+```sh
+./mvnw -q -Dquick -DskipTests package
+trial() {
+  GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=2097152 taskset -c 0 java --enable-native-access=ALL-UNNAMED \
+    -Xms512m -Xmx512m -Xmn85m -XX:+UseCompactObjectHeaders -XX:+UseTransparentHugePages $OPTIONS \
+    -cp 'storage/target/test-classes:tools/target/lib/*' org.payledger.storage.trial.RetentionTrial "$@"
+}
+trial month 180000 create load=400000000 rest=60
+trial month 180000 first retry
+trial empty 180000 create pay=1000000 pay=1000000 & trial month 180000 pay=1000000 pay=1000000; wait
+trial month 180000 pay=1000000 pay=1000000 pay=2000000=14
+OPTIONS=-Drealistic=true trial sizes 180000 create pay=4000000 rest=8
+```
+
+The load took half an hour, with six cores and a heap of 1 GB. `retry` needs a load of at least 6.5 million. `pay=N=14` spreads its payments over 14 days, so that keys expire.

@@ -3,7 +3,7 @@
 # one shard and a heap of 1 GB. The full node's files are dropped from the page cache all the time. It needs Linux, four
 # cores, jq, 50 bytes of disk under the current directory for each key, and `./mvnw -Dquick -DskipTests package`.
 #
-#   [CORES='0 1 2 3'] [PORT=7400] [RATE=3100] [STEP_SECONDS=45] [BENCH='--batch 20'] tools/drills/old-keys.sh 400000000
+#   [CORES='0 1 2 3'] [PORT=7400] [RATE=3100] [STEP_SECONDS=45] [BENCH=--client] [LOG=FILE] tools/drills/old-keys.sh 400000000
 set -euo pipefail
 
 root=$(cd "$(dirname "$0")/../.." && pwd)
@@ -65,6 +65,7 @@ load() {
   # shellcheck disable=SC2086 # The options are split into words on purpose.
   taskset -c "${bench_cores// /,}" "$root/payledger" bench --dir "$work/$1" --customers 100000 --merchants 5000 --rate "$rate" \
     --warm-up "$2" --seconds "$3" --pids "${pid[$1]}" ${BENCH:---client} >"$work/bench.log" 2>&1 || { cat "$work/bench.log"; exit 1; }
+  [[ -z ${LOG:-} ]] || cat "$work/bench.log" >>"$LOG"
   echo "$1: $(grep 'offered for' "$work/bench.log" | head -1)"
 }
 
@@ -101,6 +102,7 @@ stop full
 edit_keys fill "$keys"
 echo "# The first start checks every file and makes the summary"
 start full
+serving_since=$SECONDS
 evict &
 
 echo "# Warming up"
@@ -119,12 +121,12 @@ report
 
 echo "# A seal and an expiry"
 stop full
-edit_keys ripen $((rate * 120)) 150
+edit_keys ripen $((rate * 100)) $((SECONDS - serving_since + 70))
 start full
 load full 10 30
 before=$(summary) disk=$(megabytes disk)
+: >"$work/cached"
 load full 10 $((seconds * 6))
-[[ -z ${SECONDS_LOG:-} ]] || cp "$work/bench.log" "$SECONDS_LOG"
 report
 echo "full: $(comm -23 <(tr ' ' '\n' <<<"$before" | sort) <(summary | tr ' ' '\n' | sort) | wc -l) of the summary's $(wc -w <<<"$before") files" \
   "were rewritten, and $((disk - $(megabytes disk))) MB were freed"

@@ -465,7 +465,8 @@ public final class ShardHost {
         public CompletableFuture<?> checkpoint(long index, Path directory) {
             ShardState.Open open = state.get();
             // Every file of a checkpoint is needed for a start, and a lone replica could not get a lost one back.
-            if (batches.rulesFor(open.shard()).atLeast(RuleVersion.V0_6) && replica.status().members().size() > 1) open.store().shareSummaries();
+            if (batches.rulesFor(open.shard()).atLeast(RuleVersion.V0_6) && replica.status().members().size() > 1)
+                open.store().shareSummaries();
             return open.store().checkpoint(index, directory);
         }
 

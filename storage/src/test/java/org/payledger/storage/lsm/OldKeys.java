@@ -19,8 +19,12 @@ import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.shard.keys.ClaimRow;
+import org.payledger.ledger.shard.state.GuardedStore;
+import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Table;
+import org.payledger.storage.DurableStore;
+import org.payledger.storage.Storage;
 import org.payledger.storage.files.Disk;
 
 /**
@@ -29,7 +33,7 @@ import org.payledger.storage.files.Disk;
  *
  * <ul>
  * <li>{@code fill KEYS}: writes them in 64 shares and a few young runs. The replica's real claims go into the ninth oldest share.
- * <li>{@code ripen KEYS SECONDS}: adds young runs until so many more keys bring a seal, and has the eight oldest shares expire in so long.
+ * <li>{@code ripen KEYS SECONDS}: adds young runs until so many more keys bring a seal. The eight oldest shares expire once the replica has run for so long since the fill.
  * </ul>
  */
 public final class OldKeys {
@@ -49,6 +53,7 @@ public final class OldKeys {
 
     public static void main(String[] arguments) throws IOException {
         var keys = new OldKeys(Path.of(arguments[0]));
+        if (arguments[1].equals("fill")) keys.makeOld();
         Manifest before = Manifest.ofCheckpoint(keys.directory);
         List<RunInfo> claims = before.runs().stream().filter(run -> run.tree().equals(CLAIMS.name())).toList();
         List<RunInfo> after = arguments[1].equals("fill")
@@ -60,34 +65,58 @@ public final class OldKeys {
         new Manifest(before.logIndex(), before.lastPosition(), before.journalTail(),
                 Stream.concat(after.stream(), before.runs().stream().filter(run -> !claims.contains(run))).toList())
                 .write(keys.directory.resolve(UUID.randomUUID() + Manifest.SUFFIX));
-        System.out.printf("%,d keys in %d runs: %,d MB, of which filters and indexes %,d MB%n", after.stream().mapToLong(RunInfo::rows).sum(),
+        System.out.printf("%,d keys in %d runs: %,d MB, of which filters and indexes %,d MB%n",
+                after.stream().mapToLong(RunInfo::rows).sum(),
                 after.size(), after.stream().mapToLong(RunInfo::fileBytes).sum() / 1_000_000,
                 after.stream().mapToLong(RunInfo::trailerBytes).sum() / 1_000_000);
     }
 
+    /** No key expires until its shard has run for a key's life, so this has the shard believe that it always has. */
+    private void makeOld() throws IOException {
+        Path work = directory.resolveSibling("work");
+        try (DurableStore store = Storage.create(1 << 26).open(work)) {
+            store.restore(directory);
+            Header header = new Header(new GuardedStore(store), LedgerRules.defaults(1));
+            header.ageing.inherit(List.of(), header.clock);
+            header.save();
+            Disk.deleteTree(directory);
+            store.checkpoint(store.checkpointIndex(), directory).join();
+        }
+        Disk.deleteTree(work);
+    }
+
     private List<RunInfo> fill(List<RunInfo> claims, long keys) throws IOException {
         List<Run> real = new ArrayList<>();
-        for (RunInfo run : claims) real.add(Run.alone(directory.resolve(run.file()), run));
+        for (RunInfo run : claims)
+            real.add(Run.alone(directory.resolve(run.file()), run));
         long share = keys / SHARES;
         List<RunInfo> runs = IntStream.range(-YOUNG_RUNS, SHARES).parallel()
-                .mapToObj(age -> age < 0 ? write(share / RUNS_PER_SHARE, nowMicros, false, List.of())
-                        : write(share, nowMicros - age * (LIFE_MICROS / SHARES), true, age == SHARES - EXPIRING_SHARES - 1 ? real : List.of()))
+                .mapToObj(age -> age < 0
+                        ? write(share / RUNS_PER_SHARE, nowMicros, false, List.of())
+                        : write(share, nowMicros - age * (LIFE_MICROS / SHARES), true,
+                                age == SHARES - EXPIRING_SHARES - 1 ? real : List.of()))
                 .toList();
-        for (RunInfo run : claims) Files.delete(directory.resolve(run.file()));
+        for (RunInfo run : claims)
+            Files.delete(directory.resolve(run.file()));
         return runs;
     }
 
     private List<RunInfo> ripen(List<RunInfo> claims, long keysToGo, long seconds) {
         long share = claims.getLast().rows();
         List<RunInfo> runs = new ArrayList<>(claims);
-        long lacking = (SHARES + 1) * share / SHARES - keysToGo - claims.stream().mapToLong(RunInfo::rows).takeWhile(rows -> rows < share * 9 / 10).sum();
-        for (; lacking > SlotMap.SLOTS; lacking -= runs.getFirst().rows())
-            runs.addFirst(write(Math.min(lacking, share / RUNS_PER_SHARE), nowMicros, false, List.of()));
+        long filledMicros = claims.getLast().newestMicros() + (SHARES - 1) * (LIFE_MICROS / SHARES);
+        List<RunInfo> young = claims.stream().takeWhile(run -> run.rows() < share * 9 / 10).toList();
+        long lacking = (SHARES + 1) * share / SHARES - keysToGo - young.stream().mapToLong(RunInfo::rows).sum();
+        // Among the newest runs, they would bring an ordinary merge first.
+        for (; lacking > 0; lacking -= share / RUNS_PER_SHARE)
+            runs.add(young.size(), write(Math.min(lacking, share / RUNS_PER_SHARE), filledMicros, false, List.of()));
         for (int i = runs.size() - EXPIRING_SHARES; i < runs.size(); i++) {
             RunInfo run = runs.get(i);
-            runs.set(i, new RunInfo(run.tree(), run.file(), run.rows(), run.blocks(), run.compressed(), run.blockBytes(),
-                    run.filterBytes(), run.filterKind(), run.indexBytes(), run.trailerChecksum(), run.lowestPrefix(),
-                    run.highestPrefix(), nowMicros + TimeUnit.SECONDS.toMicros(seconds) - LIFE_MICROS));
+            runs.set(i,
+                    new RunInfo(run.tree(), run.file(), run.rows(), run.blocks(), run.compressed(), run.blockBytes(),
+                            run.filterBytes(), run.filterKind(), run.indexBytes(), run.trailerChecksum(),
+                            run.lowestPrefix(),
+                            run.highestPrefix(), filledMicros + TimeUnit.SECONDS.toMicros(seconds) - LIFE_MICROS));
         }
         return runs;
     }
@@ -97,7 +126,8 @@ public final class OldKeys {
         Path file = directory.resolve("claims-" + UUID.randomUUID() + RunInfo.SUFFIX);
         try (var writer = new RunWriter(CLAIMS, CLAIMS.layout(all, whole, false), file, all, null)) {
             Cursor claims = new MergingCursor(List.of(Run.merged(real), new RandomClaims(rows, micros)));
-            for (Row row = claims.next(); row != null; row = claims.next()) writer.add(row);
+            for (Row row = claims.next(); row != null; row = claims.next())
+                writer.add(row);
             return Objects.requireNonNull(writer.finish(micros));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -121,11 +151,13 @@ public final class OldKeys {
         public @Nullable Row next() {
             for (; taken == digests.length; taken = 0) {
                 if (++slot == SlotMap.SLOTS) return null;
-                digests = random.longs(rows * (slot + 1) / SlotMap.SLOTS - rows * slot / SlotMap.SLOTS).sorted().toArray();
+                digests = random.longs(rows * (slot + 1) / SlotMap.SLOTS - rows * slot / SlotMap.SLOTS).sorted()
+                        .toArray();
             }
             key = RowKeys.key(new KeyHash(slot, new Digest(digests[taken++] ^ Long.MIN_VALUE, random.nextLong())));
             keyLength = key.length;
-            value = ClaimRow.CODEC.encode(new ClaimRow(new Claim(new Digest(random.nextLong(), random.nextLong()), 0, micros), 0));
+            value = ClaimRow.CODEC
+                    .encode(new ClaimRow(new Claim(new Digest(random.nextLong(), random.nextLong()), 0, micros), 0));
             valueLength = value.length;
             return this;
         }
