@@ -2,6 +2,7 @@ package org.payledger.ledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.gateway.Gateway;
@@ -123,6 +124,31 @@ final class PartedOrdersTest extends ForcedLedger {
         long promised = loser.shard().milestones().recovery().soundMicros();
         endDoubtOnly();
         assertThat(loser.shard().milestones().recovery().soundMicros()).isEqualTo(promised);
+    }
+
+    @Test
+    void aForcedShardSaysWhyItWaitsBesideAShardThatHasReturnedWithoutItsForcedQuorum() {
+        open(RuleVersion.LATEST);
+        SimulatedShard third = world.shards.get(THIRD);
+        SimulatedShard.Copy unforced = second.copy(second.entries());
+        int told = third.entries();
+        assertThat(world.order(Map.of(SURVIVOR, second.entries()))).isEmpty();
+        mend();
+        SimulatedShard.Copy remembering = third.copy(third.entries());
+        loser.goBackTo(surviving);
+        third.goBackTo(told);
+        unforced.takeOver();
+        var order = new SimulatedOrder(world, Map.of(LOSER, surviving, SURVIVOR, unforced.committed, THIRD, told));
+        List.of(LOSER, SURVIVOR, THIRD, LOSER, SURVIVOR, THIRD).forEach(order::hear);
+        order.obey(LOSER, (Inquest.Obey) order.hear(LOSER));
+        second.returnUnforced(unforced);
+        third.returnUnforced(remembering);
+        second.reachable = true;
+        third.reachable = true;
+        mend();
+        mend();
+        assertThat(world.await(gateway.cases(true, null, 10)).toString()).contains("STRANDED_SLOTS",
+                "shard " + SURVIVOR + " runs without");
     }
 
     private void assertStranded() {

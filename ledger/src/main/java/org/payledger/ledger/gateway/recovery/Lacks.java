@@ -47,6 +47,10 @@ final class Lacks {
                 .map(missing -> rememberedBy(other, missing))).findFirst();
     }
 
+    boolean lacksAForcing(List<Milestones> others) {
+        return others.stream().filter(other -> other.shard() != shard).flatMap(this::forcings).findAny().isPresent();
+    }
+
     /** Release 0.3.0 kept so little of its moves that only all answers together tell of them. */
     Optional<String> ofFirstMoves(List<Milestones> all) {
         if (own.older().areAllHeld()) return Optional.empty();

@@ -133,7 +133,8 @@ public final class Reclaimer {
                 var unaware = survey.answers().stream().filter(known::areNewsTo).map(Milestones::shard).toList();
                 if (unaware.isEmpty()) return requireMilestones(survey).thenApply(_ -> survey);
                 if (hasTold) {
-                    return requireMilestones(survey).thenCompose(_ -> failedFuture(Unavailable.whileMending(shard)));
+                    return requireMilestones(survey).thenCompose(_ -> requireForcings(survey))
+                            .thenCompose(_ -> failedFuture(Unavailable.whileMending(shard)));
                 }
                 // A shard that has only now reached cluster version 6 may have named some more.
                 return Futures
@@ -151,6 +152,15 @@ public final class Reclaimer {
             return calls.milestones(shard)
                     .thenCompose(own -> new Lacks(own).first(others).map(missing -> refuse("lost " + missing))
                             .orElseGet(() -> completedFuture(Reply.OK)));
+        }
+
+        /** They may also be from before a forced quorum of their own, of which they can never be told. */
+        private CompletableFuture<Reply> requireForcings(Survey survey) {
+            return survey.answers().stream().filter(other -> new Lacks(other).lacksAForcing(survey.answers()))
+                    .findFirst()
+                    .map(other -> refuse(
+                            "cannot be mended, since shard " + other.shard() + " runs without an earlier one"))
+                    .orElseGet(() -> completedFuture(Reply.OK));
         }
 
         /** Those replicas may also have decided what this shard's last entries did. */
