@@ -153,7 +153,7 @@ and are also made with the third away in two new cases: after the copy has been 
 |---|---|
 | Every test that lets a key expire at version 6 | It has the shards forget, as [the janitor](shared-horizon.md) would. No check changed |
 | `MovedKeysTest.anOldTargetBringsNoExpiredKeyBack` | The key has had 33 days before another shard's stop, where it had 30, since that stop now keeps it |
-| `MovedKeysTest.alsoOnAnOldTarget` | It no longer demands that the target's horizon stands still, since that is never ahead. The key must last just as long |
+| `MovedKeysTest.aKeyThatMovesToAnOldTargetAfterAStopLastsTheRestOfItsLife` | It no longer demands that the target's horizon stands still, since that is never ahead. The key must last just as long |
 | `MovedKeysTest`: three tests of a key that its target had passed | One now demands a replay, where it demanded 503. The other two have the key passed at version 5, and move it to a founding shard |
 | `ReusedKeysTest.noChargeGoesToAReusedKeyThoughThePaymentsShardHasBeenDown` | It tells the other shards to forget, as version 5 would have. No check changed |
 | `EmptyRestoredShardTest` | It compares the two shards' own counts, which used to be their horizons |

@@ -69,4 +69,4 @@ charges that the ledger had never heard of were healed in 20 s, with 123 request
 ## Leads that were no bugs
 
 - A charge that is captured after its hold has expired is only listed. The hold's funds are free by then, and its capture was refused, so there is no payment to follow.
-- Healing with clocks that are ahead, and a list with no `Date`, misses nothing once they are set right (`HealerTest.orElseNothingOnceTheyAreSetRight`).
+- Healing with clocks that are ahead, and a list with no `Date`, misses nothing once they are set right (`HealerTest.clocksThatWereAheadMissNothingOnceTheyAreSetRight`).

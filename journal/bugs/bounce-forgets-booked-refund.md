@@ -9,7 +9,7 @@ The refund was shown as failed, which Stripe had never said.
 
 **Fix.** A refund with a balance transaction is not taken back. What a failed charge has paid out is an `excess` exception, which is withdrawn if the money comes back.
 
-**Test.** `StripeBouncesTest.aRefundThatWasPaidBeforeItsChargeFailedIsListedUntilItComesBack` and `soIsADispute`.
+**Test.** `StripeBouncesTest.aRefundThatWasPaidBeforeItsChargeFailedIsListedUntilItComesBack` and `aDisputeThatWasPaidBeforeItsChargeFailedIsListedUntilItIsWon`.
 With the fix taken out again, the server's tests of it fail.
 
 **Cost.** A pending refund that is canceled with its debit is listed between the two events.

@@ -10,6 +10,6 @@ dismissal was not, and so only repeated the first.
 
 **Fix.** A dismissal that ends a reopening is also entered on top of what was given back before.
 
-**Test.** The stories with several dismissals in `StripeDisputesTest.itEndsTheSameInAnyOrder`.
+**Test.** The stories with several dismissals in `StripeDisputesTest.aDisputeEndsTheSameInAnyOrder`.
 
 **Cost.** One more entry in the charge's file for each such dismissal.

@@ -8,7 +8,7 @@
 
 **Fix.** It is noted in the file of the charge that collected the payment. Each event of that charge withdraws it once the request no longer waits for its notice.
 
-**Test.** `StripeBouncesTest.thatIsWithdrawnOnceTheRequestsOwnNoticeHasCome`.
+**Test.** `StripeBouncesTest.theContradictionOfALateReleaseIsWithdrawnOnceTheRequestsOwnNoticeHasCome`.
 With the fix taken out again, the server's tests of it fail.
 
 **Cost.** A read of the payment for each event of a charge that has such a note. If a later charge that collects the payment, or a notification in the ledger's own format, settles the request, it takes

@@ -9,6 +9,6 @@
 **Fix.** A refused account stays, and is dropped only after two hours of refusals. A node that enrols it starts those hours again, so no node can believe in an account that has been dropped.
 Dropping it is a matter of its own, since a tester showed that the day's refusal may have been closed after an earlier lapse.
 
-**Test.** `StripeHealingTest.oneThatWasRefusedIsHealedAfterAnEventOnANodeThatKnewIt` and `norIsItDroppedWhileANodeBelievesThatItIsEnrolled`. `suchAnAccountThatHasLeftIsListedWhenItIsRefusedAndWhenItIsLeftAlone` expects the second try and the second matter.
+**Test.** `StripeHealingTest.anAccountThatWasRefusedIsHealedAfterAnEventOnANodeThatKnewIt` and `aRefusedAccountIsNotDroppedWhileANodeBelievesThatItIsEnrolled`. `anUnlistedAccountThatHasLeftRaisesAGapWhenItIsRefusedAndWhenItIsLeftAlone` expects the second try and the second matter.
 
 **Cost.** An account that has left is asked for two hours longer, and is listed twice.

@@ -11,7 +11,7 @@ still said that it had not followed them. An operator who corrected that with a 
 failed charge, so the exception is exactly what the books lack, before and after the next charge. The payment still lists the refund as succeeded, so that no caller makes it again.
 At version 4 the exception names the request that will count.
 
-**Tests.** `StripeBouncesTest.thatExcessIsAllThatTheBooksLackThoughTheRefundWasRecorded` and the test after it, and three stories of `NoticeOrderTest`.
+**Tests.** `StripeBouncesTest.aRefundPaidBeforeItsChargeFailedLeavesOnlyAnExcessThoughItWasRecorded` and the test after it, and three stories of `NoticeOrderTest`.
 
 **Cost.** A new rule. Such a refund needs an operator's transfer, as one that was not recorded does.
 

@@ -12,6 +12,6 @@ jump, a leader disregards what its peers said before, since they may have been s
 The first fix noticed only a first jump. The tester of the fix, a model, suspended the machines twice, and the peers' readings from between the two outvoted the leader's clock.
 Now every jump outdates each reading that was asked for before it (`MedianClockTest.aSecondJumpOutdatesThePeersReadingsAgain`).
 
-**Tests.** `LedgerTimeTest.aHoldIsNotCapturedWhileTheClocksHaveJumpedPastItsExpiry`, and `MedianClockTest.itsOwnJumpCountsAsDoubtedOnlyUntilAPeerHasSpokenAgain`.
+**Tests.** `LedgerTimeTest.aHoldIsNotCapturedWhileTheClocksHaveJumpedPastItsExpiry`, and `MedianClockTest.aNodesOwnJumpCountsAsDoubtedOnlyUntilAPeerHasSpokenAgain`.
 
 **Cost.** Eight bytes in each log entry, and a rule that an upgraded cluster gets at `finalize`. If only the leader's clock jumps, captures get 503 until the next ping, for at most half a second.

@@ -20,7 +20,7 @@ A fence starts the walk again if the forced shard may have lost its rows.
 **Still open** for a use from before 0.4.0 whose claim had expired by `finalize`. No fix is possible: its record has no trace of the key, so ledgers that paid under different keys
 are byte for byte the same. Any key may be such a one, so the only safe rule would refuse every refund by key, for ever, on each ledger that began before 0.4.0. Until the walk has ended, a notice that names a key gets 503.
 
-**Test.** `ReusedKeysTest`, `BackfillTest`, of which `aKeyThatPaidAndExpiredBeforeVersion4IsKnownToHaveBeenUsed` is expected to fail, `MendingTest.soIsOneFromBeforeVersion5` and
+**Test.** `ReusedKeysTest`, `BackfillTest`, of which `aKeyThatPaidAndExpiredBeforeVersion4IsKnownToHaveBeenUsed` is expected to fail, `MendingTest.aLostUseOfAKeyFromBeforeVersion5IsRememberedAgain` and
 `MendingTest.aUseOfAKeyThatWasLostIsRememberedAgain`. The model used to demand that such a refund go to the new payment, and now demands that it does not.
 
 **Cost.** A new table and rule. Each keyed request writes one more row, of about 12 bytes, which is kept for ever. A move copies all such rows of its

@@ -8,6 +8,6 @@
 
 **Fix.** The payment's line says that such a refund has ended. An event of a failed charge that has refunds also judges the paying charge's exceptions.
 
-**Tests.** `StripeBouncesTest.soItIsOnceAnotherReleaseHasEndedTheRequest`, and the test after it.
+**Tests.** `StripeBouncesTest.aLateReleaseLeavesNothingListedOnceAnotherReleaseHasEndedTheRequest`, and the test after it.
 
 **Cost.** Such an event reads the payment, and needs the shard of the paying charge's file.

@@ -13,6 +13,6 @@
   directory (`Rescue`). The review adds it if no admin key is left. It serves that forced quorum only. Whoever can give the order can already write the node's files, so it grants nothing new.
   The survivor's own callers reach shard 0 before the map's recovery ends, so the hash is handed over before that begins.
 - **A wrong answer on the way.** A key that the review was about to put back got 401 until then. A node now makes sure of the review before each read of the keys.
-- **Test.** `AdminKeyAfterLossTest.anAdminKeyWorksAfterTheReplacementOfRootIsLost`, `aShardThatIsAddedLaterGivesTheAdminKeyBackToo`, `noLostAdminKeyIsPutBackIfItsRevocationMayBeLostToo` and
+- **Test.** `AdminKeyAfterLossTest.anAdminKeyWorksAfterTheReplacementOfRootIsLost`, `aShardThatIsAddedLaterGivesTheAdminKeyBack`, `noLostAdminKeyIsPutBackIfItsRevocationMayBeLostToo` and
   `anAdminKeyWorksThoughRootIsRevokedAndEveryShardWasForced`; `MapRecoveryTest` and `RescueKeyTest`.
 - **Cost.** One write on each shard for a new admin key. The first use of a new key on a node waits for three reads of shard 0 in place of one.

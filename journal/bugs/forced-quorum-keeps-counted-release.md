@@ -8,6 +8,6 @@
 
 **Fix.** On a shard that was ever forced, a file with a release that it has not sent asks the payment which refunds it has.
 
-**Test.** `StripeLossesTest.aReleaseThatWasCountedIsTakenBackThoughTheFileHasLostThat`.
+**Test.** `StripeLossesTest.aReleaseThatWasCountedIsTakenBackThoughTheFileHasLostItsCounting`.
 
 **Cost.** One more read for each event of a charge with a release, and two on such a shard.

@@ -13,8 +13,8 @@
 **Cost.** Each event of a charge that ever had an exception takes one more write for each, and a read.
 
 **The reverse.** If the file's shard is forced, the file may lose its note of an exception, and its events may come again in an order that never raises it. So on such a shard each event also withdraws whatever the file's own entries
-could have raised and now disprove (`soIsOneThatTheFileHasLostAndThatItsEventsDoNotRaiseAgain`). That costs every event a read, and a few writes on a shard that was ever forced.
+could have raised and now disprove (`anExceptionThatTheFileHasLostIsWithdrawnIfItsEventsDoNotRaiseItAgain`). That costs every event a read, and a few writes on a shard that was ever forced.
 
 **Sums.** The `excess` of a failed charge held the sum of its refunds and disputes, which a file that has gone back cannot derive. Each is now an exception of its own, with its id. That also keeps one refund from
-disproving another of its amount (`andSoIsAnExcessOfSeveralRefunds`, and the test after it). Withdrawing every open exception of the charge that the file does not know would be wrong: a file that has settled one looks exactly like a
+disproving another of its amount (`anExcessOfSeveralRefundsThatTheFileHasLostIsWithdrawnOnceTheyFail`, and the test after it). Withdrawing every open exception of the charge that the file does not know would be wrong: a file that has settled one looks exactly like a
 file that still lacks its events, and the exception is then the only trace of that money.

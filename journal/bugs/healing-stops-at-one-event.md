@@ -10,7 +10,7 @@ the same fault at other limits.
 **Fix.** `RawPage` cuts a page of either list into its events with a lenient parser, and each event is then read strictly by
 itself.
 
-**Test.** `HealerTest.andOneThatAStrictParserWouldRefuseWithItsWholePage`.
+**Test.** `HealerTest.anEventThatAStrictParserWouldRefuseIsListedAndDoesNotBlockItsPage`.
 
 **Cost.** Each page is scanned twice. An answer that is not JSON at all is still tried again and reported by `status`, since a
 proxy may have sent it.

@@ -12,6 +12,6 @@ A path such as `missing/../used` also looked absent while it was checked, and na
 **Fix.** A node's path follows a link wherever `..` leaves one (`Disk.locate`). Other links stay in it, since the name of the node's witness depends on the path. The other places shorten nothing.
 Every command refuses a path in which `..` leaves what is not a directory. Paths in configuration files were already left to the system.
 
-**Test.** `PathsTest`, which also covers a relative `--dir`, and `LauncherTest.itFindsItsJarsThroughALinkInALinkedDirectory`.
+**Test.** `PathsTest`, which also covers a relative `--dir`, and `LauncherTest.theLauncherFindsItsJarsThroughALinkInALinkedDirectory`.
 
 **Cost.** A node that was started as `--dir link/../node-0`, to mean the directory beside the link, needs its plain path.

@@ -9,7 +9,7 @@
 **Fix.** The draft holds `cluster.json` until last, and a list of what it moves. If its process has ended with `node-0` moved and `cluster.json` not, the next command takes those files back and starts anew.
 It refuses if one of the nodes has been started. `init` shares the code (`Draft`).
 
-**Test.** `InitCommandTest.canBeRunAgainIfItWasKilledAsItMovedItsFilesIntoPlace` and `butNotIfANodeOfThoseHasRunSince`.
+**Test.** `InitCommandTest.canBeRunAgainIfItWasKilledAsItMovedItsFilesIntoPlace` and `cannotBeRunAgainAfterAKillIfOneOfItsNodesHasRunSince`.
 
 **Cost.** None.
 

@@ -9,6 +9,6 @@ failed `/health` and was left out of `status`.
 
 **Fix.** A node at the survivor's own address counts as gone, and the map takes the survivor back in any case.
 
-**Test.** `LastCopyTest.itServesThoughItsAddressWasGivenToANodeThatIsLostToo`.
+**Test.** `LastCopyTest.theLastCopyServesThoughItsAddressWasGivenToAnotherLostNode`.
 
 **Cost.** `status` lists two nodes with one address until either has left.

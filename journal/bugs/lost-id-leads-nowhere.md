@@ -18,7 +18,7 @@ The answer is a final 422 that says to use the new id under a new key. Before ve
 **What was considered.** Leaving the 422 unrecorded needs no new rule, but a key's answer could then change from final to applied. Measuring an id's age in the time that the ledger ran would let it lead
 on after an outage of over a month, but the query for a claim has no room for the id's time, and the caller now has a way out.
 
-**Tests.** `RestoreTest.aLostIdThatCarriesNoKeyIsRefusedForGoodAndItsReplacementWorks`, `soIsOneWhoseRequestIsSentAgainAfterTheRetention` and `soIsOneWhoseReplacementsKeyHasExpired`.
+**Tests.** `RestoreTest.aLostIdThatCarriesNoKeyIsRefusedForGoodAndItsReplacementWorks`, `aLostIdIsRefusedForGoodIfItsRequestIsSentAgainAfterTheRetention` and `aLostIdIsRefusedForGoodOnceItsReplacementsKeyHasExpired`.
 The first two replace tests that asked for the impossible, and were expected to fail.
 
 **Cost.** One new error code. The Java client of 0.4.0 gives it to its caller as a rejection.

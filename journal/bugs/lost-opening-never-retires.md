@@ -8,6 +8,6 @@
 
 **Fix.** The home's janitor walks its accounts, asks each active link's shard for the part's epoch, and delivers the opening if that is behind (`StrayLinks`). The part then retires like any other. It uses only queries and commands that 0.4.0 has.
 
-**Test.** `NeededShardsTest.norOneWhoseGatewayDiedBeforeItDeliveredTheOpening`.
+**Test.** `NeededShardsTest.aBalanceStopsNeedingAShardWhoseGatewayDiedBeforeItDeliveredTheOpening`.
 
 **Cost.** During a pass each shard reads 200 accounts a second, and one row for each of their active links. A pass takes about 80 minutes for a million accounts, and starts again with each new leader.

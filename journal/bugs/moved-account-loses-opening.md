@@ -12,7 +12,7 @@ forgets its opening balance and can be opened again (`LostOpenings`). It keeps i
 
 At first an account that had been opened again was not looked at after a later loss, since its home did not say when that was. The tester of operations found that by reading. The home now keeps that time, and the walk reads the entries of that moment.
 
-**Tests.** `MendingTest.anAccountThatMovedBeforeItsOpeningWasLostCanBeOpenedAgain` and `andOnceMoreIfThatOpeningIsLostToo`. The stories of `ForcedQuorumTest` allowed at most one opening for each account, and at version 5 now demand exactly one.
+**Tests.** `MendingTest.anAccountThatMovedBeforeItsOpeningWasLostCanBeOpenedAgain` and `anAccountCanBeOpenedOnceMoreIfItsSecondOpeningIsLost`. The stories of `ForcedQuorumTest` allowed at most one opening for each account, and at version 5 now demand exactly one.
 
 **Cost.** A new command at cluster version 5. A few reads in the walk for each such account, which is every account with an opening balance and several parts if no committed time is known.
 

@@ -10,7 +10,7 @@ goes back only two days for what a forced quorum lost.
 **Fix.** From cluster version 5, each notice keeps the time of its first arrival, also when it passes to another shard. Those that have had their day are listed, and the rest wait on. The promise has its first wording again.
 Those that version 4 parked share the time of the last of them.
 
-**Tests.** `CasesTest.itDoesNotMakeAnEarlierOneWaitLonger`, `MovedNoticesTest.eachFactKeepsItsOwnDayThroughAMove`, and two in `NoticeWorkTest`. `aFactThatIsAppliedAfterAMoveIsNeverListed` relied on the restart,
+**Tests.** `CasesTest.aLaterFactUnderTheSameKeyDoesNotMakeAnEarlierOneWaitLonger`, `MovedNoticesTest.eachFactKeepsItsOwnDayThroughAMove`, and two in `NoticeWorkTest`. `aFactThatIsAppliedAfterAMoveIsNeverListed` relied on the restart,
 and now pays within the day.
 
 **Cost.** One more small row for each notice after a key's first. A later fact can now be applied without an earlier one, as a refund without its charge's failure. The earlier one is then an `unmatched` exception, and is applied if it is sent again.

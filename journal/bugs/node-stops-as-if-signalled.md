@@ -7,4 +7,4 @@ cause is a signal from somebody else on that machine. No node stopped unasked in
 
 **Change.** A node already logged the other two reasons, and now logs that it was sent a signal.
 
-**Test.** `ManyShardsTest.soDoesGrowth` ends by checking that line.
+**Test.** `ManyShardsTest.growthRefusesMoreShardsThanTheHeapCanHold` ends by checking that line.

@@ -13,6 +13,6 @@ was then sent before it, and version 5 accepts that too. A node that still runs 
 A tester showed that the first build missed a label that is asked for after its notice's id, and held back the id of a failed refund. It also stopped looking when the node heard of version 5, which the payment's
 shard may do later. Each gateway now looks until that shard's status says so.
 
-**Tests.** `NoticeOrderTest.norCanOneThatStandsInForARequestWithNoId`, and `StandInsTest` for version 4. One story demanded the second payment in that order, and now has both notices.
+**Tests.** `NoticeOrderTest.aFailedRefundThatStandsInForARequestWithNoIdCannotBeAskedFor`, and `StandInsTest` for version 4. One story demanded the second payment in that order, and now has both notices.
 
 **Cost.** A new rule. Until `finalize`, each refund with an id takes one more read, and the payment's timeline if one of its amount has been reported. Afterwards a gateway reads each shard's status once.

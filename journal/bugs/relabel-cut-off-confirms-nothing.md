@@ -11,7 +11,7 @@ the key had a payment, and left the charge there.
 **Fix.** The move is saved first, together with the key that was left. Whichever event of the charge comes next fails it
 under that key, until that is known to be done.
 
-**Test.** `StripeNamesTest.soDoesOneWhoseRelabellingIsCutOff` fails without the fix.
+**Test.** `StripeNamesTest.aChargeWhoseRelabellingIsCutOffConfirmsOnePayment` fails without the fix.
 `aMoveThatWasSavedIsFinishedByTheNextEvent` covers a cut after the save.
 
 **Cost.** After such a cut, the charge may confirm its first payment until Stripe sends the event again. The key is kept

@@ -12,7 +12,7 @@ results and at version 4, which storing the fingerprint would not.
 That was not enough if a further loss took the replacement too, since nothing then told the id that the rebuilt claim was bound to. So from version 5 the result of an amended order also keeps
 the fingerprint of the order as it was sent (`Aid.Amended`).
 
-**Tests.** `MendingTest.aRefundThatNamedALostIdIsReplayed` and `itsKeyStillTakesItIfTheReplacementIsLostToo`.
+**Tests.** `MendingTest.aRefundThatNamedALostIdIsReplayed` and `theKeyOfARefundThatNamedALostIdStillTakesItIfTheReplacementIsLost`.
 
 **Cost.** Such a 422 takes one more read. A key that was first used with the new id replays for the old one too. The result of an amended order takes about 25 bytes more. With a result of version 4, a retry that comes after the payment's own key has expired
 cannot find the replacement, and still gets 422.

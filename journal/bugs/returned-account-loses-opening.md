@@ -10,6 +10,6 @@ that shard's loss, so its opening was not looked for.
 
 **Fix.** The walk also meets each of the forced shard's own homes that has an opening balance and a link (`Mending.ties`). A home that has ever moved has a link.
 
-**Test.** `ReturningHomeTest.itCanBeOpenedAgainThoughItsOnlyOtherPartIsLostToo`.
+**Test.** `ReturningHomeTest.anAccountWhoseHomeReturnedCanBeOpenedAgainThoughItsOnlyOtherSubAccountIsLost`.
 
 **Cost.** One more exchange in the walk for each such account. No rule, format or payment changes.

@@ -14,4 +14,4 @@
 
 **A cancellation that overtakes a debit's events** was still taken for a relabelling, and one of the two payments stayed pending. The file now notes that only a cancellation has named it.
 A debit's event with another name takes that back, as if the cancellation had come later. The other payment has been told of a failure, which is right for it. If it was told of a refund meanwhile, a `contradiction` says so.
-The tests are `soDoesOneWhoseCancellationOvertakesItsDebit` and the three after it. The tester's random orders showed that the first build forgot the intent's own report of the bounce.
+The tests are `aRelabelledIntentLeavesItsChargeBehindThoughItsCancellationOvertakesItsDebit` and the three after it. The tester's random orders showed that the first build forgot the intent's own report of the bounce.

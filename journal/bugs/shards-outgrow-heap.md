@@ -13,6 +13,6 @@ The tester of this fix, a model, found that an added or replacing node passed th
 
 A node that has data always starts, and replicas of a dead node are always rebuilt, since refusing either would cost a shard its majority. `status` then names the node.
 
-**Tests.** `ManyShardsTest.aNewNodeRefusesMoreShardsThanItsHeapCanHold` and `soDoesGrowth`, and `HeapRoomTest`.
+**Tests.** `ManyShardsTest.aNewNodeRefusesMoreShardsThanItsHeapCanHold` and `growthRefusesMoreShardsThanTheHeapCanHold`, and `HeapRoomTest`.
 
 **Cost.** Growth and drains first ask every node, which takes a second if one is silent.

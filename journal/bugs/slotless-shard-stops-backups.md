@@ -8,6 +8,6 @@
 
 **Fix.** A node that is asked for such a shard's cut brings it shard 0's time. Leaving those shards out would fail every backup during which one got its first slots, and would miss slots that a forced map has forgotten.
 
-**Test.** `BackupTest.norDoShardsThatRunAndHaveNoSlotsYet`.
+**Test.** `BackupTest.shardsThatRunAndHaveNoSlotsYetStopNoBackup`.
 
 **Cost.** A few empty entries for each such shard and backup.

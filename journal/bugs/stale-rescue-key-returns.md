@@ -8,6 +8,6 @@
 
 **Fix.** The command writes the count that its order leads to, and the file serves no other. With no key for this one, [a node makes one](upgrade-after-force-locks-out.md).
 
-**Test.** `AdminKeyAfterLossTest.norIsItIfTheSurvivorFindsItsFileAgain`.
+**Test.** `AdminKeyAfterLossTest.anOldRescueKeyIsNotTrustedThoughTheSurvivorFindsItsFileAgain`.
 
 **Cost.** None now. At first [a repeated order](repeated-order-revives-root.md) overwrote the file that was about to be handed over.

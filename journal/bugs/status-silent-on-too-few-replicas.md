@@ -8,6 +8,6 @@
 
 **Fix.** It names a shard that has slots and fewer replicas than it should.
 
-**Test.** `ClusterStatusTest.soIsAShardWithTooFewReplicasThoughAllOfThemAreWell`.
+**Test.** `ClusterStatusTest.aShardWithTooFewReplicasIsAProblemThoughAllOfThemAreWell`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** Each node reports the names of its lists, and `status` names the nodes that lack one under `To do`. It is not listed as a problem, since a script that adds the section restarts
 one node at a time, and waits for `status` to exit 0 after each. A node of 0.4.0 does not say, and is not named.
 
-**Test.** `ClusterStatusTest.andGivingANodeTheEventListsThatOthersHealFrom`.
+**Test.** `ClusterStatusTest.givingANodeTheEventListsThatOthersHealFromIsToBeDone`.
 
 **Cost.** A few bytes in each node's report.

@@ -10,6 +10,6 @@ In the second, the clocks were a year ahead and came back to 0.93 s ahead at a r
 
 **Fix.** If a lag shrinks by more than ledger time leaps, the clocks have come back. That much is now taken off the leap before it proves anything.
 
-**Tests.** `HiddenStopsTest.norIfClocksThatWereAheadArePutRightDuringTheStop` and `LedgerTimeTest.wrongClocksHideNoFullStopFromACapture`. `SimulationTest.alsoAmidJumpsOfAllClocks` runs the two seeds.
+**Tests.** `HiddenStopsTest.norIfClocksThatWereAheadArePutRightDuringTheStop` and `LedgerTimeTest.wrongClocksHideNoFullStopFromACapture`. `SimulationTest.keepsEveryPromiseAmidJumpsOfAllClocks` runs the two seeds.
 
 **Cost.** If a true jump is followed at a restart that also sets the clocks back a little, a hold from the time of doubt gets 503 that much sooner.

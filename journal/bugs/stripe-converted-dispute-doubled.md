@@ -13,6 +13,6 @@ though the ledger keeps its largest. The ledger took a growing amount for a cont
 reports two sums that only grow. A win at a stated rate is whole only within rounding, where nine tenths used to do. From
 cluster version 5, a charge's dispute may grow without a contradiction.
 
-**Test.** `StripeDisputesTest.itEndsTheSameInAnyOrder` and `soDoesOneThatSettlesInAnotherCurrency`.
+**Test.** `StripeDisputesTest.aDisputeEndsTheSameInAnyOrder` and `aDisputeThatSettlesInAnotherCurrencyFollowsTheFunds`.
 
 **Cost.** A new rule for the exception only. The money is right at version 4 too.

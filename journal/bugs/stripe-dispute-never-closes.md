@@ -11,7 +11,7 @@ counted whole.
 **Fix.** The closing is kept in the charge's file. If the ledger holds money for that dispute by its status alone, it is told
 that all was reinstated. A later withdrawal is reported on top of that. A fee alone withdraws nothing.
 
-**Test.** `StripeDisputesTest.itEndsTheSameInAnyOrder` and `oneThatTheLedgerHadBeforeItsChargesFileIsDismissedToo`.
+**Test.** `StripeDisputesTest.aDisputeEndsTheSameInAnyOrder` and `aDisputeThatTheLedgerHadBeforeItsChargesFileCanBeDismissed`.
 
 **Cost.** A closed inquiry now takes a write to its charge's file. The payment lists such a dispute as lost and wholly
 reinstated. No format changes.

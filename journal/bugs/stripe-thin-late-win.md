@@ -10,6 +10,6 @@ later than the event.
 **Fix.** The text is parsed, and a fetched dispute is dated by [the earliest time that its fetch can have had](thin-dispute-outlasts-dismissal.md). Of two reports that say the same of a dispute,
 the later time is kept.
 
-**Test.** `StripeDisputesTest.aLateWinIsNoContradictionInThinEventsEither`.
+**Test.** `StripeDisputesTest.aLateWinIsNoContradictionInThinEvents`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ In the same way a fetched loss seemed to follow its late win, which listed a fal
 **Fix.** It gets the earliest time that it can have, [as a refund does](thin-fetch-hides-return.md): its event's second, or five minutes before the fetch, whichever is later. So it never outlasts a later state.
 If that date is too early, the state's own event corrects it, since the later of two equal reports' times is kept. Thin events need `api_key`, so healing brings that event if it is dropped.
 
-**Tests.** `StripeDisputesTest.norDoesAFetchedStateOutlastTheNextIfStripesClockIsBehind` fails without the fix. `aStateThatWasFetchedEarlyStandsOnceItsOwnEventHasCome` holds the correction.
+**Tests.** `StripeDisputesTest.aFetchedStateDoesNotOutlastTheNextIfStripesClockIsBehind` fails without the fix. `aStateThatWasFetchedEarlyStandsOnceItsOwnEventHasCome` holds the correction.
 
 **Cost.** If a thin event comes late and fetches a state that is under five minutes old, the state before it may stand until the new one's own event comes.
 A loss and a win in one second are a `contradiction` in thin events too, as they are in full ones.

@@ -10,7 +10,7 @@ showed too small a balance, a payout got a recorded 402, and rights could be spe
 **Fix.** The host logs an empty entry before the first read. Until the mending has ended, the shard gives no balance of its own accounts, and at version 5 executes no order, and gives no
 rights. No move begins meanwhile, and the target of one that was under way must mend too.
 
-**Tests.** `DeposedLeaderTest`, and `MendingTest.aHomeShowsNoBalanceUntilItHasBeenMended`, `aHomeThatMovesBeforeItIsMendedShowsNoBalanceEither` and
+**Tests.** `DeposedLeaderTest`, and `MendingTest.aHomeShowsNoBalanceUntilItHasBeenMended`, `aHomeThatMovesBeforeItIsMendedShowsNoBalance` and
 `aPayoutIsNotRefusedForLackOfWhatTheHomeHasForgotten`.
 
 **Cost.** The shard stays unavailable for the walk as well, which grows with the cluster's accounts. Eight shards are now walked at once. Each move of slots first asks every shard.

@@ -10,7 +10,7 @@
 A replica with a finding that is held back does not vouch for a rebuild, or a wrong majority could have the right replica rebuilt. Having `Rights` confirm each finding, as [the running audit](audit-alarms-during-mending.md) does, was rejected:
 it would miss keys, and could drop a true finding from a report that then passed.
 
-**Tests.** In `DamageTest`, `booksThatHaveYetToBeMendedAreNotCalledCorrectOrWrong` and `norAreThoseOfAShardThatIsForcedDuringTheCheck` show the bug.
+**Tests.** In `DamageTest`, `booksThatHaveYetToBeMendedAreNotCalledCorrectOrWrong` and `theBooksOfAShardThatIsForcedDuringTheCheckAreNotCalledCorrectOrWrong` show the bug.
 `wrongRightsStandThoughANodeIsDownAndOutlastALaterMending` and `aMajorityWhoseRightsAreWrongHasNoReplicaRebuilt` guard the true findings.
 
 **Cost.** A true finding of those kinds reaches `status` when the verification ends. If that met a mending or a silent shard, or its node stopped, the finding waits for the next. A replica that has held one back vouches for no rebuild

@@ -9,7 +9,7 @@
 **Fix.** From version 5, a shard notes each failed charge whose notice it applies after a wait (`WaitedFailures`). Its janitor has the adapter review those, as it does the backfill's.
 A walk over the waiting notices would not do, since they move between shards. Nor can a shard tell which release parked one, so all are reviewed.
 
-**Tests.** `StripeBouncesTest.soIsOneWhosePaymentIsMadeOnlyAfterwards` and `MovedNoticesTest.aFailedChargeThatWaitedIsReviewedUntilThatSucceedsWhereverItsPaymentIsMade`. A real node of 0.4.0 with four shards
+**Tests.** `StripeBouncesTest.aRefundThatVersion4KeptFromTheLedgerIsListedThoughItsPaymentIsMadeAfterTheUpgrade` and `MovedNoticesTest.aFailedChargeThatWaitedIsReviewedUntilThatSucceedsWhereverItsPaymentIsMade`. A real node of 0.4.0 with four shards
 parked eight such failures, and all eight refunds were listed once it was upgraded and the payments were made.
 
 **Cost.** One row and one read of the charge's file for each failure that comes before its payment. Each janitor makes one more short scan a second.

@@ -8,6 +8,6 @@
 
 **Fix.** For a key that is too old by ledger time, the walk asks the key's shard whether it has forgotten that time. A result that its own shard has forgotten is never restated. At version 4 such keys are still skipped, since a wrong doubt there would stop the shard.
 
-**Test.** `RivalSurvivorTest.aKeyThatDowntimeKeptAliveLeadsToItsFirstResultToo`.
+**Test.** `RivalSurvivorTest.aKeyThatDowntimeKeptAliveLeadsToItsFirstResult`.
 
 **Cost.** A few more reads for each expired result that is still stored.

@@ -16,7 +16,7 @@ and skip it. A tag that was none of the accounts was taken for no tag, so the wa
 
 **What failed.** Three scripted stories had not shown the wait, since their keys were so recent that the search gave them a claim in the plain slot. The test now lets every shard's clock pass the key first.
 
-**Tests.** `GuessedTagTest`, and `ForcedQuorumTest.refundsAndTaggedKeysPayOnce` and `alsoAfterARival`. On real processes, with data of 0.3.0 and of 0.4.0, both shards mend at version 4 and replay 192 tagged keys.
+**Tests.** `GuessedTagTest`, and `ForcedQuorumTest.refundsAndTaggedKeysPayOnce` and `refundsAndTaggedKeysPayOnceAfterARival`. On real processes, with data of 0.3.0 and of 0.4.0, both shards mend at version 4 and replay 192 tagged keys.
 
 **Cost.** The walk reads the shard's claims once more for each 100,000 results that have no claim in the plain slot.
 

@@ -31,7 +31,7 @@ class DamagedLineageTest {
     }
 
     @Test
-    void itKeepsItsFilesWhileTheLeaderCannotDoWithoutIt() throws IOException {
+    void aDamagedReplicaOfAForcedGroupKeepsItsFilesWhileTheLeaderCannotDoWithoutIt() throws IOException {
         forceAndRepair();
         List<Integer> followers = group.followers();
         int node = followers.getFirst();

@@ -39,7 +39,7 @@ final class BackfillTest extends LedgerScript {
 
     @ParameterizedTest
     @CsvSource({"V0_4, 0, 33", "V0_4, 33, 0", "V0_4, 400, 400", "V0_3, 0, 33", "V0_3, 20, 13"})
-    void aFirstUseBeforeVersion5IsKnownToo(RuleVersion first, int daysBefore, int daysAfter) {
+    void aKeysFirstUseBeforeVersion5IsKnownAfterTheUpgrade(RuleVersion first, int daysBefore, int daysAfter) {
         open(first);
         pay(key);
         sweepAfter(daysBefore * DAY);
@@ -52,7 +52,7 @@ final class BackfillTest extends LedgerScript {
     @Test
     @KnownIssue(symptom = "a refund under a reused key.* expected: UNKNOWN_PAYMENT but was: APPLIED")
     void aKeyThatPaidAndExpiredBeforeVersion4IsKnownToHaveBeenUsed() {
-        aFirstUseBeforeVersion5IsKnownToo(RuleVersion.V0_3, 100, 0);
+        aKeysFirstUseBeforeVersion5IsKnownAfterTheUpgrade(RuleVersion.V0_3, 100, 0);
     }
 
     /** The key is shard 1's, and only shard 0 has a trace of its first use. */

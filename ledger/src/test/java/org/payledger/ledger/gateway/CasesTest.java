@@ -69,7 +69,7 @@ final class CasesTest extends LedgerScript {
     /** The key's shard is the customer's or another, and the sweep may come before the payment. */
     @ParameterizedTest
     @CsvSource({"0, false", "0, true", "1, false", "1, true"})
-    void itDoesNotMakeAnEarlierOneWaitLonger(int keyShard, boolean swept) {
+    void aLaterFactUnderTheSameKeyDoesNotMakeAnEarlierOneWaitLonger(int keyShard, boolean swept) {
         String key = keyOn(keyShard);
         for (int amount : new int[]{1, 2, 4, 8}) {
             world.await(gateway.notifyByKey(key, new Fact(Fact.Type.REFUND_SUCCEEDED, "r" + amount, amount)));

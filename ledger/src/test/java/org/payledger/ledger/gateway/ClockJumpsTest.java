@@ -49,7 +49,7 @@ final class ClockJumpsTest extends LedgerScript {
     }
 
     @Test
-    void manyJumpsExpireNothingEither() {
+    void manyJumpsOfTheClocksExpireNoKey() {
         Recorded first = value(submit(key, order));
         for (int jump = 1; jump < 50; jump++) {
             setDates(jump * 3L * DAY);

@@ -68,7 +68,7 @@ final class ListingsTest extends LedgerScript {
     }
 
     @Test
-    void soIsThatOfAnotherPartitionOfTheBalances() {
+    void aCursorOfOnePartitionOfTheBalancesIsRefusedByAnother() {
         String lower = world.await(gateway.balances(null, 0, 2, null, 1)).nextCursor();
         assertRefused(gateway.balances(null, 1, 2, lower, 10));
         assertRefused(
@@ -78,7 +78,7 @@ final class ListingsTest extends LedgerScript {
     }
 
     @Test
-    void soIsThatOfTheOpenExceptionsAmongTheClosed() {
+    void aCursorOfTheOpenExceptionsIsRefusedAmongTheClosed() {
         List.of("a", "b").forEach(subject -> world.await(gateway.flag(Case.Kind.UNFOLLOWED, subject, "")));
         String cursor = world.await(gateway.cases(true, null, 1)).nextCursor();
         assertRefused(gateway.cases(false, cursor, 10));

@@ -50,7 +50,7 @@ final class MovedKeysTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void alsoAStopThatComesAfterItsClaimWasCopied(boolean whileItsSlotIsPaused) {
+    void aMovedKeyLastsItsLifeThroughAStopAfterItsClaimWasCopied(boolean whileItsSlotIsPaused) {
         String key = paidOn(1);
         move(0);
         moveWithAStop(5 * DAY, whileItsSlotIsPaused);
@@ -59,7 +59,7 @@ final class MovedKeysTest {
 
     /** After over a week the source does not believe the date, so the stop is no gap there yet. */
     @Test
-    void alsoAStopAfterWhichItsShardsTimeIsStillBehind() {
+    void aMovedKeyLastsItsLifeThroughAStopThatLeavesItsShardsTimeBehind() {
         String key = paidOn(1);
         move(0);
         moveWithAStop(10 * DAY, false);
@@ -109,7 +109,7 @@ final class MovedKeysTest {
     }
 
     @Test
-    void alsoOnAnOldTarget() {
+    void aKeyThatMovesToAnOldTargetAfterAStopLastsTheRestOfItsLife() {
         move(0);
         world.age(40 * DAY);
         String key = paidOn(1);
@@ -121,7 +121,7 @@ final class MovedKeysTest {
     }
 
     @Test
-    void alsoIfTheOldTargetsHorizonHasPassedTheKey() {
+    void aMovedKeyLastsItsLifeThoughTheOldTargetsHorizonHasPassedIt() {
         move(0);
         String key = olderByTheCalendarThanItsLife();
         move(1);

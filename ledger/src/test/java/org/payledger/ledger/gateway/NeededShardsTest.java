@@ -81,7 +81,7 @@ final class NeededShardsTest extends LedgerScript {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norOneWhoseGatewayDiedBeforeItDeliveredTheOpening(boolean hadRetired) {
+    void aBalanceStopsNeedingAShardWhoseGatewayDiedBeforeItDeliveredTheOpening(boolean hadRetired) {
         if (hadRetired) {
             applied(order);
             sweepAfter(11 * 60_000_000);

@@ -89,7 +89,7 @@ final class NoticeOrderTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"refund id=a amount=400", "refund charge=c amount=400 for=a"})
-    void norCanOneThatStandsInForARequestWithNoId(String notice) {
+    void aFailedRefundThatStandsInForARequestWithNoIdCannotBeAskedFor(String notice) {
         OneShard ledger = new OneShard();
         Recorded payment = ledger.pay("order", Story.AMOUNT);
         Story.playAll(ledger, payment, "ask amount=400;" + notice);
@@ -180,7 +180,7 @@ final class NoticeOrderTest {
     }
 
     @Test
-    void norAnEqualOneOfAnotherRefund() {
+    void aClosedExcessDoesNotHideAnEqualOneOfAnotherRefund() {
         assertThat(afterClosing("refund amount=1001", "unrefund amount=1001; refund id=y amount=1001").openKinds())
                 .containsExactly(Case.Kind.EXCESS);
     }

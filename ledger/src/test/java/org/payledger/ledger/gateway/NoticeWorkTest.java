@@ -67,7 +67,7 @@ final class NoticeWorkTest {
     }
 
     @Test
-    void thoseThatHaveHadTheirDayMakeRoom() {
+    void parkedNoticesThatHaveHadTheirDayMakeRoom() {
         IntStream.range(0, 19_999).forEach(this::park);
         ledger.sweepAfter(LedgerScript.DAY / 2);
         park(19_999);
@@ -78,7 +78,7 @@ final class NoticeWorkTest {
     }
 
     @Test
-    void thoseThatVersion4ParkedShareTheDayOfItsLast() {
+    void noticesThatVersion4ParkedShareTheDayOfItsLast() {
         ledger.version = RuleVersion.V0_4;
         park(0);
         ledger.sweepAfter(LedgerScript.DAY * 3 / 4);

@@ -14,7 +14,7 @@ import org.payledger.ledger.shard.state.RuleVersion;
 final class OldHoldsInDoubtTest extends LedgerScript {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void itRefusesNoDebitForGoodOnceTheUpgradeIsFinalized(boolean sweptSince) {
+    void anOldHoldInDoubtRefusesNoDebitForGoodOnceTheUpgradeIsFinalized(boolean sweptSince) {
         world.follow(RuleVersion.V0_4);
         String ann = customer(0, 1000);
         String shop = merchant(0);

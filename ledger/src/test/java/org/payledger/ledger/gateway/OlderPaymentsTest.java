@@ -37,7 +37,7 @@ final class OlderPaymentsTest {
             refund amount=10; refund amount=20      | refund amount=10                    |  980 | 0
             succeed; fail                           | fail                                | 1000 | 0
             """)
-    void itKeepsItsMoneyAndItsClosedExceptions(String before, String after, long merchant, int exceptions) {
+    void anOlderPaymentKeepsItsMoneyAndItsClosedExceptions(String before, String after, long merchant, int exceptions) {
         OneShard ledger = older();
         Recorded payment = ledger.pay("order", Story.AMOUNT);
         Story.playAll(ledger, payment, before);
@@ -73,7 +73,7 @@ final class OlderPaymentsTest {
     }
 
     @Test
-    void itsParkedFactsAreAppliedOrListedOnce() {
+    void anOlderReleasesParkedFactsAreAppliedOrListedOnce() {
         OneShard ledger = older();
         for (String key : List.of("paid", "never")) {
             ledger.await(ledger.gateway.notifyByKey(key, Story.notice("open amount=300"), PrerequisiteFetcher.ALWAYS));

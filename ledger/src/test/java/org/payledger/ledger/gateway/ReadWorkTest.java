@@ -59,7 +59,7 @@ class ReadWorkTest {
     }
 
     @Test
-    void soDoThoseOfAStatement() {
+    void pagesOfAStatementBoundTheirWorkAndHoldEveryEntry() {
         assertThat(this.<Recorded>all(cursor -> gateway.statement("shop", before, null, cursor, 1000)
                 .thenApply(statement -> statement.orElseThrow().page()))).hasSize(1000).doesNotHaveDuplicates();
         assertThat(ledger.mostWork).isLessThan(200 * MB);

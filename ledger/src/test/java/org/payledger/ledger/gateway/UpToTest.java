@@ -24,7 +24,7 @@ import org.payledger.ledger.protocol.Reply;
 /** Transfers of as much as an account has. */
 final class UpToTest extends CardScript {
     @Test
-    void itMovesWhatEverySubAccountHasConfirmedLessTheDebt() {
+    void anUpToTransferMovesWhatEverySubAccountHasConfirmedLessTheDebt() {
         applied(new Order.Transfer(shop, FEES, 50, USD, Metadata.NONE, IfShort.OWE));
         for (int shard = 1; shard < 4; shard++)
             confirmedOn(shard, 100);
@@ -35,7 +35,7 @@ final class UpToTest extends CardScript {
     }
 
     @Test
-    void itMovesNoMoreThanItsAmountAndMayUseTheCreditLimit() {
+    void anUpToTransferMovesNoMoreThanItsAmountAndMayUseTheCreditLimit() {
         String ann = create(on(1, "ann"), AccountKind.CUSTOMER, USD, 30, 100);
         Order sweep = new Order.Transfer(ann, BANK, 90, USD, Metadata.NONE, IfShort.MOVE_LESS);
         assertThat(List.of(moved(sweep), moved(sweep))).containsExactly(90L, 40L);
@@ -43,7 +43,7 @@ final class UpToTest extends CardScript {
     }
 
     @Test
-    void whileASubAccountIsSilentItMovesItsWholeAmountOrNothing() {
+    void whileASubAccountIsSilentAnUpToTransferMovesItsWholeAmountOrNothing() {
         confirmedOn(1, 100);
         confirmedOn(2, 100);
         applied(transfer(BANK, customer(0, 0), 1));
@@ -56,7 +56,7 @@ final class UpToTest extends CardScript {
     }
 
     @Test
-    void itTakesBackAGrantThatWasLostOnItsWay() {
+    void anUpToTransferTakesBackAGrantThatWasLostOnItsWay() {
         confirmedOn(0, 100);
         cardOn(1, 1, 0);
         Need need = new Need(shop, 70, Exact.valueOf(70), true, Counters.ZERO, null, null);
@@ -81,7 +81,7 @@ final class UpToTest extends CardScript {
     }
 
     @Test
-    void itDoesNotWaitForCreditsThatCameAfterItsGather() {
+    void anUpToTransferDoesNotWaitForCreditsThatCameAfterItsGather() {
         confirmedOn(1, 100);
         HoldingPort port = new HoldingPort(world.newPort());
         var held = port.holdReply(1, Command.Gather.class::isInstance);
@@ -94,7 +94,7 @@ final class UpToTest extends CardScript {
 
     @ParameterizedTest
     @CsvSource({"1000, 170", "120, 120"})
-    void itMovesAsMuchOnAShardThatTheHomeHasLeftSinceItsClaim(long most, long expected) {
+    void anUpToTransferMovesAsMuchOnAShardThatTheHomeHasLeftSinceItsClaim(long most, long expected) {
         confirmedOn(0, 100);
         confirmedOn(1, 70);
         HoldingPort port = new HoldingPort(world.newPort());

@@ -24,7 +24,7 @@ class EmptyRestoredShardTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void itAgesKeysAsTheShardThatTheyComeFrom(boolean mostlyOff) {
+    void anEmptyRestoredShardAgesKeysAsTheShardThatTheyComeFrom(boolean mostlyOff) {
         long time = START;
         for (; time < START + 2 * RULES.keyLifeMicros(); time += DAY)
             enter(0, source, time, mostlyOff ? time : 1);

@@ -15,7 +15,7 @@ import org.payledger.ledger.shard.state.RuleVersion;
 /** The runbook's step for a request that a forced quorum lost, and that is sent again after its key's day. */
 final class LateResendTest extends ForcedLedger {
     @Test
-    void itIsRefusedAndPaysOnceUnderANewKey() {
+    void aLostRequestThatIsResentLateIsRefusedAndPaysOnceUnderANewKey() {
         open(RuleVersion.LATEST);
         world.await(gateway.createAccount(bob));
         surviving = loser.entries();

@@ -49,7 +49,7 @@ final class MendingTest extends ForcedLedger {
     }
 
     @Test
-    void soIsOneFromBeforeVersion5() {
+    void aLostUseOfAKeyFromBeforeVersion5IsRememberedAgain() {
         open(RuleVersion.V0_4);
         TransactionId paid = applied(key, payment);
         world.age(33 * 86_400 * SECOND);
@@ -139,7 +139,7 @@ final class MendingTest extends ForcedLedger {
 
     @ParameterizedTest
     @ValueSource(longs = {10, 101})
-    void itsKeyStillTakesItIfTheReplacementIsLostToo(long amount) {
+    void theKeyOfARefundThatNamedALostIdStillTakesItIfTheReplacementIsLost(long amount) {
         open(RuleVersion.LATEST);
         int unpaid = world.shards.get(SURVIVOR).entries();
         TransactionId lost = payAgainAfterARestore();
@@ -174,7 +174,7 @@ final class MendingTest extends ForcedLedger {
 
     @ParameterizedTest
     @EnumSource(names = {"V0_4", "V0_5", "V0_6"})
-    void aHomeThatMovesBeforeItIsMendedShowsNoBalanceEither(RuleVersion version) {
+    void aHomeThatMovesBeforeItIsMendedShowsNoBalance(RuleVersion version) {
         open(version);
         int slot = SlotMap.slotOf(shop);
         world.send(LOSER, new Command.BeginMove(slot, slot + 1, THIRD));
@@ -234,7 +234,7 @@ final class MendingTest extends ForcedLedger {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void andOnceMoreIfThatOpeningIsLostToo(boolean isLost) {
+    void anAccountCanBeOpenedOnceMoreIfItsSecondOpeningIsLost(boolean isLost) {
         open(RuleVersion.V0_5);
         world.await(gateway.createAccount(bob));
         applied(key, new Order.Transfer(ann, bob.id(), 7, USD, Metadata.NONE));
@@ -280,7 +280,7 @@ final class MendingTest extends ForcedLedger {
     }
 
     @Test
-    void soIsOneWhoseSlotMovesAfterTheMending() {
+    void aKeyThatHadAnotherTagIsReplayedThoughItsSlotMovesAfterTheMending() {
         String tag = account("basket", LOSER);
         TransactionId paid = loseAClaimOfTheFirstReleases(tag);
         mend();
@@ -295,7 +295,7 @@ final class MendingTest extends ForcedLedger {
     }
 
     @Test
-    void andOneThatADeposedLeaderClaimedAgain() {
+    void aKeyThatHadAnotherTagIsReplayedThoughADeposedLeaderClaimedItAgain() {
         String tag = account("basket", LOSER);
         open(RuleVersion.V0_2);
         TransactionId paid = applied("{" + tag + "}order", payment);

@@ -99,7 +99,7 @@ final class OldOrderSeedsTest {
     }
 
     @Test
-    void alsoAfterARival() {
+    void refundsAndTaggedKeysPayOnceAfterARival() {
         StorySeeds.tell(StorySeeds.oneIn(20),
                 seed -> new OldOrderStory(2 * seed, false).withRefundsAndTags().runWithRivals());
     }

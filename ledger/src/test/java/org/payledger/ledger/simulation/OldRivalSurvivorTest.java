@@ -38,7 +38,7 @@ final class OldRivalSurvivorTest extends ForcedLedger {
     }
 
     @Test
-    void alsoIfAFurtherLossTakesThatMending() {
+    void aRenewedKeyLeadsToItsFirstResultThoughAFurtherLossTakesItsMending() {
         TransactionId paid = loseTwice(RuleVersion.V0_5);
         int unmended = loser.entries();
         world.send(LOSER, new Command.Tick());
@@ -77,7 +77,7 @@ final class OldRivalSurvivorTest extends ForcedLedger {
 
     /** The key's shard loses the rival's fence, and takes the renewed claim back from the rival's result. */
     @Test
-    void alsoIfTheKeysShardHasBeenForcedSince() {
+    void aRenewedKeyLeadsToItsFirstResultThoughItsShardHasBeenForcedSince() {
         open(RuleVersion.V0_5);
         TransactionId paid = applied(foreignKey, deposit);
         List<Integer> unfenced = world.shards.stream().map(SimulatedShard::entries).toList();
@@ -93,7 +93,7 @@ final class OldRivalSurvivorTest extends ForcedLedger {
 
     @ParameterizedTest
     @EnumSource(names = {"V0_4", "V0_5"})
-    void orLostTheClaimTogetherWithTheFirstSurvivor(RuleVersion version) {
+    void aKeyLeadsToItsFirstResultThoughItsClaimWasLostWithTheFirstSurvivor(RuleVersion version) {
         open(version);
         int unclaimed = world.shards.get(SURVIVOR).entries();
         TransactionId paid = applied(foreignKey, deposit);
@@ -106,7 +106,7 @@ final class OldRivalSurvivorTest extends ForcedLedger {
     /** The new shard has never seen a fence. A key that takes two steps keeps its tag only in its claim. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void orTheLedgerHasGrownSince(boolean takesTwoSteps) {
+    void aKeyLeadsToItsFirstResultThoughTheLedgerHasGrownSince(boolean takesTwoSteps) {
         World grown = new World(1, world.rules, 1, 1);
         grown.follow(RuleVersion.V0_5);
         World.Node first = grown.new Node();
@@ -187,7 +187,7 @@ final class OldRivalSurvivorTest extends ForcedLedger {
     /** Downtime does not age a key. It may come before the rival renews the claim, or after the key's shard has lost it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aKeyThatDowntimeKeptAliveLeadsToItsFirstResultToo(boolean losesTheClaim) {
+    void aKeyThatDowntimeKeptAliveLeadsToItsFirstResult(boolean losesTheClaim) {
         open(RuleVersion.V0_5);
         int unclaimed = world.shards.get(SURVIVOR).entries();
         TransactionId paid = applied(foreignKey, deposit);

@@ -18,7 +18,7 @@ final class PausedMoverTest extends ForcedLedger {
 
     @ParameterizedTest
     @MethodSource("pauses")
-    void itBeginsNoNeedlessMending(int pausedAfterMicros) {
+    void aMoverThatWasPausedThroughALossBeginsNoNeedlessMending(int pausedAfterMicros) {
         open(RuleVersion.LATEST);
         PausingPort port = new PausingPort(world);
         int slot = SlotMap.slotOf(shop);

@@ -184,7 +184,7 @@ final class RestoreTest {
     }
 
     @Test
-    void soIsOneWhoseRequestIsSentAgainAfterTheRetention() {
+    void aLostIdIsRefusedForGoodIfItsRequestIsSentAgainAfterTheRetention() {
         TransactionId lost = send(PAYMENT);
         restore();
         world.await(gateway.snapshot());
@@ -196,7 +196,7 @@ final class RestoreTest {
 
     /** Sending the request again, as a 503 would advise, would pay it twice. */
     @Test
-    void soIsOneWhoseReplacementsKeyHasExpired() {
+    void aLostIdIsRefusedForGoodOnceItsReplacementsKeyHasExpired() {
         TransactionId lost = send(PAYMENT);
         restore();
         applied("key-0", PAYMENT);

@@ -12,7 +12,7 @@ import org.payledger.ledger.shard.state.RuleVersion;
 /** An account leaves its first shard and returns to it, all in the time that a forced quorum loses. */
 final class ReturningHomeTest extends ForcedLedger {
     @Test
-    void itCanBeOpenedAgainThoughItsOnlyOtherPartIsLostToo() {
+    void anAccountWhoseHomeReturnedCanBeOpenedAgainThoughItsOnlyOtherSubAccountIsLost() {
         open(RuleVersion.V0_5);
         var bob = new AccountDefinition(account("bob", LOSER), AccountKind.CUSTOMER, USD, 50, 0);
         world.await(gateway.createAccount(bob));

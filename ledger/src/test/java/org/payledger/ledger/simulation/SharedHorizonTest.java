@@ -179,7 +179,7 @@ final class SharedHorizonTest extends ForcedLedger {
     }
 
     @Test
-    void aShardThatTheJanitorsMapLacksIsAskedToo() {
+    void aShardThatTheJanitorsMapLacksHoldsTheHorizonBack() {
         World grown = new World(1, LedgerRules.defaults(1), 1, 1);
         grown.age(0);
         grown.await(grown.newGateway().moveSlots(0, SlotMap.SLOTS / 2, 1));

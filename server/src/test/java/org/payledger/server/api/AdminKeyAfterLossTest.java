@@ -131,7 +131,7 @@ class AdminKeyAfterLossTest extends KeyLossRig {
 
     /** The command of 0.4.0 leaves the file of an earlier order in place. */
     @Test
-    void norIsItIfTheSurvivorFindsItsFileAgain() {
+    void anOldRescueKeyIsNotTrustedThoughTheSurvivorFindsItsFileAgain() {
         ledger.force(0);
         ledger.force(1);
         String secret = rescue();
@@ -180,7 +180,7 @@ class AdminKeyAfterLossTest extends KeyLossRig {
     }
 
     @Test
-    void aShardThatIsAddedLaterGivesTheAdminKeyBackToo() throws InterruptedException {
+    void aShardThatIsAddedLaterGivesTheAdminKeyBack() throws InterruptedException {
         ledger.grownFrom(1, 1);
         String admin;
         try (TestNode node = new TestNode(ledger, lost)) {

@@ -200,7 +200,7 @@ class DamageTest {
     }
 
     @Test
-    void norAreThoseOfAShardThatIsForcedDuringTheCheck() {
+    void theBooksOfAShardThatIsForcedDuringTheCheckAreNotCalledCorrectOrWrong() {
         forgetOpenSubAccounts();
         var first = new AtomicBoolean(true);
         rig.nodes.getFirst().viewLife = () -> {

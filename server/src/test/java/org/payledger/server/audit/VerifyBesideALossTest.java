@@ -25,7 +25,7 @@ final class VerifyBesideALossTest {
     }
 
     @Test
-    void soIsOneThatFallsSilent(@TempDir Path directory) {
+    void aShardThatFallsSilentDuringTheCheckIsNamed(@TempDir Path directory) {
         assertThat(unchecked(directory, _ -> {}, ledger -> ledger.down().add(1)))
                 .contains("Shard 1: its quorum may have been forced during the check.");
     }

@@ -38,7 +38,7 @@ class ClusterStatusTest {
     }
 
     @Test
-    void soIsAShardWithTooFewReplicasThoughAllOfThemAreWell() {
+    void aShardWithTooFewReplicasIsAProblemThoughAllOfThemAreWell() {
         ClusterMap thin = MAP.with(0, new Placement(List.of(0), null, List.of(0, 1, 2)));
         assertThat(ClusterStatus.of(thin, LEADER, 0, List.of(LEADER), null).problems())
                 .contains("Shard 0 has only 1 of its 3 replicas.");
@@ -71,7 +71,7 @@ class ClusterStatusTest {
     }
 
     @Test
-    void soIsWaitingForALongBackfill() {
+    void waitingForALongBackfillIsToBeDone() {
         List<ShardStatus> shards = List.of(new ShardStatus(0, 0, List.of(), List.of(1L, 2L), 0, 1, 700_000L, 5),
                 new ShardStatus(0, 0, List.of(), List.of(4L), 0, 1, null, 5));
         ClusterStatus status = ClusterStatus.of(Clusters.founded(1, 0, 1, 1), LEADER, 0, List.of(LEADER), shards);
@@ -81,7 +81,7 @@ class ClusterStatusTest {
 
     /** Node 2 does not say, as one of 0.4.0. */
     @Test
-    void andGivingANodeTheEventListsThatOthersHealFrom() {
+    void givingANodeTheEventListsThatOthersHealFromIsToBeDone() {
         NodeReport heals = SICK.withEventLists(List.of("stripe"));
         NodeReport earlier = Clusters.report(2, 0, List.of());
         NodeReport lacks = LEADER.withEventLists(List.of());

@@ -63,14 +63,14 @@ class MapRecoveryTest {
     }
 
     @Test
-    void itWaitsWhileThePreparationIsPending() {
+    void theMapsRecoveryWaitsWhileThePreparationIsPending() {
         assertThat(servesSoon()).isFalse();
         prepared.complete(true);
         assertThat(endsSoon()).isTrue();
     }
 
     @Test
-    void itTriesAgainWhileThePreparationFails() {
+    void theMapsRecoveryTriesAgainWhileThePreparationFails() {
         prepared.completeExceptionally(new IOException("the disk is full"));
         assertThat(servesSoon()).isFalse();
         prepared = CompletableFuture.completedFuture(true);

@@ -36,7 +36,7 @@ class MedianClockTest {
     }
 
     @Test
-    void itsOwnJumpCountsAsDoubtedOnlyUntilAPeerHasSpokenAgain() {
+    void aNodesOwnJumpCountsAsDoubtedOnlyUntilAPeerHasSpokenAgain() {
         clock.heard(1, NOW, 0, 0);
         clock.heard(2, NOW, 0, 0);
         nanos += 1000;

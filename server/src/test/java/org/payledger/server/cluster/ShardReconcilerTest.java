@@ -34,7 +34,7 @@ class ShardReconcilerTest {
     }
 
     @Test
-    void aDrainedLeaderDoesNotWaitForThat() {
+    void aDrainedLeaderDoesNotWaitForItsHeirsBacklog() {
         lead(MAP.draining(1).with(0, new Placement(VOTERS, null, List.of(0))));
         assertThat(handsOverWithin(PATIENCE)).isTrue();
     }

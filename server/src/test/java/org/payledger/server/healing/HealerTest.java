@@ -265,7 +265,7 @@ class HealerTest {
     @ParameterizedTest
     @ValueSource(strings = {"{'id':7,'type':'payment.succeeded','payment_key':'k'}", "7", "null", "[]", "{}",
             "{'id':'a','id':'b'}"})
-    void soIsOneThatHasNoUsableId(String event) throws InterruptedException {
+    void anEventWithNoUsableIdIsListedAndBlocksNothing(String event) throws InterruptedException {
         events.add(new Event(9_989, false, TestNode.json(event)));
         refund(9_989, false, 1);
         refund(9_995, false, 2);
@@ -286,7 +286,7 @@ class HealerTest {
 
     @ParameterizedTest
     @MethodSource("flaws")
-    void andOneThatAStrictParserWouldRefuseWithItsWholePage(String flaw) throws InterruptedException {
+    void anEventThatAStrictParserWouldRefuseIsListedAndDoesNotBlockItsPage(String flaw) throws InterruptedException {
         events.add(new Event(9_989, false,
                 TestNode.json("{" + flaw + ",'id':'odd','type':'refund.succeeded','payment_key':'k'}")));
         refund(9_989, false, 1);
@@ -351,7 +351,7 @@ class HealerTest {
     }
 
     @Test
-    void theyOutliveTheNodeThatReadThem(@TempDir Path dir) throws InterruptedException {
+    void waitingEventsOfLostPaymentsOutliveTheNodeThatReadThem(@TempDir Path dir) throws InterruptedException {
         events.add(new Event(9_850, true, TestNode.json(
                 "{'id':'e','type':'refund.succeeded','payment':'" + lostPayment(dir) + "','refund':'r','amount':7}")));
         try (var healer = healer(new SimpleMeterRegistry(), true)) {
@@ -365,7 +365,7 @@ class HealerTest {
     }
 
     @Test
-    void andAreListedIfTheirPaymentNeverComesBack(@TempDir Path dir) throws InterruptedException {
+    void waitingEventsAreListedIfTheirLostPaymentNeverComesBack(@TempDir Path dir) throws InterruptedException {
         events.add(new Event(9_850, true,
                 TestNode.json("{'id':'orphan','type':'payment.failed','payment':'" + lostPayment(dir) + "'}")));
         try (var healer = healer(new SimpleMeterRegistry(), true)) {
@@ -445,7 +445,7 @@ class HealerTest {
     }
 
     @Test
-    void orElseNothingOnceTheyAreSetRight() throws InterruptedException {
+    void clocksThatWereAheadMissNothingOnceTheyAreSetRight() throws InterruptedException {
         now.set(10_000 + 5 * DAY);
         try (var _ = healer(new SimpleMeterRegistry(), true)) {
             await(() -> !windowStarts.isEmpty());

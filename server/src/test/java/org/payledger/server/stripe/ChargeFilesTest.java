@@ -45,7 +45,7 @@ class ChargeFilesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void theyAreFoundAfterAGrowthThoughAForcedQuorumLostTheirCountOfShards(boolean restored) {
+    void chargeFilesAreFoundAfterAGrowthThoughAForcedQuorumLostTheirCountOfShards(boolean restored) {
         List<String> charges = IntStream.range(0, 12).mapToObj(number -> "ch_" + number).toList();
         var before = new ChargeFiles();
         for (String charge : charges) {

@@ -65,7 +65,7 @@ class StripeBouncesTest extends StripeScript {
 
     @ParameterizedTest
     @ValueSource(strings = {"label", "stripe's id", "no id"})
-    void thatExcessIsAllThatTheBooksLackThoughTheRefundWasRecorded(String recordedUnder) {
+    void aRefundPaidBeforeItsChargeFailedLeavesOnlyAnExcessThoughItWasRecorded(String recordedUnder) {
         Sale sale = sale().submitDebit().succeed();
         var refund = sale.refund(3_000, "succeeded", labelFor(recordedUnder));
         record(recordedUnder, refund);
@@ -118,7 +118,7 @@ class StripeBouncesTest extends StripeScript {
     }
 
     @Test
-    void soIsOneWhosePaymentIsMadeOnlyAfterwards() throws IOException, InterruptedException {
+    void aRefundThatVersion4KeptFromTheLedgerIsListedThoughItsPaymentIsMadeAfterTheUpgrade() throws IOException, InterruptedException {
         restart(false, false, RuleVersion.V0_4);
         rig.ledger.announce(RuleVersion.V0_4.number());
         Sale sale = rig.sale("late", 10_000).submitDebit().succeed();
@@ -142,7 +142,7 @@ class StripeBouncesTest extends StripeScript {
     }
 
     @Test
-    void oneThatWasListedAndClosedIsNotListedAgainByIt() throws IOException, InterruptedException {
+    void aRefundThatWasListedAndClosedIsNotListedAgainByTheBackfill() throws IOException, InterruptedException {
         restart(false, false, RuleVersion.V0_4);
         rig.ledger.announce(RuleVersion.V0_4.number());
         Sale sale = sale().submitDebit().succeed();
@@ -156,7 +156,7 @@ class StripeBouncesTest extends StripeScript {
     }
 
     @Test
-    void soIsADispute() {
+    void aDisputeThatWasPaidBeforeItsChargeFailedIsListedUntilItIsWon() {
         Sale sale = sale().submitDebit().succeed();
         var dispute = sale.withdraw(sale.inquire(3_000), "lost");
         sale.bounce();
@@ -181,7 +181,7 @@ class StripeBouncesTest extends StripeScript {
     }
 
     @Test
-    void oneThatMayAsWellBeForTheNextChargeIsListed() {
+    void aRequestThatMayAsWellBeForTheNextChargeIsListed() {
         sale().authorize().release(Map.of());
         List<Event> late = rig.account.take();
         rig.node.keyed("/v1/refunds", "r", "{'payment':'" + id + "','amount':10000}");
@@ -194,7 +194,7 @@ class StripeBouncesTest extends StripeScript {
 
     @ParameterizedTest
     @ValueSource(strings = {"label", "no id"})
-    void thatIsWithdrawnOnceTheRequestsOwnNoticeHasCome(String recordedUnder) {
+    void theContradictionOfALateReleaseIsWithdrawnOnceTheRequestsOwnNoticeHasCome(String recordedUnder) {
         sale().authorize().release(Map.of());
         List<Event> late = rig.account.take();
         Sale next = sale().pay();
@@ -210,7 +210,7 @@ class StripeBouncesTest extends StripeScript {
     }
 
     @Test
-    void soItIsOnceAnotherReleaseHasEndedTheRequest() {
+    void aLateReleaseLeavesNothingListedOnceAnotherReleaseHasEndedTheRequest() {
         sale().authorize().release(Map.of());
         record("label", sale().authorize().release(labelFor("label")));
         List<Event> late = rig.account.take();

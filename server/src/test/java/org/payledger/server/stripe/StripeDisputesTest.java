@@ -43,7 +43,7 @@ class StripeDisputesTest extends StripeScript {
     @ParameterizedTest
     @CsvSource({"lost, 3680, 0.92, 4000", "lost, 3600, , 4000", "won, 8800, , 10000", "won, 8800, 0.88, 10000",
             "won, 8799, 0.88, 10000", "won, 8280, 0.9, 9200"})
-    void soDoesOneThatSettlesInAnotherCurrency(String closed, long back, @Nullable BigDecimal rate, long kept) {
+    void aDisputeThatSettlesInAnotherCurrencyFollowsTheFunds(String closed, long back, @Nullable BigDecimal rate, long kept) {
         Sale sale = sale().pay();
         Dispute dispute = sale.inquire(10_000);
         var returned = rig.account.book("dispute_reversal", back, "eur");
@@ -76,7 +76,7 @@ class StripeDisputesTest extends StripeScript {
             lost, prevented, lost, prevented, lost, prevented              | 10000 |    0
             warning_closed, needs_response                                 |  7000 | 3000
             """)
-    void itEndsTheSameInAnyOrder(String steps, long kept, long held) {
+    void aDisputeEndsTheSameInAnyOrder(String steps, long kept, long held) {
         for (int seed = 0; seed < 8; seed++) {
             String key = "order-" + seed;
             rig.pay(key, 10_000);
@@ -160,7 +160,7 @@ class StripeDisputesTest extends StripeScript {
     /** Each row has the status that is fetched, and that of the full event which follows it by Stripe's clock. */
     @ParameterizedTest
     @CsvSource({"needs_response, prevented, 10000", "lost, won, 10000", "prevented, needs_response, 7000"})
-    void norDoesAFetchedStateOutlastTheNextIfStripesClockIsBehind(String fetched, String next, long kept) {
+    void aFetchedStateDoesNotOutlastTheNextIfStripesClockIsBehind(String fetched, String next, long kept) {
         Sale sale = sale().pay();
         Dispute dispute = sale.inquire(3_000);
         sale.step(dispute, "updated", "under_review");
@@ -202,7 +202,7 @@ class StripeDisputesTest extends StripeScript {
     }
 
     @Test
-    void oneThatTheLedgerHadBeforeItsChargesFileIsDismissedToo() {
+    void aDisputeThatTheLedgerHadBeforeItsChargesFileCanBeDismissed() {
         Sale sale = sale().pay();
         Dispute dispute = sale.inquire(3_000);
         rig.account.take();
@@ -215,7 +215,7 @@ class StripeDisputesTest extends StripeScript {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aLateWinIsNoContradictionInThinEventsEither(boolean lossIsThin) {
+    void aLateWinIsNoContradictionInThinEvents(boolean lossIsThin) {
         Sale sale = sale().pay();
         Dispute dispute = sale.withdraw(sale.inquire(3_000), "needs_response");
         sale.close(dispute, "lost", 0);

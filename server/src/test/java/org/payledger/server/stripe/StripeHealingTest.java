@@ -247,7 +247,7 @@ class StripeHealingTest {
     }
 
     @Test
-    void suchAnAccountThatHasLeftIsListedWhenItIsRefusedAndWhenItIsLeftAlone() {
+    void anUnlistedAccountThatHasLeftRaisesAGapWhenItIsRefusedAndWhenItIsLeftAlone() {
         saleOf("acct_unlisted", "first");
         rig.answers = _ -> "403";
         int before = rig.api.requests.get();
@@ -263,7 +263,7 @@ class StripeHealingTest {
     }
 
     @Test
-    void oneThatWasRefusedIsHealedAfterAnEventOnANodeThatKnewIt() {
+    void anAccountThatWasRefusedIsHealedAfterAnEventOnANodeThatKnewIt() {
         long start = rig.account.second;
         saleOf("acct_unlisted", "first");
         rig.answers = _ -> "403";
@@ -275,7 +275,7 @@ class StripeHealingTest {
     }
 
     @Test
-    void norIsItDroppedWhileANodeBelievesThatItIsEnrolled() {
+    void aRefusedAccountIsNotDroppedWhileANodeBelievesThatItIsEnrolled() {
         long start = rig.account.second;
         Sale sale = saleOf("acct_unlisted", "first");
         rig.answers = _ -> "403";

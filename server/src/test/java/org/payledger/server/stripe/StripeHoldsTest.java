@@ -33,7 +33,7 @@ class StripeHoldsTest extends StripeScript {
 
     @ParameterizedTest
     @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-    void itsEventsConfirmAndRefundTheCaptureWhicheverComesFirst(boolean byKey, boolean eventsFirst) {
+    void aHoldsEventsConfirmAndRefundTheCaptureWhicheverComesFirst(boolean byKey, boolean eventsFirst) {
         Sale sale = labelled(byKey).authorize().capture(4000);
         if (eventsFirst) rig.push();
         assertThat(rig.node.get("/v1/holds/" + hold).text("status")).isEqualTo("open");

@@ -75,7 +75,7 @@ class StripeLossesTest extends StripeScript {
 
     @ParameterizedTest
     @CsvSource({"true, failed 0", "false, succeeded 10000"})
-    void soIsOneThatTheFileHasLostAndThatItsEventsDoNotRaiseAgain(boolean bounced, String state)
+    void anExceptionThatTheFileHasLostIsWithdrawnIfItsEventsDoNotRaiseItAgain(boolean bounced, String state)
             throws IOException, InterruptedException {
         restart(false, false);
         Sale sale = sale().submitDebit();
@@ -95,7 +95,7 @@ class StripeLossesTest extends StripeScript {
     }
 
     @Test
-    void andSoIsAnExcessOfSeveralRefunds() throws InterruptedException {
+    void anExcessOfSeveralRefundsThatTheFileHasLostIsWithdrawnOnceTheyFail() throws InterruptedException {
         Sale sale = sale().submitDebit();
         var refunds = List.of(sale.refund(3_000), sale.refund(2_000));
         List<Event> lost = events(sale::bounce);
@@ -109,7 +109,7 @@ class StripeLossesTest extends StripeScript {
     }
 
     @Test
-    void butNotOneWhoseOwnEventsHaveYetToComeAgain() throws InterruptedException {
+    void aLostExcessStaysListedWhileItsOwnEventsHaveYetToComeAgain() throws InterruptedException {
         Sale sale = sale().submitDebit();
         var undone = sale.refund(3_000);
         List<Event> again = events(sale::bounce);
@@ -125,7 +125,7 @@ class StripeLossesTest extends StripeScript {
     }
 
     @Test
-    void aReleaseThatWasCountedIsTakenBackThoughTheFileHasLostThat() throws IOException, InterruptedException {
+    void aReleaseThatWasCountedIsTakenBackThoughTheFileHasLostItsCounting() throws IOException, InterruptedException {
         restart(false, false);
         Sale sale = sale().authorize().captureWithOldSdk(6_000);
         List<Event> events = rig.account.take();

@@ -150,7 +150,7 @@ class StripeNamesTest extends StripeScript {
     }
 
     @Test
-    void soDoesOneWhoseCancellationOvertakesItsDebit() {
+    void aRelabelledIntentLeavesItsChargeBehindThoughItsCancellationOvertakesItsDebit() {
         rig.pay("new", 10_000);
         Sale sale = sale().submitDebit().bounce();
         sale.intent.setMetadata(Map.of("payledger_key", "new"));
@@ -161,7 +161,7 @@ class StripeNamesTest extends StripeScript {
     }
 
     @Test
-    void orOvertakesTheIntentsOwnNewsOfThatDebit() {
+    void aRelabelledIntentLeavesItsChargeBehindThoughItsCancellationOvertakesItsNewsOfTheDebit() {
         rig.pay("new", 10_000);
         Sale sale = sale().submitDebit().bounce();
         sale.intent.setLastPaymentError(errorOfADebit());
@@ -241,7 +241,7 @@ class StripeNamesTest extends StripeScript {
     }
 
     @Test
-    void norDoSeveralCapturesAndASecondMistake() {
+    void aCorrectedIdLeavesNothingListedAfterSeveralCapturesAndASecondMistake() {
         Sale sale = new Sale(rig.account, 10_000, "usd", Map.of("payledger_payment", "pay_typo")).authorize();
         sale.captureSome(3_000).capture(7_000);
         rig.push();
@@ -252,7 +252,7 @@ class StripeNamesTest extends StripeScript {
     }
 
     @Test
-    void norDoesTheCancellationOfAnIntentThatStillBearsTheMistake() {
+    void aCorrectedIdLeavesNothingListedThoughTheCancelledIntentStillBearsTheMistake() {
         for (int seed = 0; seed < 24; seed++) {
             String key = "order-" + seed;
             Sale sale = new Sale(rig.account, 10_000, "usd", Map.of("payledger_payment", "pay_typo")).submitDebit();
@@ -269,7 +269,7 @@ class StripeNamesTest extends StripeScript {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void norDoesAKeyThatWasRefused(boolean inOrder) {
+    void aRefusedKeyThatWasCorrectedLeavesNothingListed(boolean inOrder) {
         assertThat(rig.node.keyed("/v1/payments", "refused",
                 "{'customer':'c-k','merchant':'k','amount':10000,'fee':0,'currency':'USD'}").status()).isEqualTo(402);
         Sale sale = rig.sale("refused", 10_000).pay();
@@ -282,7 +282,7 @@ class StripeNamesTest extends StripeScript {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norDoesTheBounceOfItsDebitThatComesAfterTheCorrection(boolean intentFirst) {
+    void aBounceThatComesAfterARefusedKeyWasCorrectedLeavesNothingListed(boolean intentFirst) {
         assertThat(rig.node.keyed("/v1/payments", "refused",
                 "{'customer':'c-k','merchant':'k','amount':10000,'fee':0,'currency':'USD'}").status()).isEqualTo(402);
         Sale sale = rig.sale("refused", 10_000).submitDebit();
@@ -333,7 +333,7 @@ class StripeNamesTest extends StripeScript {
     }
 
     @Test
-    void soDoesOneWhoseRelabellingIsCutOff() {
+    void aChargeWhoseRelabellingIsCutOffConfirmsOnePayment() {
         Sale sale = rig.sale("first", 10_000).pay();
         rig.push();
         sale.refund(1_000);
@@ -406,7 +406,7 @@ class StripeNamesTest extends StripeScript {
     }
 
     @Test
-    void orAnotherPaymentIfItsOwnWasNeverSentAgain() throws IOException {
+    void aChargeMayGoToAnotherPaymentIfItsOwnWasNeverSentAgainAfterARestore() throws IOException {
         Sale sale = new Sale(rig.account, 10_000, "usd", Map.of("payledger_payment", lostId("gone"))).pay();
         rig.push();
         relabel(sale, "payledger_payment", id);

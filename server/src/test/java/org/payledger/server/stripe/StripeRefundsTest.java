@@ -456,7 +456,7 @@ class StripeRefundsTest extends StripeScript {
 
     @Test
     @Timeout(600)
-    void oneThatAFullFileForgetsWhileItWaitsStaysListedUntilItIsSentAgain() throws IOException {
+    void aReturnThatAFullFileForgetsWhileItWaitsStaysListedUntilItIsSentAgain() throws IOException {
         restart(false, false);
         Sale sale = sale().authorize();
         sale.capture(7_000);

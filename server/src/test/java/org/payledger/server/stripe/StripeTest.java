@@ -342,7 +342,7 @@ class StripeTest extends StripeScript {
     }
 
     @Test
-    void alsoIfOnlyTheEditTellsOfItsFormerLabel() {
+    void aRefundCountsOnceThoughOnlyTheEditTellsOfItsFormerLabel() {
         Sale sale = sale().pay();
         rig.node.keyed("/v1/refunds", "r", "{'payment':'" + id + "','amount':300,'refund':'own'}");
         sale.label(sale.refund(300, "succeeded", Map.of("payledger_refund", "own")), "other");
@@ -382,7 +382,7 @@ class StripeTest extends StripeScript {
     }
 
     @Test
-    void aRefundThatTheLedgerAlreadyHadExplainsItToo() throws IOException {
+    void aRefundThatTheLedgerAlreadyHadExplainsARunningTotal() throws IOException {
         restart(false, false);
         Sale sale = sale().pay();
         var earlier = new Fact(Fact.Type.REFUND_SUCCEEDED, sale.refund(300).getId(), 300);
@@ -407,7 +407,7 @@ class StripeTest extends StripeScript {
     }
 
     @Test
-    void itIsListedOnlyUntilItHasBeenApplied() {
+    void aThinEventIsListedOnlyUntilItHasBeenApplied() {
         Sale sale = sale().pay();
         rig.push();
         String first = sale.refund(300).getId();
@@ -424,7 +424,7 @@ class StripeTest extends StripeScript {
     }
 
     @Test
-    void soIsOneWhoseObjectCannotBeRead() {
+    void aThinEventWhoseObjectCannotBeReadIsListed() {
         Sale sale = sale().pay();
         rig.push();
         String refund = sale.refund(300, "succeeded", Map.of("payledger_refund", "x".repeat(256))).getId();
@@ -472,7 +472,7 @@ class StripeTest extends StripeScript {
     }
 
     @Test
-    void unlessTheAccountIsSharedWithAnotherSystem() throws IOException {
+    void aChargeThatNamesNoPaymentIsIgnoredIfTheAccountIsSharedWithAnotherSystem() throws IOException {
         restart(true, true);
         new Sale(rig.account, 10_000, "usd", Map.of()).pay().refund(300);
         assertThat(rig.push()).containsOnly("200 ignored");

@@ -176,7 +176,7 @@ class BackupTest {
     }
 
     @Test
-    void norDoShardsThatRunAndHaveNoSlotsYet() throws Exception {
+    void shardsThatRunAndHaveNoSlotsYetStopNoBackup() throws Exception {
         try (TestCluster old = TestCluster.start(root.resolve("old"), 3, 1)) {
             LedgerClient ledger = old.client().build();
             ledger.createAccount(NewAccount.customer("ann", "USD", 700)).join().orThrow();

@@ -165,7 +165,7 @@ class EarlierReleasesTest {
 
     @ParameterizedTest
     @MethodSource("archivesWithBackups")
-    void itsBackupIsRestored(Path file) throws Exception {
+    void anEarlierReleasesBackupIsRestored(Path file) throws Exception {
         ReleaseArchive archive = ReleaseArchive.unpack(file, root);
         assertThat(TestCluster.command("restore", "--from", root.resolve("backups").toString(), "--dir",
                 root.resolve("restored").toString(), "127.0.0.1:" + LocalCluster.freePorts(2)).status()).isZero();

@@ -112,7 +112,7 @@ class InitCommandTest {
     }
 
     @Test
-    void butNotIfANodeOfThoseHasRunSince() throws IOException {
+    void cannotBeRunAgainAfterAKillIfOneOfItsNodesHasRunSince() throws IOException {
         killWhileMoving();
         Path pid = Files.writeString(new ClusterDirectory(dir).node(0).pid(), "");
         assertThat(init(dir, MACHINES).err()).contains("has been started");

@@ -29,7 +29,7 @@ class LastCopyTest {
     private Path dir;
 
     @Test
-    void itNeedsTheOperatorsMapAndThenServes() throws Exception {
+    void theLastCopyNeedsTheOperatorsMapAndThenServes() throws Exception {
         int port = LocalCluster.freePorts(8);
         try (var cluster = startThreeNodes(port)) {
             LocalCluster nodes = cluster.nodes();
@@ -67,7 +67,7 @@ class LastCopyTest {
     }
 
     @Test
-    void itServesThoughItsAddressWasGivenToANodeThatIsLostToo() throws Exception {
+    void theLastCopyServesThoughItsAddressWasGivenToAnotherLostNode() throws Exception {
         int port = LocalCluster.freePorts(8);
         try (var cluster = startThreeNodes(port)) {
             LocalCluster nodes = cluster.nodes();

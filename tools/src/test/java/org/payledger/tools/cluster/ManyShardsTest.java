@@ -49,7 +49,7 @@ class ManyShardsTest {
     }
 
     @Test
-    void soDoesGrowth(@TempDir Path dir) throws Exception {
+    void growthRefusesMoreShardsThanTheHeapCanHold(@TempDir Path dir) throws Exception {
         try (var cluster = smallNode(dir, 1)) {
             cluster.nodes().startAll();
             LedgerClient client = cluster.client().build();

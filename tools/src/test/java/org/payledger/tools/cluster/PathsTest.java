@@ -38,14 +38,14 @@ class PathsTest {
     }
 
     @Test
-    void andInADirectoryThatIsNamedByARelativePath() throws IOException {
+    void initWritesEveryNodeInADirectoryThatIsNamedByARelativePath() throws IOException {
         Path up = Path.of("").toAbsolutePath().relativize(dir.toRealPath());
         assertWritesWholeCluster(Path.of(".").resolve(up).resolve("link/../y/."), far.resolve("y"));
         assertWritesWholeCluster(up.resolve("link/z"), far.resolve("inner/z"));
     }
 
     @Test
-    void alsoIfThatHasNoDots(@TempDir(factory = InBuildDirectory.class) Path near) throws IOException {
+    void initWritesEveryNodeUnderARelativePathWithNoDots(@TempDir(factory = InBuildDirectory.class) Path near) throws IOException {
         assertWritesWholeCluster(near.resolve("y"), near.toAbsolutePath().resolve("y"));
     }
 

@@ -74,7 +74,7 @@ class RepeatedOrdersTest {
     }
 
     @Test
-    void itGivesUpOnANodeThatNeverObeys() {
+    void repeatedOrdersGiveUpOnANodeThatNeverObeys() {
         node.obeysWatchedOrders = false;
         assertThatThrownBy(() -> RepeatedOrders.give(node)).hasMessageContaining("keeps stopping");
     }

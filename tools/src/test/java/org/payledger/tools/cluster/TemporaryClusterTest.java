@@ -22,7 +22,7 @@ class TemporaryClusterTest {
 
     /** A process that has been killed keeps its id until its parent waits for it, but not its locks. */
     @Test
-    void aCopyOfTheMarkOfAProcessThatIsStillListedIsLeftOverToo(@TempDir Path own, @TempDir Path left)
+    void aCopyOfTheMarkOfAProcessThatIsStillListedCountsAsLeftOver(@TempDir Path own, @TempDir Path left)
             throws IOException {
         new TemporaryCluster(own).reset();
         Files.copy(own.resolve("payledger-temporary"), left.resolve("payledger-temporary"));

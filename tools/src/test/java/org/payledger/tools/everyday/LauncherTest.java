@@ -133,7 +133,7 @@ class LauncherTest {
     }
 
     @Test
-    void itFindsItsJarsThroughALinkInALinkedDirectory() throws Exception {
+    void theLauncherFindsItsJarsThroughALinkInALinkedDirectory() throws Exception {
         install();
         Path links = Files.createDirectory(dir.resolve("links"));
         Files.createSymbolicLink(links.resolve("payledger"), Path.of("../bin/payledger"));

@@ -43,7 +43,7 @@ class PaymentKeysTest {
     }
 
     @Test
-    void itGivesUpAtItsTimeoutWithNoVerdict() {
+    void aLookUpGivesUpAtItsTimeoutWithNoVerdict() {
         assertThatThrownBy(() -> find(Duration.ZERO, "502 <html>", PAYMENT)).cause().isInstanceOfSatisfying(
                 CommandFailure.class, failure -> assertThat(failure.exitCode()).isEqualTo(CommandFailure.UNKNOWN));
     }

@@ -69,7 +69,7 @@ final class ForcedBeforeFinalizingTest {
     }
 
     @Test
-    void anOrderThatNamesOnlyStoppedNodesFinalizesToo() {
+    void anOrderThatNamesOnlyStoppedNodesFinalizes() {
         try (var script = twoShards()) {
             LOST.forEach(script::kill);
             script.force(3, 1);

@@ -27,7 +27,7 @@ final class ReturningNodesTest {
     }
 
     @Test
-    void theyAcknowledgeNothingOfTheirOwnBesideASurvivorThatIsInReach() {
+    void returningNodesAcknowledgeNothingOfTheirOwnBesideASurvivorThatIsInReach() {
         forceAReplacedNode();
         script.start(0, 1, 3);
         List<Transfer> acknowledged = depositThrough(0, 1, 3);
@@ -38,7 +38,7 @@ final class ReturningNodesTest {
     /** They cannot tell this from a loss of power with no order after it, in which they must serve. */
     @Test
     @KnownIssue(symptom = "the acknowledged deposits that were lost.*Expecting empty but was")
-    void theyAcknowledgeNothingOfTheirOwnWhileTheSurvivorIsOutOfReach() {
+    void returningNodesAcknowledgeNothingOfTheirOwnWhileTheSurvivorIsOutOfReach() {
         forceAReplacedNode();
         cluster.isolate(2);
         script.start(0, 1, 3);

@@ -20,7 +20,7 @@ final class SimulationTest {
 
     /** The first two once captured a hold late, and the others once refused a capture for ever. */
     @Test
-    void alsoAmidJumpsOfAllClocks() {
+    void keepsEveryPromiseAmidJumpsOfAllClocks() {
         List<Run.Result> results = LongStream.of(9_144_435, 9_209_136, 11_700_729, 11_705_721).parallel()
                 .mapToObj(Run::of).toList();
         assertThat(results).allSatisfy(result -> assertThat(result.attempts()).isPositive());

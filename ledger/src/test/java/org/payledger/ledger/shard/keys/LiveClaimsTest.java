@@ -37,7 +37,7 @@ final class LiveClaimsTest {
     private record Copy(List<Parcel> parcels, List<OptionalLong> hashes) {}
 
     @Test
-    void theirPagesAreAlike() {
+    void replicasWithTheSameLiveClaimsSendTheSamePages() {
         Copy tidy = copy(row -> row % 20 == 0, false);
         assertThat(tidy.parcels).filteredOn(Parcel.OfClaim.class::isInstance).hasSize(ROWS / 20);
         assertThat(tidy.hashes).allMatch(OptionalLong::isPresent);
