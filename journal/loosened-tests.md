@@ -115,8 +115,8 @@ Another reviewer that wrote none of them, a model, read each change to an existi
 |---|---|---|
 | `ReusedKeysTest.noChargeGoesToAReusedKeyThoughThePaymentsShardHasBeenDown`, the reused key of `StripeTest`, and `ExceptionCheckTest.noSuccessReachesAKeysSecondPaymentWhateverItsDate` | A young charge or success under a reused key is `unmatched`, where it was applied. `StripeTest` then names the id, and checks the same money as before | [The rule](reused-keys.md) |
 | `StripeRefundsTest`: `twoReturnsAreCountedThoughTheSuccessBetweenThemIsLate` and `andWithinAMinuteOnceThatSuccessComes` | Replaced by `returnsWhoseSuccessNoFetchHasShownAreOneException`, with the same balance and one exception for all returns | [A closed one returns only after a fetched success](objects-describe-themselves.md) |
-| `StripeRefundsTest.aSecondReturnIsListedThoughTheFirstWasClosed` | The success is delivered before the next return happens. It now runs without `api_key` too | The same |
-| `StripeRefundsTest.aFetchedSuccessHidesNoReturnThatOvertakesIt` | The stand-in gives the stale success once, and no longer to every fetch | A fetch that begins after the return cannot be stale |
+| `StripeReturnsTest.aSecondReturnIsListedThoughTheFirstWasClosed` | The success is delivered before the next return happens. It now runs without `api_key` too | The same |
+| `StripeReturnsTest.aFetchedSuccessHidesNoReturnThatOvertakesIt` | The stand-in gives the stale success once, and no longer to every fetch | A fetch that begins after the return cannot be stale |
 | `StripeBouncesTest`: `underVersion4ItSaysThatARecordedRefundCountsAgain` and `anExcessIsWithdrawnThoughTheEarlierReleaseHasRewrittenItsFile`; `StripeLossesTest.theEarlierReleaseCannotReadAFileOnceItsDismissalHasGivenMoneyBack` | Deleted | Nothing is served at version 4, or beside 0.4.0 |
 | The model's `UnmatchedCheck` | It accepts a closed `unmatched` under a charge, if it names a fact that was sent for that charge. An open one still fails | A refund is listed while it waits for its charge, and the load's operator may close it then |
 

@@ -11,7 +11,7 @@ A comparison that finds all replicas alike makes each its own origin again, and 
 
 Checking the copy against the third replica before installing it would decide nothing more: if those two differ, there is no majority then either.
 
-**Tests.** `DivergenceTest.aCopyOfAWrongLeaderDoesNotOutvoteTheSoundReplica`, and the audit's `DamageTest.aCopyAndItsSourceDoNotOutvoteTheThirdUntilAllThreeHaveMatched`.
+**Tests.** `DivergenceTest.aCopyOfAWrongLeaderDoesNotOutvoteTheSoundReplica`, and the audit's `ReplicaComparisonTest.aCopyAndItsSourceDoNotOutvoteTheThirdUntilAllThreeHaveMatched`.
 
 **Cost.** Until the comparison ends, which takes hours on a large shard unless `verify` is run, answers wait for the third replica too. If that is the wrong one, it is not rebuilt by itself:
 the shard stops once their digests differ, and an operator chooses. A replica has one more small file, which 0.4.0 ignores. A copy that 0.4.0 made is not known to be one.

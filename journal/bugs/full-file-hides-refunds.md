@@ -8,6 +8,6 @@
 
 **Fix.** The limit applies only to what is stored, and drops the newest. In a full file, the exception of a waiting entry stands until that entry comes again.
 
-**Test.** `StripeRefundsTest.moreReturnsThanTheFileHoldsAreListedAllTheSame` and `aReturnThatAFullFileForgetsWhileItWaitsStaysListedUntilItIsSentAgain`.
+**Test.** `StripeReturnsTest.moreReturnsThanTheFileHoldsAreListedAllTheSame` and `aReturnThatAFullFileForgetsWhileItWaitsStaysListedUntilItIsSentAgain`.
 
 **Cost.** The exception of a returned refund past the limit is not withdrawn by itself.

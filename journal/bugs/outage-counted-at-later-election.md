@@ -11,7 +11,7 @@ error for good, and gave it to [each new leader](hold-outlives-expiry-after-elec
 **Fix.** A replica that notices an outage starts counting ages afresh, since its word covers the time before. From what a peer that is behind has seen, a leader takes off what the log did not see between that peer's entry and its own.
 Both only lower what is counted.
 
-**Tests.** `LedgerTimeTest.aWitnessWhoseClockIsAheadAddsNoOutageToALaterElection` and `TimekeeperTest.whatAPeerSawBeforeTheLastEntryIsNotAddedAfterIt`.
+**Tests.** `UnseenOutageTest.aWitnessWhoseClockIsAheadAddsNoOutageToALaterElection` and `TimekeeperTest.whatAPeerSawBeforeTheLastEntryIsNotAddedAfterIt`.
 In a trial of 480 holds in which the third's clock was an hour off, 156 had ended early and 97 late. None does now.
 
 **Cost.** None that was seen. No rule changed.

@@ -10,6 +10,6 @@ whole. But three replicas had agreed, of the four that it began with, so the cop
 
 **Fix.** A copy begins again when a holder leaves. One that any comparison has left a copy begins the next after 10 s.
 
-**Test.** `DamageTest.aCopyIsFreedThoughTheDeadReplicaThatItReplacesLeavesDuringTheComparison`. The retry after 10 s has no test of its own.
+**Test.** `ReplicaComparisonTest.aCopyIsFreedThoughTheDeadReplicaThatItReplacesLeavesDuringTheComparison`. The retry after 10 s has no test of its own.
 
 **Cost.** The first seconds of one comparison.

@@ -9,6 +9,6 @@ The exception stayed, and a transfer to correct it would have given the money ba
 
 **Fix.** The file keeps the latest turn of each refund. One is listed for as long as that is its return.
 
-**Test.** `StripeRefundsTest.aRefundThatHasComeBackIsListedUntilItEnds`.
+**Test.** `StripeReturnsTest.aRefundThatHasComeBackIsListedUntilItEnds`.
 
 **Cost.** About 40 bytes in the file for each refund. A success in the very second of the return does not withdraw it.

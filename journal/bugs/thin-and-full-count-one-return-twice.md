@@ -10,4 +10,4 @@
 
 **What failed.** Dating a fetch by [its earliest possible time](thin-fetch-hides-return.md) still listed the return again for events under five minutes old. Two ways of dating it later each hid a real return.
 
-**Tests.** `StripeRefundsTest.aReturnThatALateThinEventShowedFirstIsNotListedAgainByTheFullEvents`, and the one after it.
+**Tests.** `StripeReturnsTest.aReturnThatALateThinEventShowedFirstIsNotListedAgainByTheFullEvents`, and the one after it.

@@ -11,6 +11,6 @@
 **What failed.** A first fix did that only for a success, and dated it after any return that was known. The tester of that fix, a model, saw a slow fetch withdraw a return that had overtaken it, and a fetched return
 outlast its success. Cutting the fetch's time to whole seconds would have left the case of a clock that is ahead.
 
-**Tests.** `StripeRefundsTest.aFetchedSuccessHidesNoReturnThatFollowsIt`, and the two after it.
+**Tests.** `StripeReturnsTest.aFetchedSuccessHidesNoReturnThatFollowsIt`, and the two after it.
 
 **Replaced.** That left a recent return listed though a fetch had shown its success. Release 0.6.0 [orders fetches without a clock](../objects-describe-themselves.md).

@@ -10,7 +10,7 @@ An operator who trusted it would have taken the refund a second time.
 **Fix.** Each thin event that is applied, and each event that is healed, withdraws it (`UnfetchedEvent`). It names the object, type and second, in place of the event's id.
 Stripe's guide to [duplicate snapshot and thin events](https://docs.stripe.com/webhooks/thin-event-idempotency) shows that the two forms have different ids, so healing could not have found it by that.
 
-**Tests.** `StripeTest.aThinEventIsListedOnlyUntilItHasBeenApplied` and `StripeHealingTest.aThinEventThatCouldNotBeFetchedIsListedUntilItsFullOneIsHealed` fail without the fix.
+**Tests.** `StripeLookUpsTest.aThinEventIsListedOnlyUntilItHasBeenApplied` and `StripeHealingTest.aThinEventThatCouldNotBeFetchedIsListedUntilItsFullOneIsHealed` fail without the fix.
 
 **What failed.** At first the event waited for that write, so it got 503 while a shard was down that it did not need. The tester of the fix, a model, showed that on five nodes. It now waits for at most 2 s, and succeeds
 either way (`StripeTest.aThinEventNeedsNoMoreShardsThanItsFullOne`).

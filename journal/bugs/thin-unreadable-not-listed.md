@@ -8,6 +8,6 @@
 
 **Fix.** So is one that names it.
 
-**Test.** `StripeTest.aThinEventWhoseObjectCannotBeReadIsListed`.
+**Test.** `StripeLookUpsTest.aThinEventWhoseObjectCannotBeReadIsListed`.
 
 **Cost.** None.

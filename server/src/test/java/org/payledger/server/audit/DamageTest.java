@@ -14,28 +14,17 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Exact;
-import org.payledger.consensus.Origin;
-import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.KeyHash;
-import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
-import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.Sequel;
@@ -47,111 +36,13 @@ import org.payledger.ledger.protocol.Mended;
 import org.payledger.ledger.protocol.Sums;
 import org.payledger.ledger.shard.accounts.AccountRow;
 import org.payledger.ledger.shard.state.RowKeys;
-import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 import org.payledger.server.audit.Finding.Kind;
 import org.payledger.storage.files.Disk;
 
 /** Damages each kind of row and file in turn, on a ledger of three replicas that has some of each. */
 @Timeout(120)
-class DamageTest {
-    private static final Metadata NONE = Metadata.NONE;
-
-    private record Row(int shard, Table table, byte[] key, byte[] value) {}
-
-    private Path directory;
-    private Rig rig;
-    private int keys;
-    private Recorded reversed;
-    private Recorded captured;
-    private Recorded voided;
-    private Recorded refunded;
-    private Recorded untouched;
-    private Recorded disputed;
-
-    @BeforeEach
-    void fill(@TempDir Path temporary) {
-        directory = temporary;
-        rig = new Rig(directory, 3);
-        rig.call(gateway -> gateway.createAccount(new AccountDefinition("m", AccountKind.MERCHANT, "USD", 0, 0)));
-        List<Recorded> sales = new ArrayList<>();
-        for (int i = 0; i < 6; i++) {
-            var customer = new AccountDefinition("c" + i, AccountKind.CUSTOMER, "USD", 1_000_000, 0);
-            rig.call(gateway -> gateway.createAccount(customer));
-        }
-        for (int i = 0; i < 48; i++)
-            sales.add(submit(new Order.Payment("c" + Math.min(i, 5), "m", 100, 3, "USD", NONE)));
-        untouched = submit(new Order.Transfer("c0", "m", 7, "USD", NONE));
-        reversed = submit(new Order.Transfer("c0", "m", 7, "USD", NONE));
-        submit(new Order.Reversal(reversed.id(), NONE));
-        Order hold = new Order.Hold("c1", "m", 50, "USD", 600, NONE);
-        submit(hold);
-        captured = submit(hold);
-        submit(new Order.Capture(captured.id(), 40, 0, NONE));
-        voided = submit(hold);
-        submit(new Order.Release(voided.id()));
-        refunded = sales.getFirst();
-        submit(new Order.Refund(refunded.id(), "", 10, NONE));
-        long funds = rig.call(gateway -> gateway.account("m")).orElseThrow().available().longValueExact();
-        submit(new Order.Transfer("m", "funding:USD", funds, "USD", NONE));
-        disputed = sales.getLast();
-        rig.call(gateway -> gateway.notify(disputed.id(), new Fact(Fact.Type.DISPUTE_LOST, "d", 600)));
-        rig.call(gateway -> gateway.notifyByKey("unpaid", new Fact(Fact.Type.DISPUTE_LOST, "e", 1)));
-        rig.call(gateway -> gateway.compareAndSet("setting", 0, new byte[]{1}));
-        assertClean();
-    }
-
-    @AfterEach
-    void stop() {
-        rig.close();
-    }
-
-    private Recorded submit(Order order) {
-        String key = "k" + keys++;
-        return ((Outcome.Applied<Recorded>) rig.call(gateway -> gateway.submit(key, order))).value();
-    }
-
-    private void assertClean() {
-        Verification.Report report = rig.verify();
-        assertThat(report.findings()).isEmpty();
-        assertThat(report.unchecked()).isEmpty();
-        assertThat(standingFindings()).isEmpty();
-    }
-
-    private void change(int node, int shard, Consumer<Store> change) {
-        synchronized (rig.ledger) {
-            change.accept(rig.nodes.get(node).stores.get(shard));
-        }
-    }
-
-    private Row someRowOf(Table table) {
-        return kindsOf(table).getLast();
-    }
-
-    /**
-     * A row of each kind, from the first shard that has any. Kinds differ in the first byte of the key, where that is a
-     * prefix, or of the value, where that is a tag. An empty table, as of older releases' rows, gets a row.
-     */
-    private List<Row> kindsOf(Table table) {
-        boolean prefixed = Set.of(Table.DEADLINES, Table.EXCEPTIONS, Table.REGISTERS, Table.NOTICES).contains(table);
-        boolean tagged = Set.of(Table.RESULTS, Table.STATES, Table.PAYMENT_PARTS).contains(table);
-        Map<Integer, Row> kinds = new TreeMap<>();
-        for (int shard = 0; shard < Rig.SHARDS; shard++) {
-            int number = shard;
-            change(1, shard, store -> store.scan(table, new byte[0], (key, value) -> {
-                // The header is written anew by every log entry.
-                if (!Arrays.equals(key, new byte[]{'h'}))
-                    kinds.putIfAbsent(prefixed ? key[0] : tagged ? (int) value[0] : 0,
-                            new Row(number, table, key, value));
-                return true;
-            }));
-        }
-        if (!kinds.isEmpty()) return List.copyOf(kinds.values());
-        for (int node = 0; node < rig.nodes.size(); node++)
-            change(node, 0, store -> store.put(table, new byte[18], new byte[1]));
-        return List.of(new Row(0, table, new byte[18], new byte[1]));
-    }
-
+class DamageTest extends DamageScript {
     /** A forced quorum leaves this when it loses the home's side of an opening. */
     @Test
     void aHomeThatTakesAnOpenSubAccountForRetiredIsNamed() {
@@ -239,12 +130,6 @@ class DamageTest {
         assertThat(rig.nodes).allMatch(node -> node.rebuilt.isEmpty());
     }
 
-    private List<Finding> standingFindings() {
-        return rig.nodes.stream()
-                .flatMap(node -> node.localShards().stream().flatMap(shard -> node.known(shard).all().stream()))
-                .toList();
-    }
-
     @Test
     void aClaimOfAnUnknownSlotAccountsForItsTransaction() {
         Row claim = someRowOf(Table.CLAIMS);
@@ -328,126 +213,6 @@ class DamageTest {
     private Verification.Report reportOf(long job) {
         return Objects.requireNonNull(
                 rig.nodes.getFirst().peers.ask(0, new Question.Report(job), VerifyRoutes.Lookup.class).join().report());
-    }
-
-    @Test
-    void aReplicaIsRebuiltOnlyIfAMajorityAgreesOnEveryRowAndHasNoFindings() {
-        Row row = someRowOf(Table.SPANS);
-        byte[] extra = new byte[18];
-        change(0, row.shard, store -> store.delete(row.table, row.key));
-        change(1, row.shard, store -> store.put(Table.STATES, extra, new byte[1]));
-        compareRows(row.shard);
-        assertThat(rig.nodes).as("each row has a majority, but no two replicas agree")
-                .allMatch(node -> node.rebuilt.isEmpty());
-
-        change(1, row.shard, store -> store.delete(Table.STATES, extra));
-        rig.nodes.get(1).known(row.shard).add(Kind.CHAIN, "the journal", "is altered");
-        compareRows(row.shard);
-        assertThat(rig.nodes).as("it could be rebuilt from a wrong journal").allMatch(node -> node.rebuilt.isEmpty());
-
-        rig.nodes.get(1).known(row.shard).clearUnconfirmed(Long.MAX_VALUE, Set.of(Kind.CHAIN));
-        compareRows(row.shard);
-        assertThat(rig.nodes.getFirst().known(row.shard).blamesOwn()).as("it was told").isTrue();
-        assertThat(rig.nodes.get(2).known(row.shard).blamesOwn()).isFalse();
-        assertThat(rig.nodes).map(node -> node.rebuilt).containsExactly(List.of(row.shard), List.of(), List.of());
-
-        rig.nodes.get(2).peers.ask(0, new Question.Rebuild(row.shard, 1), Question.Done.class).join();
-        assertThat(rig.nodes.getFirst().rebuilt).as("an order from before the rebuild").hasSize(1);
-        Verification.Report report = rig.verify();
-        assertThat(report.findings()).isNotEmpty();
-        assertThat(rig.nodes.getFirst().rebuilt).as("verify stops it too: %s", report).hasSize(2);
-    }
-
-    @Test
-    void aCopyAndItsSourceDoNotOutvoteTheThirdUntilAllThreeHaveMatched() {
-        Row row = someRowOf(Table.SPANS);
-        Rig.Node copy = rig.nodes.get(1);
-        copy.copies.put(row.shard, new Origin(0, 7));
-        byte[] unknown = RowKeys.account("nobody");
-        for (int node : List.of(0, 1))
-            change(node, row.shard, store -> store.put(Table.REGISTERS, unknown, row.value));
-        assertThat(rig.verify().findings()).map(Finding::node).contains(0, 1, 2);
-        assertThat(rig.nodes).allMatch(node -> node.rebuilt.isEmpty());
-        assertThat(copy.copies).isNotEmpty();
-
-        for (int node : List.of(0, 1))
-            change(node, row.shard, store -> store.delete(Table.REGISTERS, unknown));
-        rig.nodes.get(2).down = true;
-        rig.verify();
-        assertThat(copy.copies).as("with one replica left out").isNotEmpty();
-        rig.nodes.get(2).down = false;
-        assertClean();
-        assertThat(copy.copies).isEmpty();
-    }
-
-    @Test
-    void aFollowerThatHasBeenCopiedComparesItsRowsAtOnce() {
-        Rig.Node node = rig.nodes.get(2);
-        PeerWatch watch = new PeerWatch(node, node.findings(0));
-        watch.step(node.peers, Duration.ofMinutes(1));
-        node.copies.put(0, new Origin(0, 7));
-        watch.step(node.peers, Duration.ofMinutes(1));
-        assertThat(node.copies).isEmpty();
-    }
-
-    @Test
-    void aCopyIsFreedThoughTheDeadReplicaThatItReplacesLeavesDuringTheComparison() {
-        Rig.Node node = rig.nodes.get(1);
-        PeerWatch watch = new PeerWatch(node, node.findings(0));
-        node.copies.put(0, new Origin(0, 7));
-        rig.nodes.get(2).down = true;
-        watch.step(node.peers, Duration.ofMinutes(1));
-        assertThat(node.copies).isNotEmpty();
-
-        rig.nodes.get(2).removed = true;
-        for (int step = 0; step < 20 && !node.copies.isEmpty(); step++)
-            watch.step(node.peers, Duration.ofMinutes(1));
-        assertThat(node.copies).isEmpty();
-    }
-
-    /** The audit's own questions would otherwise fail with those of other shards' audits, and leave a replica out. */
-    @Test
-    void aReadOfAWrongRowDoesNotFailThoseThatShareItsFrame() {
-        Row row = someRowOf(Table.SPANS);
-        change(0, row.shard, store -> store.delete(row.table, row.key));
-        CompletableFuture<?> broken = rig.call(gateway -> {
-            CompletableFuture<?> home = gateway.home("m");
-            return gateway.status(row.shard).thenApply(_ -> home);
-        });
-        assertThat(broken).isCompletedExceptionally();
-    }
-
-    private void compareRows(int shard) {
-        Rig.Node node = rig.nodes.get(2);
-        new PeerWatch(node, node.findings(shard)).step(node.peers, Duration.ofMinutes(1));
-    }
-
-    @Test
-    void comparisonsRideOutAnElectionAndEachOther() {
-        rig.nodes.forEach(node -> node.refusals.set(4));
-        assertClean();
-        rig.nodes.stream().map(node -> CompletableFuture.supplyAsync(() -> {
-            Findings findings = node.findings(0);
-            RowComparison comparison = new RowComparison(node, node.peers, findings, List.of());
-            for (boolean ended = false; !ended;)
-                ended = comparison.advance(Duration.ZERO);
-            return findings.all().size() + comparison.uncompared().size();
-        }, Thread::startVirtualThread)).toList().forEach(troubles -> assertThat(troubles.join()).isZero());
-    }
-
-    @Test
-    void theBackgroundComparisonFindsARowAndForgetsItOnceItIsRight() {
-        Row row = someRowOf(Table.SPANS);
-        Rig.Node node = rig.nodes.getFirst();
-        try (Watch watch = new Watch(node, node.findings(row.shard), new Meters(new SimpleMeterRegistry()))) {
-            change(2, row.shard, store -> store.delete(row.table, row.key));
-            watch.compareRows(node.peers, Duration.ofMinutes(1));
-            assertThat(watch.allFindings()).map(Finding::sentence).containsExactly("Node 2, shard " + row.shard
-                    + ": account m in the table of spans is missing, though another replica has it.");
-            change(2, row.shard, store -> store.put(row.table, row.key, row.value));
-            watch.compareRows(node.peers, Duration.ofMinutes(1));
-            assertThat(watch.allFindings()).isEmpty();
-        }
     }
 
     @Test

@@ -2,12 +2,12 @@ package org.payledger.tools.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.payledger.tools.simulation.LedgerTimeTest.assertApplied;
-import static org.payledger.tools.simulation.LedgerTimeTest.captureOf;
-import static org.payledger.tools.simulation.LedgerTimeTest.held;
-import static org.payledger.tools.simulation.LedgerTimeTest.openAccounts;
-import static org.payledger.tools.simulation.LedgerTimeTest.runUntil;
-import static org.payledger.tools.simulation.LedgerTimeTest.started;
+import static org.payledger.tools.simulation.LedgerTimeScript.assertApplied;
+import static org.payledger.tools.simulation.LedgerTimeScript.captureOf;
+import static org.payledger.tools.simulation.LedgerTimeScript.held;
+import static org.payledger.tools.simulation.LedgerTimeScript.openAccounts;
+import static org.payledger.tools.simulation.LedgerTimeScript.runUntil;
+import static org.payledger.tools.simulation.LedgerTimeScript.started;
 
 import java.time.Duration;
 import java.util.ArrayList;

@@ -9,39 +9,18 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.model.AccountDefinition;
-import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.model.Tracked;
 import org.payledger.simulator.Machine;
-import org.payledger.simulator.Simulation;
 
 /** What outages and wrong clocks do to the time of whole nodes' shards, and so to their holds. */
-final class LedgerTimeTest {
-    private static final String IN_DOUBT = "the hold's expiry time may have passed during a stop or a jump of the clocks; the hold can still be voided";
-    private static final int HOLD_SECONDS = 100;
-    /** It outlasts the ten minutes for which nodes doubt a jump. */
-    private static final int LONG_HOLD_SECONDS = 700;
-
-    private final Simulation simulation = new Simulation(1);
-    private final Diary diary = new Diary(simulation.scheduler(), _ -> {});
-
-    @AfterEach
-    void close() {
-        diary.close();
-    }
-
+final class LedgerTimeTest extends LedgerTimeScript {
     @Test
     void aShortPartitionDoesNotLengthenAHold() {
         Cluster cluster = started(Plan.calm());
@@ -77,57 +56,6 @@ final class LedgerTimeTest {
     }
 
     @Test
-    void anOutageThatOnlyACutOffReplicaSawMakesAHoldWait() {
-        Cluster cluster = started(Plan.calm());
-        long expiry = placeHold(cluster);
-        restartTwoWhileTheThirdIsCutOff(cluster);
-        simulation.network().heal();
-        assertHoldWaitsFrom(cluster, expiry, 1);
-    }
-
-    @Test
-    void outagesThatOnlyACutOffReplicaSawAddUp() {
-        Cluster cluster = started(Plan.calm());
-        long expiry = placeHold(cluster);
-        for (int round = 0; round < 3; round++)
-            restartTwoWhileTheThirdIsCutOff(cluster);
-        simulation.network().heal();
-        assertHoldWaitsFrom(cluster, expiry, 3);
-    }
-
-    @Test
-    void anUnseenOutageMakesAHoldWaitThoughLedgerTimeOnceRanSlow() {
-        Cluster cluster = started(Plan.calm());
-        openAccounts(cluster);
-        shiftClocksAndWait(cluster, -3);
-        shiftClocksAndWait(cluster, 3);
-        long expiry = placeHold(cluster);
-        restartTwoWhileTheThirdIsCutOff(cluster);
-        simulation.network().heal();
-        assertHoldWaitsFrom(cluster, expiry, 1);
-    }
-
-    @Test
-    void anUnseenOutageMakesAHoldWaitWhileTheThirdReplicaStaysAway() {
-        Cluster cluster = started(Plan.calm());
-        long expiry = placeHold(cluster);
-        restartTwoWhileTheThirdIsCutOff(cluster);
-        assertHoldWaitsFrom(cluster, expiry, 1);
-    }
-
-    @Test
-    void anUnseenOutageMakesAHoldWaitIfTheThirdReplicaWasBehindBeforeIt() {
-        Cluster cluster = started(Plan.calm());
-        long expiry = placeHold(cluster);
-        cluster.scheduler.runFor(Duration.ofSeconds(2));
-        List.of(0, 1).forEach(id -> simulation.network().cut(id, 2));
-        cluster.scheduler.runFor(Duration.ofSeconds(3));
-        restartTwoWhileTheThirdIsCutOff(cluster);
-        simulation.network().heal();
-        assertHoldWaitsFrom(cluster, expiry, 1);
-    }
-
-    @Test
     void anOutageWithAStepOfTheClocksEndsNoHoldEarly() {
         Cluster cluster = started(Plan.calm());
         long expiry = placeHold(cluster);
@@ -140,19 +68,6 @@ final class LedgerTimeTest {
         assertThat(cluster.leadersOf(0)).containsAnyOf(0, 1);
         simulation.network().heal();
         assertHoldWaitsFrom(cluster, expiry, 1);
-    }
-
-    @Test
-    void afterAnUnseenOutageNoDebitIsRefusedForAHoldThatMayHaveExpired() {
-        Cluster cluster = started(Plan.calm());
-        long expiry = placeHold(cluster);
-        restartTwoWhileTheThirdIsCutOff(cluster);
-        cluster.scheduler.runFor(Duration.ofNanos(expiry - cluster.scheduler.nowNanos()).plusMillis(500));
-        var debit = new Order.Transfer("ann", "shop", 10, "USD", Metadata.NONE);
-        assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("debit", debit)))
-                .hasMessageContaining("the time is in doubt");
-        cluster.scheduler.runFor(Duration.ofSeconds(10));
-        assertApplied(cluster, "debit", debit);
     }
 
     /** Ledger time goes by the earlier of two clocks, so it shows nothing of the stop. */
@@ -186,81 +101,6 @@ final class LedgerTimeTest {
         cluster.demand("a cluster that is well", cluster::isWell);
         assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("late capture", late)))
                 .hasMessage(IN_DOUBT);
-    }
-
-    /** The clocks have gone back 2 s, so they reach the hold's expiry time that much later. */
-    @Test
-    void clocksThatGoBackAfterAnUnseenOutageDoNotHideIt() {
-        Cluster cluster = started(Plan.calm());
-        long expiry = placeHold(cluster);
-        restartTwoWhileTheThirdIsCutOff(cluster);
-        shiftClocks(cluster, Duration.ofSeconds(-2));
-        cluster.scheduler.runFor(Duration.ofSeconds(2));
-        simulation.network().heal();
-        assertHoldWaitsFrom(cluster, expiry, 1);
-    }
-
-    /** The stop makes no leap until the clocks are put right. */
-    @ParameterizedTest
-    @CsvSource({"20, false", "20, true", "3600, false", "3600, true"})
-    void clocksThatAreBehindHideNoOutage(int secondsBehind, boolean rightBeforeItsReturn) {
-        Cluster cluster = started(Plan.calm());
-        long expiry = placeHold(cluster, LONG_HOLD_SECONDS);
-        shiftClocksAndWait(cluster, -secondsBehind);
-        restartTwoWhileTheThirdIsCutOff(cluster);
-        if (rightBeforeItsReturn) shiftClocksAndWait(cluster, secondsBehind);
-        simulation.network().heal();
-        cluster.scheduler.runFor(Duration.ofSeconds(10));
-        if (!rightBeforeItsReturn) shiftClocksAndWait(cluster, secondsBehind);
-        assertHoldWaitsFrom(cluster, expiry, 1);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void clocksThatGoBackWhileAReplicaIsCutOffHideNoOutage(boolean beforeTheOutage) {
-        Cluster cluster = started(Plan.calm());
-        long expiry = placeHold(cluster, LONG_HOLD_SECONDS);
-        List.of(0, 1).forEach(id -> simulation.network().cut(id, 2));
-        cluster.scheduler.runFor(Duration.ofSeconds(5));
-        if (beforeTheOutage) shiftClocksAndWait(cluster, -3600);
-        restartTwoWhileTheThirdIsCutOff(cluster);
-        if (!beforeTheOutage) shiftClocksAndWait(cluster, -3600);
-        simulation.network().heal();
-        cluster.scheduler.runFor(Duration.ofSeconds(10));
-        shiftClocksAndWait(cluster, 3600);
-        assertHoldWaitsFrom(cluster, expiry, 1);
-    }
-
-    /** The hold lives through the leap that the stop makes in the end, but not through the stop. */
-    @Test
-    void aHiddenOutageShortensNoHoldFromAfterIt() {
-        Cluster cluster = started(Plan.calm());
-        openAccounts(cluster);
-        shiftClocksAndWait(cluster, -20);
-        restartTwoWhileTheThirdIsCutOff(cluster);
-        long expiry = placeHold(cluster, LONG_HOLD_SECONDS);
-        // After a step of over 5 s, the two would wait for the third.
-        for (int step = 0; step < 5; step++)
-            shiftClocksAndWait(cluster, 4);
-        cluster.scheduler.runFor(Duration.ofSeconds(610));
-        simulation.network().heal();
-        assertHoldEndsAt(cluster, expiry);
-    }
-
-    /** Its date does not show that the outage came before the last entry. The others return with clocks that have jumped. */
-    @Test
-    void aWitnessWhoseClockIsAheadAddsNoOutageToALaterElection() {
-        var cluster = new Cluster(simulation, Plan.calm(), diary);
-        cluster.machine(2).shiftClock(Duration.ofHours(1));
-        openAccounts(started(cluster));
-        restartTwoWhileTheThirdIsCutOff(cluster);
-        simulation.network().heal();
-        cluster.scheduler.runFor(Duration.ofSeconds(5));
-        long expiry = placeHold(cluster);
-        List.of(0, 1).forEach(id -> cluster.machine(id).kill());
-        List.of(0, 1).forEach(id -> cluster.machine(id).shiftClock(Duration.ofSeconds(30)));
-        List.of(0, 1).forEach(cluster::start);
-        assertHoldEndsAt(cluster, expiry);
     }
 
     @Test
@@ -396,16 +236,6 @@ final class LedgerTimeTest {
                 .hasMessage(IN_DOUBT);
     }
 
-    private Cluster started(Plan plan) {
-        return started(new Cluster(simulation, plan, diary));
-    }
-
-    static Cluster started(Cluster cluster) {
-        cluster.ids().forEach(cluster::start);
-        cluster.demand("a cluster that is well", cluster::isWell);
-        return cluster;
-    }
-
     /** Node 1 has a wrong clock, and node 2 has been down for so long that its own is forgotten. The accounts are open. */
     private Cluster withTwoClocksApartBy(Duration error) {
         var cluster = new Cluster(simulation, Plan.calm(), diary);
@@ -416,109 +246,7 @@ final class LedgerTimeTest {
         return cluster;
     }
 
-    private static void shiftClocks(Cluster cluster, Duration step) {
-        cluster.ids().forEach(id -> cluster.machine(id).shiftClock(step));
-    }
-
-    private static void shiftClocksAndWait(Cluster cluster, int seconds) {
-        shiftClocks(cluster, Duration.ofSeconds(seconds));
-        cluster.scheduler.runFor(Duration.ofSeconds(4));
-    }
-
-    private void restartTwoWhileTheThirdIsCutOff(Cluster cluster) {
-        List<Integer> stopped = List.of(0, 1);
-        stopped.forEach(id -> cluster.machine(id).kill());
-        stopped.forEach(id -> simulation.network().cut(id, 2));
-        cluster.scheduler.runFor(Duration.ofSeconds(4));
-        stopped.forEach(cluster::start);
-        cluster.demand("a leader", () -> stopped.stream().anyMatch(cluster.leadersOf(0)::contains));
-        cluster.scheduler.runFor(Duration.ofSeconds(2));
-    }
-
     private static List<Integer> followersOf(Cluster cluster) {
         return cluster.ids().stream().filter(id -> !cluster.leadersOf(0).contains(id)).toList();
-    }
-
-    private static long placeHold(Cluster cluster) {
-        return placeHold(cluster, HOLD_SECONDS);
-    }
-
-    /** Returns when it should expire, on the scheduler's clock. */
-    private static long placeHold(Cluster cluster, int seconds) {
-        openAccounts(cluster);
-        captureOf(cluster, "hold", seconds);
-        return cluster.scheduler.nowNanos() + Duration.ofSeconds(seconds).toNanos();
-    }
-
-    /** Places a hold, unless the key has already. */
-    static Order captureOf(Cluster cluster, String key, long seconds) {
-        Recorded hold = assertApplied(cluster, key, new Order.Hold("ann", "shop", 10, "USD", seconds, Metadata.NONE));
-        return new Order.Capture(hold.id(), 10, 0, Metadata.NONE);
-    }
-
-    static Recorded assertApplied(Cluster cluster, String key, Order order) {
-        Outcome<Recorded> outcome = call(cluster, gateway -> gateway.submit(key, order));
-        assertThat(outcome).isInstanceOf(Outcome.Applied.class);
-        return ((Outcome.Applied<Recorded>) outcome).value();
-    }
-
-    static void openAccounts(Cluster cluster) {
-        call(cluster,
-                gateway -> gateway.createAccount(new AccountDefinition("ann", AccountKind.CUSTOMER, "USD", 10, 0)));
-        call(cluster,
-                gateway -> gateway.createAccount(new AccountDefinition("shop", AccountKind.MERCHANT, "USD", 0, 0)));
-    }
-
-    /** A read may show an expiry a second late. */
-    private static void assertHoldEndsAt(Cluster cluster, long expiryNanos) {
-        cluster.scheduler.runFor(Duration.ofNanos(expiryNanos - cluster.scheduler.nowNanos()).minusMillis(500));
-        assertThat(held(cluster)).isEqualTo(10);
-        cluster.scheduler.runFor(Duration.ofMillis(1700));
-        assertThat(held(cluster)).isZero();
-    }
-
-    /** After its real end the hold keeps its funds and is not captured, for no longer than some outages of under 7 s lasted. */
-    private static void assertHoldWaitsFrom(Cluster cluster, long expiryNanos, int outages) {
-        runUntil(cluster, expiryNanos - Duration.ofMillis(500).toNanos());
-        assertThat(held(cluster)).isEqualTo(10);
-        var hold = (Outcome.Applied<Tracked>) call(cluster, gateway -> gateway.findByKey("hold")).orElseThrow();
-        runUntil(cluster, expiryNanos + Duration.ofMillis(100).toNanos());
-        Order capture = new Order.Capture(hold.value().recorded().id(), 10, 0, Metadata.NONE);
-        Order debit = new Order.Transfer("ann", "shop", 10, "USD", Metadata.NONE);
-        assertThatThrownBy(() -> attempt(cluster, gateway -> gateway.submit("capture", capture)).join())
-                .hasMessageContaining(IN_DOUBT);
-        assertThatThrownBy(() -> attempt(cluster, gateway -> gateway.submit("debit", debit)).join())
-                .hasMessageContaining("the time is in doubt");
-        runUntil(cluster, expiryNanos + Duration.ofSeconds(7L * outages).toNanos());
-        assertThat(attempt(cluster, gateway -> gateway.submit("debit", debit)).join())
-                .isInstanceOf(Outcome.Applied.class);
-    }
-
-    static void runUntil(Cluster cluster, long nanos) {
-        cluster.scheduler.runFor(Duration.ofNanos(nanos - cluster.scheduler.nowNanos()));
-    }
-
-    static long held(Cluster cluster) {
-        return call(cluster, gateway -> gateway.account("ann")).orElseThrow().held().longValueExact();
-    }
-
-    /** Tries for an answer, and at last throws why there is none. */
-    private static <T> T call(Cluster cluster, Function<Gateway, CompletableFuture<T>> request) {
-        for (int tries = 1;; tries++) {
-            CompletableFuture<T> answer = attempt(cluster, request);
-            if (tries == 20 || !answer.isCompletedExceptionally()) return answer.join();
-            cluster.scheduler.runFor(Duration.ofMillis(100));
-        }
-    }
-
-    /** Sends a request once, and waits until it is done. */
-    private static <T> CompletableFuture<T> attempt(Cluster cluster, Function<Gateway, CompletableFuture<T>> request) {
-        var answer = new CompletableFuture<CompletableFuture<T>>();
-        cluster.running().getFirst().enter(cluster.scheduler.random(), gateway -> {
-            CompletableFuture<T> sent = request.apply(gateway);
-            sent.whenComplete((_, _) -> answer.complete(sent));
-        });
-        cluster.demand("an answer", answer::isDone);
-        return answer.join();
     }
 }
