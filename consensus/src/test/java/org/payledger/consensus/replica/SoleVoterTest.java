@@ -85,7 +85,7 @@ class SoleVoterTest {
     }
 
     @Test
-    void afterARebootItGoesOnOnceEveryNodeHasSaidThatItHoldsNoMore() {
+    void afterARebootASoleVoterGoesOnOnceEveryNodeHasSaidThatItHoldsNoMore() {
         group.bystanders.add(3);
         group.losePower(0);
         group.startAll();
@@ -97,7 +97,7 @@ class SoleVoterTest {
     }
 
     @Test
-    void afterARebootItGoesOnByANewOrder() {
+    void afterARebootASoleVoterGoesOnByANewOrder() {
         group.losePower(0);
         group.start(0);
         group.assertNoLeader();

@@ -218,7 +218,7 @@ final class NoticeOrderTest {
     @ParameterizedTest
     @CsvSource({"refund charge=d amount=300, 1", "unrefund charge=d amount=300, 1", "succeed charge=e created=3, 2",
             "fail charge=d, 0"})
-    void oneThatVersion4ListedIsReplacedOrWithdrawn(String step, int open) {
+    void aSecondChargeThatVersion4ListedIsReplacedOrWithdrawn(String step, int open) {
         OneShard ledger = new OneShard();
         ledger.version = RuleVersion.V0_4;
         Recorded payment = ledger.pay("order", Story.AMOUNT);
@@ -291,7 +291,7 @@ final class NoticeOrderTest {
 
     @ParameterizedTest
     @CsvSource({"succeed charge=c, 0", "fail charge=c, 0", "fail charge=c; process charge=d, 1"})
-    void oneThatHasEndedByThenIsNotListedAndAThirdHasWeeksOfItsOwn(String story, int overdue) {
+    void aDebitThatHasEndedWithinItsWeeksIsNotListedAndAThirdHasWeeksOfItsOwn(String story, int overdue) {
         OneShard ledger = new OneShard();
         Recorded payment = ledger.pay("order", Story.AMOUNT);
         ledger.sweepAfter(18 * LedgerScript.DAY);

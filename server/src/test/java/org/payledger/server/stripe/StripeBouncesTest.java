@@ -181,7 +181,7 @@ class StripeBouncesTest extends StripeScript {
     }
 
     @Test
-    void aRequestThatMayAsWellBeForTheNextChargeIsListed() {
+    void aRefundRequestThatMayBeForAReleaseOrForTheNextChargeIsListed() {
         sale().authorize().release(Map.of());
         List<Event> late = rig.account.take();
         rig.node.keyed("/v1/refunds", "r", "{'payment':'" + id + "','amount':10000}");

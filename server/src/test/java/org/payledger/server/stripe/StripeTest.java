@@ -189,7 +189,7 @@ class StripeTest extends StripeScript {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void withoutTheCapturesEventTheBalanceTransactionTellsThemApart(boolean oldSdk) {
+    void withoutTheCapturesEventTheBalanceTransactionTellsAReleaseFromARefund(boolean oldSdk) {
         if (oldSdk) sale().authorize().captureWithOldSdk(7_000);
         else
             sale().authorize().capture(7_000).refund(3_000);
