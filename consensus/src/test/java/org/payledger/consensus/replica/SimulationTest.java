@@ -2,11 +2,13 @@ package org.payledger.consensus.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole replicas under random faults. Run more with {@code -Dseeds=N -Dseed=FIRST}. */
+@Tag("seeds")
 class SimulationTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 5})

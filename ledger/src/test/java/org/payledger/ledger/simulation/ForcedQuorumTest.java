@@ -1,5 +1,6 @@
 package org.payledger.ledger.simulation;
 
+import org.junit.jupiter.api.Tag;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -10,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Shards lose the ends of their logs, three times or more. A copy that lacks no milestone must be obeyed. Afterwards every account
  * must again be what the surviving entries say, and no key may pay twice.
  */
+@Tag("seeds")
 final class ForcedQuorumTest {
     @ParameterizedTest
     @EnumSource

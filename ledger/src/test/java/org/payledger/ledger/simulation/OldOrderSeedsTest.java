@@ -1,5 +1,6 @@
 package org.payledger.ledger.simulation;
 
+import org.junit.jupiter.api.Tag;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -8,6 +9,7 @@ import org.junit.jupiter.api.Test;
  * Shards lose the ends of their logs under an older release. Afterwards every account must again be what the surviving entries say, and no key
  * may pay twice.
  */
+@Tag("seeds")
 final class OldOrderSeedsTest {
     @Test
     void accountsAreMended() {
