@@ -292,3 +292,16 @@ Nobody else has checked these yet.
 | `NeverBlocksTest.newWorkIsRefusedWhileIndexesFillTheirMemory` is gone, with the end of `ShardHostTest`'s test of a full member | The refusal is gone. `PagingTest` demands instead that memory stays within its limit and nothing is refused. A leader still refuses for a full follower on 0.5.0, and that is still tested |
 | The storage `Model` also writes uses of keys, and `LsmModelTest`, half of `CrashTest`'s seeds and half of the whole-node seeds have little memory for indexes | So that they reach paging and seals. The same seeds now draw other rows |
 | `DamageTest` does not expect damage to a summary to be thrown, and `CrashTest` leaves summaries out of its count of bytes | A summary is made again from its runs. `SealTest` damages it in six ways, and demands every key |
+
+## 0.6.0: the operator's memory, closed exceptions and the console
+
+A reviewer that wrote none of them, a model, read these changes. It replayed no seed.
+
+| Change | Verdict |
+|---|---|
+| `Rescue` remembers the copies that lack a forced quorum (6e22ead1) | As strict. The first order on each copy is still given, and its refusal must still be true. The wait is unchanged, and every copy is tried again once no node is stopped. It gives fewer repeated orders on such a copy while only some lost nodes are back |
+| `Stranding` also reads the closed exceptions (03ba3b46) | Its reason is sound, since closing an exception frees no slot. **But it was looser by a race.** It judged as soon as either list had named a shard, so a rightful closed exception could hide a wrongful open one. The reviewer made it wait for both lists, which nobody else has checked |
+| `ConsoleTest` reads a statement newest first (e0518387) | Stricter. It demands the same exact final balance, now in the first row, and also the exact amount in the 51st |
+| `ConsoleTest` and `CommandsTest` change their currencies (e0518387, f3cba8b3, e6fcd24e) | As strict. Only the currencies' codes changed. The tests share a ledger, and `CommandsTest` picks rows by their currency |
+
+Tests were also renamed so that each name makes sense alone, and four long test files were split by topic. No assertion changed.

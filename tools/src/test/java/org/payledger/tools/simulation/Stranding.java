@@ -40,15 +40,15 @@ record Stranding(Cluster cluster, Traffic traffic) {
         List<String> mayBeListed = cluster.lineages.parted().stream().filter(unmended::contains)
                 .map(shard -> "the slots of shard " + shard).toList();
         // A caller may have closed it.
-        List<String> listed = new ArrayList<>();
+        List<List<String>> lists = new ArrayList<>();
         for (boolean isOpen : List.of(true, false)) {
-            cluster.running().getFirst().enter(cluster.scheduler.random(),
-                    gateway -> gateway.cases(isOpen, null, 1000)
-                            .thenAccept(page -> page.data().stream().map(Case.Listed::raised)
-                                    .filter(each -> each.kind() == Case.Kind.STRANDED_SLOTS)
-                                    .forEach(each -> listed.add(each.subject()))));
+            cluster.running().getFirst().enter(cluster.scheduler.random(), gateway -> gateway.cases(isOpen, null, 1000)
+                    .thenAccept(page -> lists.add(page.data().stream().map(Case.Listed::raised)
+                            .filter(each -> each.kind() == Case.Kind.STRANDED_SLOTS).map(each -> each.subject()).toList())));
         }
-        return cluster.await(() -> !listed.isEmpty(), Duration.ofSeconds(10)) && mayBeListed.containsAll(listed);
+        if (!cluster.await(() -> lists.size() == 2, Duration.ofSeconds(10))) return false;
+        List<String> listed = lists.stream().flatMap(List::stream).toList();
+        return !listed.isEmpty() && mayBeListed.containsAll(listed);
     }
 
     /** Sends every keyed request once more. A key may succeed anew only if a loss can have taken its earlier success. */
