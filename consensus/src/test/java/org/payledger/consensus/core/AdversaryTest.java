@@ -2,7 +2,6 @@ package org.payledger.consensus.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +18,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Drives bare cores by a scheduler that no real network resembles: it splits the group at will, holds messages for any
  * time, repeats them, benches any voter, and puts a minority of disks back. Run more with {@code -Dseeds=N -Dseed=FIRST}.
  */
-@Tag("seeds")
 class AdversaryTest {
     private static final int STEPS = 150;
 

@@ -1,8 +1,8 @@
 package org.payledger.ledger.simulation;
 
-import org.junit.jupiter.api.Tag;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**

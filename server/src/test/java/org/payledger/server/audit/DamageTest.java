@@ -83,7 +83,7 @@ class DamageTest extends DamageScript {
         forgetOpenSubAccounts();
         Row claim = someRowOf(Table.CLAIMS);
         for (int node = 0; node < rig.nodes.size(); node++)
-            change(node, claim.shard, store -> store.delete(claim.table, claim.key));
+            change(node, claim.shard(), store -> store.delete(claim.table(), claim.key()));
         Verification.Report report = rig.verify();
         assertThat(report.findings()).isEmpty();
         assertThat(report.unchecked()).containsExactly("Shard 1: it is still being mended after a forced quorum.");
@@ -133,11 +133,11 @@ class DamageTest extends DamageScript {
     @Test
     void aClaimOfAnUnknownSlotAccountsForItsTransaction() {
         Row claim = someRowOf(Table.CLAIMS);
-        byte[] rebuilt = RowKeys.key(new KeyHash(KeyHash.UNKNOWN_SLOT, RowKeys.digestOf(claim.key)));
+        byte[] rebuilt = RowKeys.key(new KeyHash(KeyHash.UNKNOWN_SLOT, RowKeys.digestOf(claim.key())));
         for (int node = 0; node < rig.nodes.size(); node++) {
-            change(node, claim.shard, store -> {
-                store.delete(claim.table, claim.key);
-                store.put(claim.table, rebuilt, claim.value);
+            change(node, claim.shard(), store -> {
+                store.delete(claim.table(), claim.key());
+                store.put(claim.table(), rebuilt, claim.value());
             });
         }
         assertClean();
@@ -168,22 +168,22 @@ class DamageTest extends DamageScript {
     private void damageAndMend(List<Row> rows) {
         for (boolean lost : List.of(false, true)) {
             for (Row row : rows) {
-                byte[] altered = row.value.length == 0 ? new byte[1] : row.value.clone();
+                byte[] altered = row.value().length == 0 ? new byte[1] : row.value().clone();
                 altered[altered.length - 1] ^= 2;
-                change(1, row.shard, store -> {
-                    if (lost) store.delete(row.table, row.key);
+                change(1, row.shard(), store -> {
+                    if (lost) store.delete(row.table(), row.key());
                     else
-                        store.put(row.table, row.key, altered);
+                        store.put(row.table(), row.key(), altered);
                 });
             }
             List<Finding> found = rig.verify().findings().stream().filter(any -> any.kind() == Kind.DIVERGENCE)
                     .toList();
             assertThat(found).allMatch(finding -> finding.node() == 1);
-            assertThat(rows).allSatisfy(row -> assertThat(found).as("%s", row.table).anyMatch(
-                    finding -> finding.shard() == row.shard && finding.subject().toUpperCase(Locale.ROOT)
-                            .endsWith(row.table.name())));
+            assertThat(rows).allSatisfy(row -> assertThat(found).as("%s", row.table()).anyMatch(
+                    finding -> finding.shard() == row.shard() && finding.subject().toUpperCase(Locale.ROOT)
+                            .endsWith(row.table().name())));
         }
-        rows.forEach(row -> change(1, row.shard, store -> store.put(row.table, row.key, row.value)));
+        rows.forEach(row -> change(1, row.shard(), store -> store.put(row.table(), row.key(), row.value())));
         assertClean();
     }
 

@@ -21,24 +21,24 @@ class ReplicaComparisonTest extends DamageScript {
     void aReplicaIsRebuiltOnlyIfAMajorityAgreesOnEveryRowAndHasNoFindings() {
         Row row = someRowOf(Table.SPANS);
         byte[] extra = new byte[18];
-        change(0, row.shard, store -> store.delete(row.table, row.key));
-        change(1, row.shard, store -> store.put(Table.STATES, extra, new byte[1]));
-        compareRows(row.shard);
+        change(0, row.shard(), store -> store.delete(row.table(), row.key()));
+        change(1, row.shard(), store -> store.put(Table.STATES, extra, new byte[1]));
+        compareRows(row.shard());
         assertThat(rig.nodes).as("each row has a majority, but no two replicas agree")
                 .allMatch(node -> node.rebuilt.isEmpty());
 
-        change(1, row.shard, store -> store.delete(Table.STATES, extra));
-        rig.nodes.get(1).known(row.shard).add(Kind.CHAIN, "the journal", "is altered");
-        compareRows(row.shard);
+        change(1, row.shard(), store -> store.delete(Table.STATES, extra));
+        rig.nodes.get(1).known(row.shard()).add(Kind.CHAIN, "the journal", "is altered");
+        compareRows(row.shard());
         assertThat(rig.nodes).as("it could be rebuilt from a wrong journal").allMatch(node -> node.rebuilt.isEmpty());
 
-        rig.nodes.get(1).known(row.shard).clearUnconfirmed(Long.MAX_VALUE, Set.of(Kind.CHAIN));
-        compareRows(row.shard);
-        assertThat(rig.nodes.getFirst().known(row.shard).blamesOwn()).as("it was told").isTrue();
-        assertThat(rig.nodes.get(2).known(row.shard).blamesOwn()).isFalse();
-        assertThat(rig.nodes).map(node -> node.rebuilt).containsExactly(List.of(row.shard), List.of(), List.of());
+        rig.nodes.get(1).known(row.shard()).clearUnconfirmed(Long.MAX_VALUE, Set.of(Kind.CHAIN));
+        compareRows(row.shard());
+        assertThat(rig.nodes.getFirst().known(row.shard()).blamesOwn()).as("it was told").isTrue();
+        assertThat(rig.nodes.get(2).known(row.shard()).blamesOwn()).isFalse();
+        assertThat(rig.nodes).map(node -> node.rebuilt).containsExactly(List.of(row.shard()), List.of(), List.of());
 
-        rig.nodes.get(2).peers.ask(0, new Question.Rebuild(row.shard, 1), Question.Done.class).join();
+        rig.nodes.get(2).peers.ask(0, new Question.Rebuild(row.shard(), 1), Question.Done.class).join();
         assertThat(rig.nodes.getFirst().rebuilt).as("an order from before the rebuild").hasSize(1);
         Verification.Report report = rig.verify();
         assertThat(report.findings()).isNotEmpty();
@@ -49,16 +49,16 @@ class ReplicaComparisonTest extends DamageScript {
     void aCopyAndItsSourceDoNotOutvoteTheThirdUntilAllThreeHaveMatched() {
         Row row = someRowOf(Table.SPANS);
         Rig.Node copy = rig.nodes.get(1);
-        copy.copies.put(row.shard, new Origin(0, 7));
+        copy.copies.put(row.shard(), new Origin(0, 7));
         byte[] unknown = RowKeys.account("nobody");
         for (int node : List.of(0, 1))
-            change(node, row.shard, store -> store.put(Table.REGISTERS, unknown, row.value));
+            change(node, row.shard(), store -> store.put(Table.REGISTERS, unknown, row.value()));
         assertThat(rig.verify().findings()).map(Finding::node).contains(0, 1, 2);
         assertThat(rig.nodes).allMatch(node -> node.rebuilt.isEmpty());
         assertThat(copy.copies).isNotEmpty();
 
         for (int node : List.of(0, 1))
-            change(node, row.shard, store -> store.delete(Table.REGISTERS, unknown));
+            change(node, row.shard(), store -> store.delete(Table.REGISTERS, unknown));
         rig.nodes.get(2).down = true;
         rig.verify();
         assertThat(copy.copies).as("with one replica left out").isNotEmpty();
@@ -96,10 +96,10 @@ class ReplicaComparisonTest extends DamageScript {
     @Test
     void aReadOfAWrongRowDoesNotFailThoseThatShareItsFrame() {
         Row row = someRowOf(Table.SPANS);
-        change(0, row.shard, store -> store.delete(row.table, row.key));
+        change(0, row.shard(), store -> store.delete(row.table(), row.key()));
         CompletableFuture<?> broken = rig.call(gateway -> {
             CompletableFuture<?> home = gateway.home("m");
-            return gateway.status(row.shard).thenApply(_ -> home);
+            return gateway.status(row.shard()).thenApply(_ -> home);
         });
         assertThat(broken).isCompletedExceptionally();
     }
@@ -126,12 +126,12 @@ class ReplicaComparisonTest extends DamageScript {
     void theBackgroundComparisonFindsARowAndForgetsItOnceItIsRight() {
         Row row = someRowOf(Table.SPANS);
         Rig.Node node = rig.nodes.getFirst();
-        try (Watch watch = new Watch(node, node.findings(row.shard), new Meters(new SimpleMeterRegistry()))) {
-            change(2, row.shard, store -> store.delete(row.table, row.key));
+        try (Watch watch = new Watch(node, node.findings(row.shard()), new Meters(new SimpleMeterRegistry()))) {
+            change(2, row.shard(), store -> store.delete(row.table(), row.key()));
             watch.compareRows(node.peers, Duration.ofMinutes(1));
-            assertThat(watch.allFindings()).map(Finding::sentence).containsExactly("Node 2, shard " + row.shard
+            assertThat(watch.allFindings()).map(Finding::sentence).containsExactly("Node 2, shard " + row.shard()
                     + ": account m in the table of spans is missing, though another replica has it.");
-            change(2, row.shard, store -> store.put(row.table, row.key, row.value));
+            change(2, row.shard(), store -> store.put(row.table(), row.key(), row.value()));
             watch.compareRows(node.peers, Duration.ofMinutes(1));
             assertThat(watch.allFindings()).isEmpty();
         }

@@ -118,7 +118,8 @@ class StripeBouncesTest extends StripeScript {
     }
 
     @Test
-    void aRefundThatVersion4KeptFromTheLedgerIsListedThoughItsPaymentIsMadeAfterTheUpgrade() throws IOException, InterruptedException {
+    void aRefundThatVersion4KeptFromTheLedgerIsListedThoughItsPaymentIsMadeAfterTheUpgrade()
+            throws IOException, InterruptedException {
         restart(false, false, RuleVersion.V0_4);
         rig.ledger.announce(RuleVersion.V0_4.number());
         Sale sale = rig.sale("late", 10_000).submitDebit().succeed();

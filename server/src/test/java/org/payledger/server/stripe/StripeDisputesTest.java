@@ -43,7 +43,8 @@ class StripeDisputesTest extends StripeScript {
     @ParameterizedTest
     @CsvSource({"lost, 3680, 0.92, 4000", "lost, 3600, , 4000", "won, 8800, , 10000", "won, 8800, 0.88, 10000",
             "won, 8799, 0.88, 10000", "won, 8280, 0.9, 9200"})
-    void aDisputeThatSettlesInAnotherCurrencyFollowsTheFunds(String closed, long back, @Nullable BigDecimal rate, long kept) {
+    void aDisputeThatSettlesInAnotherCurrencyFollowsTheFunds(String closed, long back, @Nullable BigDecimal rate,
+            long kept) {
         Sale sale = sale().pay();
         Dispute dispute = sale.inquire(10_000);
         var returned = rig.account.book("dispute_reversal", back, "eur");

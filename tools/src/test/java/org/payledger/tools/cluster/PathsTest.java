@@ -45,7 +45,8 @@ class PathsTest {
     }
 
     @Test
-    void initWritesEveryNodeUnderARelativePathWithNoDots(@TempDir(factory = InBuildDirectory.class) Path near) throws IOException {
+    void initWritesEveryNodeUnderARelativePathWithNoDots(@TempDir(factory = InBuildDirectory.class) Path near)
+            throws IOException {
         assertWritesWholeCluster(near.resolve("y"), near.toAbsolutePath().resolve("y"));
     }
 

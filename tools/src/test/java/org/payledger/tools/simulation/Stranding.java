@@ -44,7 +44,8 @@ record Stranding(Cluster cluster, Traffic traffic) {
         for (boolean isOpen : List.of(true, false)) {
             cluster.running().getFirst().enter(cluster.scheduler.random(), gateway -> gateway.cases(isOpen, null, 1000)
                     .thenAccept(page -> lists.add(page.data().stream().map(Case.Listed::raised)
-                            .filter(each -> each.kind() == Case.Kind.STRANDED_SLOTS).map(each -> each.subject()).toList())));
+                            .filter(each -> each.kind() == Case.Kind.STRANDED_SLOTS).map(each -> each.subject())
+                            .toList())));
         }
         if (!cluster.await(() -> lists.size() == 2, Duration.ofSeconds(10))) return false;
         List<String> listed = lists.stream().flatMap(List::stream).toList();
