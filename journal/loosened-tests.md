@@ -281,8 +281,6 @@ A stranded seed still ends early, with no check of balances, of the audit or of 
 Seed 62000724 no longer strands, not even at a524422e. So we tried the new checks there with an operator who brings the lost nodes back as soon as one order of several is obeyed. Of 60 seeds of losses 4 stranded, and all 60 passed,
 with the journals of the others read too. That operator is not in the simulation, so no test of the build is known to reach `Stranding`.
 
-The reviewer then wrote `Stranding` and the narrower erasing in `Rescue`, which nobody else has checked. `Stranding` is a new excuse: it ends a seed in which the old operator would have erased a replica and gone on to read the books.
-
 ## Sealed keys
 
 Nobody else has checked these yet.

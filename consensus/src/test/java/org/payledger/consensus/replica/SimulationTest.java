@@ -8,7 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole replicas under random faults. Run more with {@code -Dseeds=N -Dseed=FIRST}. */
-@Tag("seeds")
+@Tag("slow")
 class SimulationTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 5})

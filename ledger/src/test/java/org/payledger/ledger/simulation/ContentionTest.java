@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,6 +21,7 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.TransactionId;
 
 /** A backlog of debits on nearly empty, split accounts, whose callers keep retrying, must drain. */
+@Tag("slow")
 final class ContentionTest {
     private static final int PAYMENTS = 1500;
 

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Shards lose the ends of their logs, three times or more. A copy that lacks no milestone must be obeyed. Afterwards every account
  * must again be what the surviving entries say, and no key may pay twice.
  */
-@Tag("seeds")
+@Tag("slow")
 final class ForcedQuorumTest {
     @ParameterizedTest
     @EnumSource

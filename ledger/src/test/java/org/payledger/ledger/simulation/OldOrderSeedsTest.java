@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
  * Shards lose the ends of their logs under an older release. Afterwards every account must again be what the surviving entries say, and no key
  * may pay twice.
  */
-@Tag("seeds")
+@Tag("slow")
 final class OldOrderSeedsTest {
     @Test
     void accountsAreMended() {

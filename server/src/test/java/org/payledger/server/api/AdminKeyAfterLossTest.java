@@ -5,6 +5,7 @@ import static org.payledger.server.api.TestNode.ROOT_KEY;
 import static org.payledger.server.api.TestNode.bearer;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.parallel.Execution;
@@ -20,6 +21,7 @@ import org.payledger.server.http.Wire.Answer;
 /** After a forced quorum the operator has an admin key that works, and it is none that may have been revoked. */
 @Timeout(30)
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
 class AdminKeyAfterLossTest extends KeyLossRig {
     /** A survivor of 0.4.0 hands over no key, so a node leaves one. That must work, and the others must not. */
     private void onlyTheKeyThatANodeLeavesWorks(String... others) throws InterruptedException {

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +35,7 @@ import org.payledger.server.http.Wire.Answer;
 
 @Timeout(30)
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
 class ApiKeysTest {
     private final MemoryLedger ledger = new MemoryLedger(2);
 

@@ -9,6 +9,7 @@ import static org.payledger.server.api.TestNode.bearer;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.parallel.Execution;
@@ -27,6 +28,7 @@ import org.payledger.server.http.Wire.Answer;
 /** A forced quorum loses a revocation that was acknowledged. */
 @Timeout(30)
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
 class KeysAfterLossTest extends KeyLossRig {
     @Test
     void theKeysAreOffIfNoShardCanSayWhichWereRevoked() {

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +25,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Small requests within the limits whose answers are many megabytes long. */
 @Timeout(60)
+@Tag("slow")
 class LongAnswersTest {
     /** It takes 10 KB in the journal, and 60 KB as JSON. */
     private static final String METADATA = IntStream.range(0, 20)

@@ -17,6 +17,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +54,7 @@ import org.payledger.server.audit.Finding.Kind;
 import org.payledger.storage.StoreView;
 
 @Timeout(60)
+@Tag("slow")
 class AuditTest {
     private static final int CUSTOMERS = 12;
     private static final int ROUNDS = Integer.getInteger("audit.rounds", 200);

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.payledger.codec.Codec;
@@ -42,6 +43,7 @@ import org.payledger.storage.files.Disk;
 
 /** Damages each kind of row and file in turn, on a ledger of three replicas that has some of each. */
 @Timeout(120)
+@Tag("slow")
 class DamageTest extends DamageScript {
     /** A forced quorum leaves this when it loses the home's side of an opening. */
     @Test

@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +41,7 @@ import org.payledger.server.routing.BackgroundGateway;
 
 /** Time is a counter here. The quick pass is 10 s behind it, and the thorough pass 100 s. */
 @Timeout(60)
+@Tag("slow")
 class HealerTest {
     private record Event(long second, boolean delivered, String json) {}
 

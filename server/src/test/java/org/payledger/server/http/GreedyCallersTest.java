@@ -13,12 +13,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.payledger.ledger.gateway.calls.Unavailable;
 
 /** Callers that ask for too much, read too little or stop halfway, and what the others get meanwhile. */
 @Timeout(60)
+@Tag("slow")
 class GreedyCallersTest extends ServerFixture {
     private static final Duration LONG = Duration.ofMinutes(1);
     private static final Duration SHORT = Duration.ofMillis(200);

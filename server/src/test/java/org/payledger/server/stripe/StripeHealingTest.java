@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +36,7 @@ import org.payledger.server.healing.Healer;
 
 /** No webhook is ever delivered here, unless a test says so. */
 @Timeout(120)
+@Tag("slow")
 class StripeHealingTest {
     private static final long DAY = 86_400;
 

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +26,7 @@ import org.payledger.server.healing.FakeProcessor;
 import org.payledger.server.healing.Remote;
 
 /** A refund that has succeeded comes back, and is listed until it ends. */
+@Tag("slow")
 class StripeReturnsTest extends StripeScript {
     StripeReturnsTest(@TempDir Path dir) throws IOException {
         super(dir);

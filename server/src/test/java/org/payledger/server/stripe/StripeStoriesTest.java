@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +23,7 @@ import tools.jackson.databind.JsonNode;
  * Whatever happens at Stripe, and however its events are shuffled and repeated, the merchant ends with the sum of the
  * gross amounts of Stripe's balance transactions. {@code -Dstories=N} tries N times as many.
  */
+@Tag("slow")
 class StripeStoriesTest {
     private static final int FACTOR = Integer.getInteger("stories", 1);
     private static final String ELSEWHERE = "elsewhere";

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -24,6 +25,7 @@ import org.payledger.storage.FileCheck;
 import org.payledger.storage.files.Disk;
 
 /** Keys whose filters do not fit in memory, and the uses of keys, are found through a summary on disk. */
+@Tag("slow")
 class SealTest {
     private static final long DAY = TimeUnit.DAYS.toMicros(1);
     private static final int LIFE_DAYS = 32;
