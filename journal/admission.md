@@ -165,6 +165,34 @@ by the clock, so together they may spend half of the core on refusals. The machi
 Three one-core nodes with a peak of 33,000-38,000 through the client were paused for several seconds under 30,000 a second. They then served
 36,000-52,000 until the backlog had gone, with every answer right (one run).
 
+## Five times capacity
+
+The goal is 90% of capacity through the client and 70% to callers that never back off, with every call ended within 3 s, and all normal 3 s afterwards. Four things changed.
+
+- **A wait counts from the request's arrival.** See [the stream that stalled](bugs/cut-off-node-stalls-stream.md).
+- **A flood waits 100 ms, not 300, and refusals get a quarter of the time, not a sixth.** The long wait was meant to slow a flood, but it only moved the queue into the caller.
+- **What cannot be refused within 2.5 s is cut off,** by ending its connection. That costs one refusal, however much is behind it.
+- **The Java client keeps its backlog.** It writes at most 1 MB that its node has not reached, and a caller that keeps running into `maxPending` may have only a second of calls pending.
+  A bound by age alone was not built, since it would refuse an import that waits for its answers.
+
+`tools/drills/hardship.sh` offered three one-core nodes five times their capacity of payments for 12 s, on the benchmark machine, with the builds in turn.
+
+| | Capacity | Served | Refused a second | Never sent, of 6 million | Longest wait | Slow seconds afterwards |
+|---|---|---|---|---|---|---|
+| 0.5.0, never backing off | 99,000-105,000 | 95%, 97%, 87% | 165,000-168,000 | 1.9, 2.1, 2.2 million | 3.7-3.9 s | 5, 5, 6 |
+| Now | 95,000-104,000 | 75%, 74%, 69% | 270,000-278,000 | 0.43, 0.46, 0.83 million | 3.7-3.8 s | 5, 5, 5 |
+| 0.5.0, through the client | 119,000-134,000 | 112%, 102%, 110% | | 0 | 1.5-1.7 s | 2, 2, 2 |
+| Now | 100,000-126,000 | 97%, 96%, 116% | | 0 | 1.1-1.8 s | 2, 2, 2 |
+
+The client met its goal before, at this capacity, since its 100,000 pending calls are under a second's worth. The new bound matters only to a slower cluster, and was not measured on one.
+
+**The goal for callers that never back off is missed.** The generator has 98,304 places on its connections, and a request that finds none for 3 s is never sent. To take all of five times its capacity and serve 70%, a node must read and refuse a request
+for 7% of what a payment costs, which is 2.1 µs here. A refusal cost about 2.4 µs and its read 0.5. In a profile, the write to the socket was half of the refusal, though sixteen shared it, and parsing a third. A refusal has since lost its three readings of the clock.
+So at this rate a node can answer everything or serve 70%, but not both. Three nodes that shared one core had a capacity of 25,000, and there the drill met the first half: 75% served and every request answered, the slowest after 3.1 s, against 15,046 unanswered for 0.5.0 (one run each, on a busy machine).
+
+The 30 s partition's backlog is bound by capacity. At 25,000 a second of the mix it cleared in 35 and 40 s, against 42 and 42 for 0.5.0, and a third pair on a disturbed host did not finish. Those nodes carry 68,000 a second flat out,
+so they cannot do it in under 17 s.
+
 ## Pacing by bytes
 
 The scans' rest depended on their latency, and the feed and backups had none. Each lane of pages now has a rate of bytes while its loop serves writes, and pages of

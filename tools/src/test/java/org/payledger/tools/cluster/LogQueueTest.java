@@ -10,6 +10,7 @@ import ch.qos.logback.classic.util.LogbackMDCAdapter;
 import ch.qos.logback.core.OutputStreamAppender;
 import ch.qos.logback.core.joran.spi.JoranException;
 import java.io.ByteArrayOutputStream;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -59,8 +60,10 @@ class LogQueueTest {
         log.info("last");
         while (!output.toString(UTF_8).contains("last"))
             Thread.sleep(100);
-        assertThat(output.toString(UTF_8)).containsSubsequence("first", "more", "Dropped 100 lines", "last")
-                .hasLineCount(LogQueue.LINES + 2);
+        List<String> lines = output.toString(UTF_8).lines().toList();
+        assertThat(lines).hasSize(LogQueue.LINES + 2);
+        assertThat(lines.get(LogQueue.LINES - 1)).contains("more");
+        assertThat(lines.get(LogQueue.LINES)).contains("Dropped 100 lines");
     }
 
     @Test
