@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -88,6 +89,26 @@ class QueuedCallsTest extends ServerFixture implements Authenticator {
         requests.take();
         call(stream, CALLS);
         assertThat(answers(stream, CALLS)).hasSize(CALLS).allMatch(line -> line.contains("\"status\":429"));
+    }
+
+    @Test
+    void aStreamWithMoreLateCallsThanThereIsTimeToRefuseEndsOnceThoseUnderWayAreAnswered()
+            throws IOException, InterruptedException {
+        Wire stream = openStream(ROOM_FOR_ONE);
+        call(stream, 1);
+        CompletableFuture<Response> underWay = waiting.take();
+        int calls = 100 * CALLS;
+        call(stream, calls);
+        await(() -> inFlightBytes() > calls * CALL.length() / 2.0);
+        loops.execute(() -> new CompletableFuture<Boolean>().completeOnTimeout(true, 3, TimeUnit.SECONDS).join());
+        await(() -> inFlightBytes() < calls);
+        underWay.complete(Response.of(200, "done"));
+
+        List<String> answers = answers(stream, calls).toList();
+        assertThat(answers).hasSizeLessThan(calls).last().asString().contains("\"status\":200");
+        assertThat(answers.subList(0, answers.size() - 1)).isNotEmpty()
+                .allMatch(line -> line.contains("\"status\":429"));
+        assertThat(stream.atEnd()).isTrue();
     }
 
     @Test
