@@ -24,6 +24,22 @@ offers() { [[ $help == *"$1"* ]]; }
 batched=(--payments-alone --batch 1000)
 if offers --minimal; then batched+=(--minimal); fi
 
+# Offers each rate for a few seconds, after a step that warms up, and names the highest whose payments had their p99 within
+# 50 ms. RATES replaces the rates. `bench --search` is finer, but takes several times as long.
+climb() {
+  local rates=${RATES:-$1}
+  shift
+  bench "$@" --rate "${rates%%,*},$rates" --warm-up 1 --seconds "${STEP_SECONDS:-4}" 2> >(grep -v payments/s >&2) | awk '
+    / offered for / && steps++ {
+      print
+      rate = $1
+      gsub(/[^0-9]/, "", rate)
+      if ($12 <= 50 && !/never sent/ && rate + 0 > highest) highest = rate + 0
+    }
+    /^(MISMATCH|GAVE UP|checked every)/
+    END { print "highest rate with p99 within 50 ms: " highest + 0 }'
+}
+
 # Of several steps, the first only warms up: it compiles the code and makes the merchants' first payments.
 measure() {
   case $1 in
@@ -31,6 +47,8 @@ measure() {
     mix) bench --rate 70000,70000,100000,130000 --warm-up 2 --seconds 10 ;;
     flat) bench "${batched[@]}" --flat-out --warm-up 6 --seconds 10 ;;
     client) if offers --client; then bench --client --rate 100000,150000,200000 --warm-up 2 --seconds 8; fi ;;
+    client-limit) climb 120000,160000,200000,250000,300000,350000 --client ;;
+    single-limit) climb 50000,70000,90000,110000,130000,150000 ;;
     names) bench --long-names --rate 70000,70000,100000 --warm-up 2 --seconds 10 ;;
     kill)
       bench --rate 25000 --customers 100000 --warm-up 5 --seconds 4 2>&1 | while read -r line; do
