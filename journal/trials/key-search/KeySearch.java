@@ -4,8 +4,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.payledger.codec.Decoder;
 import org.payledger.ledger.gateway.*;
+import org.payledger.ledger.gateway.calls.*;
+import org.payledger.ledger.gateway.notices.*;
 import org.payledger.ledger.model.*;
 import org.payledger.ledger.shard.*;
+import org.payledger.ledger.shard.state.*;
 import org.payledger.storage.*;
 import org.payledger.storage.files.Disk;
 

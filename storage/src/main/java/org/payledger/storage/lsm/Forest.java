@@ -93,8 +93,8 @@ final class Forest {
             undone.add(() -> storage.addResidentBytes(-residentBytes));
             countResidents();
             storage.indexes.choose();
-            runs.forEach(Run::load);
-            summaries.forEach(file -> file.attempt(file.firstPrints::load));
+            runs.forEach(run -> run.load(directory.readers));
+            summaries.forEach(file -> file.load(directory.readers));
             undone.clear();
         } finally {
             undone.forEach(Runnable::run);

@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Chooses which of a node's filters and indexes are {@linkplain Region held}, within a limit. It frees the others at once.
+ * Chooses which of a node's filters and indexes are {@linkplain Region held}, within a limit. It frees the others.
  * Each store loads those of its own that are chosen. Thread-safe, but not for a loop, except to ask.
  */
 final class IndexMemory {

@@ -31,7 +31,7 @@ final class LsmStore implements DurableStore {
         this.storage = storage;
         this.workers = workers;
         this.home = home;
-        directory = new StoreDirectory(home, storage);
+        directory = new StoreDirectory(home, storage, workers);
         Manifest manifest = directory.recover();
         List<Run> runs = directory.openAll(manifest, home);
         try {

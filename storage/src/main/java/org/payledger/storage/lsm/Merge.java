@@ -52,6 +52,12 @@ final class Merge implements Job {
 
     @Override
     public long step() throws IOException {
+        try (var _ = tree.directory.readers.visit()) {
+            return advance();
+        }
+    }
+
+    private long advance() throws IOException {
         boolean journal = tree.shape.use() == Shape.Use.LOG;
         if (draft == null) {
             draft = new RunDraft(tree, rows, whole,

@@ -20,17 +20,14 @@ final class Region {
     private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final int READ_BYTES = 1 << 20;
 
-    private record Whole(MemorySegment bytes, Arena arena) {}
+    private record Whole(MemorySegment bytes, Arena arena, Readers readers) {}
 
     private final RunFile file;
     private final long start;
     private final PageSums sums;
     private final PageCache cache;
     private final PageCache.Shelf shelf;
-    /**
-     * Readers take no lock and announce nothing. If it is freed under them, its arena throws, and they go to the pages. So the
-     * memory returns at once, whatever views are open.
-     */
+    /** Readers take no lock. Its fields are final, and a {@link Readers.Visit} keeps one that is out of date alive. */
     private @Nullable Whole whole;
     private volatile boolean wanted;
     private boolean unreadable;
@@ -54,31 +51,19 @@ final class Region {
 
     long getLong(long offset) {
         Whole held = whole;
-        try {
-            if (held != null) return held.bytes.get(LONG, offset);
-        } catch (IllegalStateException _) {
-            // It has just been freed.
-        }
+        if (held != null) return held.bytes.get(LONG, offset);
         return Bytes.getWord(pageAt(offset), (int) (offset % PAGE_BYTES));
     }
 
     int getInt(long offset) {
         Whole held = whole;
-        try {
-            if (held != null) return held.bytes.get(INT, offset);
-        } catch (IllegalStateException _) {
-            // It has just been freed.
-        }
+        if (held != null) return held.bytes.get(INT, offset);
         return Bytes.getInt(pageAt(offset), (int) (offset % PAGE_BYTES));
     }
 
     byte getByte(long offset) {
         Whole held = whole;
-        try {
-            if (held != null) return held.bytes.get(ValueLayout.JAVA_BYTE, offset);
-        } catch (IllegalStateException _) {
-            // It has just been freed.
-        }
+        if (held != null) return held.bytes.get(ValueLayout.JAVA_BYTE, offset);
         return pageAt(offset)[(int) (offset % PAGE_BYTES)];
     }
 
@@ -121,13 +106,13 @@ final class Region {
         }
     }
 
-    /** Says whether it is to be held. If not, its memory is freed at once. */
+    /** Says whether it is to be held. If not, its memory is freed once the reads under way have ended. */
     synchronized void want(boolean held) {
         wanted = held;
         Whole old = whole;
         if (held || old == null) return;
         whole = null;
-        old.arena.close();
+        old.readers.retire(old.arena);
     }
 
     boolean isWanted() {
@@ -141,7 +126,7 @@ final class Region {
 
     /** Reads it whole, if it is to be held. That blocks. After a failure, which is thrown, it stays paged. */
     @SuppressWarnings("MustBeClosedChecker")
-    void load() {
+    void load(Readers readers) {
         if (!awaitsLoading()) return;
         Arena arena = Arena.ofShared();
         boolean kept = false;
@@ -149,7 +134,7 @@ final class Region {
             MemorySegment bytes = arena.allocate(bytes(), BloomFilter.LINE_BYTES);
             for (long at = 0; at < bytes(); at += READ_BYTES)
                 read(at, bytes.asSlice(at, Math.min(READ_BYTES, bytes() - at)).asByteBuffer());
-            kept = keep(new Whole(bytes, arena));
+            kept = keep(new Whole(bytes, arena, readers));
         } catch (RuntimeException e) {
             synchronized (this) {
                 unreadable = true;

@@ -34,9 +34,9 @@ final class Reload implements Job {
             Layers layers = tree.acquire();
             try {
                 for (Run run : layers.runs) {
-                    if (run.settle()) return 0;
+                    if (run.settle(tree.directory.readers)) return 0;
                 }
-                layers.summary.files.forEach(file -> file.attempt(file.firstPrints::load));
+                layers.summary.files.forEach(file -> file.load(tree.directory.readers));
             } finally {
                 layers.release();
             }

@@ -33,7 +33,7 @@ final class Residents {
         Probe key = new Probe(tree.placing);
         long counted = 0;
         boolean loaded = false;
-        try {
+        try (var _ = tree.directory.readers.visit()) {
             Cursor rows = Run.merged(List.of(tree.peek().runs));
             for (Prefetch window = new Prefetch(); table.load(rows, key, window);) {
                 if (table.keys() % ROWS_PER_CHECK != 0) continue;

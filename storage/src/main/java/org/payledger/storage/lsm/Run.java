@@ -65,14 +65,14 @@ final class Run extends Counted {
     }
 
     /** Loads its filter and index, as far as they are to be held. That blocks. */
-    void load() {
-        filterRegion.load();
-        indexRegion.load();
+    void load(Readers readers) {
+        filterRegion.load(readers);
+        indexRegion.load(readers);
     }
 
     /** Loads what is to be held, or saves the outline of what is not. Returns whether there was any such work. */
-    boolean settle() throws IOException {
-        if (filterRegion.awaitsLoading() || indexRegion.awaitsLoading()) load();
+    boolean settle(Readers readers) throws IOException {
+        if (filterRegion.awaitsLoading() || indexRegion.awaitsLoading()) load(readers);
         else if (!(filterRegion.isHeld() && indexRegion.isHeld()) && outline.isWorthSaving()) outline.save(file.path);
         else
             return false;

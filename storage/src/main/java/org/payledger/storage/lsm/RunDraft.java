@@ -48,7 +48,7 @@ final class RunDraft implements AutoCloseable {
         kept = true;
         try {
             directory.memory.choose();
-            run.load();
+            run.load(directory.readers);
         } catch (RuntimeException e) {
             run.release();
             throw e;

@@ -46,6 +46,12 @@ final class Seal implements Job {
 
     @Override
     public long step() throws IOException {
+        try (var _ = tree.directory.readers.visit()) {
+            return advance();
+        }
+    }
+
+    private long advance() throws IOException {
         SummaryWriter out = writer;
         if (out == null) {
             entries.start();

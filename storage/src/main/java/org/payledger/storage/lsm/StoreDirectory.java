@@ -28,13 +28,15 @@ final class StoreDirectory {
 
     final IndexMemory memory;
     final SummaryFiles summaries;
+    final Readers readers;
     private final Path home;
     private final LsmStorage storage;
     private final Map<String, Run> open = new HashMap<>();
     private final Set<String> listed = new HashSet<>();
     private boolean closed;
 
-    StoreDirectory(Path home, LsmStorage storage) {
+    StoreDirectory(Path home, LsmStorage storage, Workers workers) {
+        readers = new Readers(workers::once);
         this.home = home;
         this.storage = storage;
         memory = storage.indexes;

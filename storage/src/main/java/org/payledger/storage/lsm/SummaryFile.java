@@ -136,6 +136,11 @@ final class SummaryFile extends Counted {
         attempt(() -> ReadHints.expect(file.path, prints.stream().map(firstPrints::floor).toList()));
     }
 
+    /** Loads the pages' first prints, if they are to be held. */
+    void load(Readers readers) {
+        attempt(() -> firstPrints.load(readers));
+    }
+
     int tagIn(long entry) {
         return (int) entry & ((1 << tagBits) - 1);
     }

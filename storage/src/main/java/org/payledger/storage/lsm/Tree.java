@@ -139,7 +139,7 @@ final class Tree {
         }
         claimMemory();
         storage.indexes.choose();
-        file.attempt(file.firstPrints::load);
+        file.load(directory.readers);
     }
 
     private synchronized void sealEnded(Seal ended, @Nullable RuntimeException failure) {

@@ -77,6 +77,17 @@ final class TreeReader {
             if (memtable.find(probe, mark, row)) return row;
             if (memtable.resident) return null;
         }
+        if (layers.runs.length == 0 || probe.prefix > layers.ceilings[0]) return null;
+        try (var _ = visit()) {
+            return findInRuns();
+        }
+    }
+
+    private Readers.Visit visit() {
+        return tree.directory.readers.visit();
+    }
+
+    private @Nullable Row findInRuns() {
         long hash = probe.filterHash();
         if (summary != null) summary.aim(probe.bytes, probe.offset, probe.length);
         for (int i = 0; i < layers.runs.length && probe.prefix <= layers.ceilings[i]; i++) {
@@ -105,8 +116,10 @@ final class TreeReader {
         if (keys.count() > 1) expected.clear();
         else if (active.resident) return true;
         boolean inMemory = true;
-        for (int from = 0; from < keys.count(); from += Prefetch.ROWS)
-            inMemory &= prefetch(keys, from, Math.min(Prefetch.ROWS, keys.count() - from));
+        try (var _ = visit()) {
+            for (int from = 0; from < keys.count(); from += Prefetch.ROWS)
+                inMemory &= prefetch(keys, from, Math.min(Prefetch.ROWS, keys.count() - from));
+        }
         return inMemory;
     }
 
@@ -167,7 +180,10 @@ final class TreeReader {
 
     /** Has the disk begin on what {@link #find} will read of the summary for these keys. */
     void readTogether(Keys keys) {
-        if (summary != null) summary.expect(keys);
+        if (summary == null) return;
+        try (var _ = visit()) {
+            summary.expect(keys);
+        }
     }
 
     /** Whether the writer needs no run for a look-up or a scan. */
@@ -178,19 +194,23 @@ final class TreeReader {
     void scan(byte[] from, RowVisitor visitor) {
         // A view may wait for the disk, and the runs are in order already.
         KeyList all = pin == null ? active.all() : null;
-        Cursor rows = all != null ? new MemtableCursor(Changes.of(active, all), mark, from, false) : cursor(from);
-        for (Row next = rows.next(); next != null; next = rows.next()) {
-            if (!next.deleted() && !visitor.visit(next.copyKey(), next.copyValue())) return;
+        try (var _ = visit()) {
+            Cursor rows = all != null ? new MemtableCursor(Changes.of(active, all), mark, from, false) : cursor(from);
+            for (Row next = rows.next(); next != null; next = rows.next()) {
+                if (!next.deleted() && !visitor.visit(next.copyKey(), next.copyValue())) return;
+            }
         }
     }
 
     /** Visits every value that is not a tombstone, in any order. */
     void forEachValue(Consumer<Row> visitor) {
-        Cursor rows = active.resident
-                ? active.entries.inPlace(pin == null ? active.entries.lastAddress() : pin.lastAddress, mark, false)
-                : cursor(Bytes.NONE);
-        for (Row next = rows.next(); next != null; next = rows.next()) {
-            if (!next.deleted()) visitor.accept(next);
+        try (var _ = visit()) {
+            Cursor rows = active.resident
+                    ? active.entries.inPlace(pin == null ? active.entries.lastAddress() : pin.lastAddress, mark, false)
+                    : cursor(Bytes.NONE);
+            for (Row next = rows.next(); next != null; next = rows.next()) {
+                if (!next.deleted()) visitor.accept(next);
+            }
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -136,22 +137,43 @@ class PagingTest {
         sums.note(0, bytes, bytes.length);
         var region = new Region(new RunFile(Files.write(root.resolve("run"), bytes), false, () -> {}), 0, sums,
                 new PageCache(16));
+        var readers = new Readers(Runnable::run);
         var done = new AtomicBoolean();
         CompletableFuture<Integer> wrong = CompletableFuture.supplyAsync(() -> {
             int count = 0;
             while (!done.get()) {
-                for (int at = 0; at < bytes.length; at += Long.BYTES)
-                    count += region.getLong(at) == Bytes.getWord(bytes, at) ? 0 : 1;
+                try (var _ = readers.visit()) {
+                    for (int at = 0; at < bytes.length; at += Long.BYTES)
+                        count += region.getLong(at) == Bytes.getWord(bytes, at) ? 0 : 1;
+                }
             }
             return count;
         });
         for (int round = 0; round < 2000; round++) {
             region.want(true);
-            region.load();
+            region.load(readers);
             assertThat(region.isHeld()).isTrue();
             region.want(false);
         }
         done.set(true);
         assertThat(wrong.join()).isZero();
+    }
+
+    @Test
+    @SuppressWarnings("MustBeClosedChecker")
+    void memoryIsFreedOnceEveryReadThatBeganBeforeItsRetirementHasEnded() {
+        var readers = new Readers(Runnable::run);
+        Arena first = Arena.ofShared();
+        Arena second = Arena.ofShared();
+        Readers.Visit early = readers.visit();
+        readers.retire(first);
+        Readers.Visit between = readers.visit();
+        readers.retire(second);
+        try (var _ = readers.visit()) {
+            between.close();
+            assertThat(List.of(first, second)).allMatch(arena -> arena.scope().isAlive());
+            early.close();
+            assertThat(List.of(first, second)).noneMatch(arena -> arena.scope().isAlive());
+        }
     }
 }
