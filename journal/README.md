@@ -10,6 +10,8 @@ its test. Those that are still open say so.
 |---|---|
 | [The existing project](existing-project.md) | Its limit is a hot row's lock, held through the commit |
 | [Key placement](key-placement.md) | A claim on the key's shard, then one commit on the payer's |
+| [Card payments](card-payments.md) | Pending money is a sum of its own; a block needs only the home; the janitor sums the trial balance |
+| [The ledger's packages](ledger-packages.md) | A package for each feature, in an order that a test enforces |
 | [Lists newest first](newest-first.md) | A walk back from a mark; the console formats the amounts in exceptions |
 | [A key's age](key-age.md) | Only time that a leader's monotonic clock saw pass counts |
 | [One horizon for all shards' keys](shared-horizon.md) | A key is forgotten once every shard has seen its life pass |

@@ -49,6 +49,7 @@ measure() {
     client) if offers --client; then bench --client --rate 100000,150000,200000 --warm-up 2 --seconds 8; fi ;;
     client-limit) climb 120000,160000,200000,250000,300000,350000 --client ;;
     single-limit) climb 50000,70000,90000,110000,130000,150000 ;;
+    cards) if offers --cards; then bench --cards --client --rate 100000,150000,200000 --warm-up 2 --seconds 8; fi ;;
     names) bench --long-names --rate 70000,70000,100000 --warm-up 2 --seconds 10 ;;
     kill)
       bench --rate 25000 --customers 100000 --warm-up 5 --seconds 4 2>&1 | while read -r line; do

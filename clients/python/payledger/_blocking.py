@@ -92,6 +92,7 @@ class BlockingLedger:
     place_hold = _blocking(Ledger.place_hold)
     capture_hold = _blocking(Ledger.capture_hold)
     void_hold = _blocking(Ledger.void_hold)
+    set_status = _blocking(Ledger.set_status)
     report = _blocking(Ledger.report)
     account = _blocking(Ledger.account)
     account_as_of = _blocking(Ledger.account_as_of)

@@ -113,6 +113,11 @@ class Ledger:
     async def void_hold(self, key: str, hold: str, *, timeout: float | None = None) -> Outcome[api.Hold]:
         return await self._call(_write(f"/v1/holds/{_escaped(hold)}/void", key, {}), timeout)
 
+    async def set_status(self, key: str, account: str, status: api.AccountStatus, *,
+                         timeout: float | None = None) -> Outcome[api.AccountUpdate]:
+        """Blocks an account's debits, or allows them again. It binds every request that begins after its outcome."""
+        return await self._call(_write(f"/v1/accounts/{_escaped(account)}/updates", key, {"status": status}), timeout)
+
     async def report(self, notification: api.ProcessorNotification, *,
                      timeout: float | None = None) -> Outcome[api.Receipt]:
         """Passes on what a processor said. It needs `webhook_secret`."""

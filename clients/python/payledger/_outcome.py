@@ -8,6 +8,7 @@ _RECORDED = frozenset({
     "insufficient_funds", "account_not_found", "payment_not_found", "hold_not_found", "transaction_not_found",
     "currency_mismatch", "wrong_account_kind", "idempotency_key_expired", "hold_ended", "capture_exceeds_hold",
     "refund_exceeds_payment", "refund_exists", "too_many_refunds", "not_reversible", "already_reversed",
+    "account_blocked",
     "account_exists", "id_lost"})
 
 

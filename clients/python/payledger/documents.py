@@ -3,11 +3,13 @@
 from typing import Any, Literal, NotRequired, TypedDict
 
 Metadata = dict[str, str]
+AccountStatus = Literal["active", "debits_blocked"]
 
 
 class NewAccount(TypedDict):
     id: str
-    kind: Literal["customer", "merchant"]
+    kind: Literal["customer", "merchant", "internal"]
+    allow_negative: NotRequired[bool]
     currency: str
     opening_balance: NotRequired[int]
     credit_limit: NotRequired[int]
@@ -15,7 +17,8 @@ class NewAccount(TypedDict):
 
 class PastAccount(TypedDict):
     id: str
-    kind: Literal["customer", "merchant", "fees", "funding", "disputes", "owed"]
+    kind: Literal["customer", "merchant", "internal", "fees", "funding", "disputes", "owed", "processor"]
+    allow_negative: NotRequired[bool]
     currency: str
     balance: int
     credit_limit: int
@@ -26,17 +29,43 @@ class Account(PastAccount):
     held: int
     owed: int
     available: int
+    # A read has these, and the answer to its creation does not.
+    pending: NotRequired[int]
+    status: NotRequired[AccountStatus]
 
 
-class Capture(TypedDict):
+class AccountUpdate(TypedDict):
+    id: str
+    kind: str
+    currency: str
+    status: AccountStatus
+
+
+class _Labelled(TypedDict):
+    metadata: NotRequired[Metadata]
+    reference: NotRequired[str]
+
+
+class Split(TypedDict):
+    merchant: str
     amount: int
     fee: int
-    metadata: NotRequired[Metadata]
+
+
+class Capture(_Labelled):
+    """It has either `fee` or `splits`."""
+
+    amount: int
+    fee: NotRequired[int]
+    splits: NotRequired[list[Split]]
 
 
 class NewPayment(Capture):
-    customer: str
-    merchant: str
+    """It needs `customer` unless it has `processor`, and `merchant` unless it has `splits`."""
+
+    customer: NotRequired[str]
+    processor: NotRequired[str]
+    merchant: NotRequired[str]
     currency: str
 
 
@@ -49,6 +78,7 @@ class PaymentRefund(TypedDict):
     id: str
     amount: int
     status: Literal["succeeded", "failed"]
+    merchant: NotRequired[str]
     processor_id: NotRequired[str]
     reported: NotRequired[bool]
     presumed: NotRequired[bool]
@@ -61,8 +91,15 @@ class Dispute(TypedDict):
     amount_reinstated: NotRequired[int]
 
 
-class Payment(NewPayment):
+class Payment(_Labelled):
     id: str
+    customer: str | None
+    merchant: str | None
+    processor: NotRequired[str]
+    splits: NotRequired[list[Split]]
+    amount: int
+    fee: int
+    currency: str
     status: Literal["pending", "failed", "succeeded"]
     created: str
     amount_refunded: int
@@ -77,7 +114,8 @@ class Payment(NewPayment):
 
 # A class cannot have a field named `from`.
 NewTransfer = TypedDict(
-    "NewTransfer", {"from": str, "to": str, "amount": int, "currency": str, "metadata": NotRequired[Metadata]})
+    "NewTransfer", {"from": str, "to": str, "amount": int, "currency": str, "metadata": NotRequired[Metadata],
+                    "reference": NotRequired[str], "allow_owed": NotRequired[bool], "up_to": NotRequired[bool]})
 
 
 class Transfer(NewTransfer):
@@ -90,58 +128,62 @@ class Leg(Entry):
     currency: str
 
 
-class NewTransaction(TypedDict):
+class NewTransaction(_Labelled):
     legs: list[Leg]
-    metadata: NotRequired[Metadata]
 
 
-class NewReversal(TypedDict):
+class NewReversal(_Labelled):
     transaction: str
-    metadata: NotRequired[Metadata]
+    allow_owed: NotRequired[bool]
 
 
-class Transaction(TypedDict):
+class Transaction(_Labelled):
     id: str
     type: str
     time: str
     entries: list[Leg]
-    metadata: NotRequired[Metadata]
     payment: NotRequired[str]
     fact: NotRequired[dict[str, Any]]
     hold: NotRequired[str]
     reverses: NotRequired[str]
+    reversed_by: NotRequired[str]
+    pending: NotRequired[list[Leg]]
+    processor: NotRequired[str]
+    account: NotRequired[dict[str, Any]]
 
 
-class NewRefund(TypedDict):
+class NewRefund(_Labelled):
     payment: str
     amount: int
     refund: NotRequired[str]
-    metadata: NotRequired[Metadata]
+    merchant: NotRequired[str]
+    allow_owed: NotRequired[bool]
 
 
-class Refund(TypedDict):
+class Refund(_Labelled):
     id: str
     payment: str
     amount: int
     transaction: str
     created: str
-    metadata: NotRequired[Metadata]
+    merchant: NotRequired[str]
 
 
-class _Reservation(TypedDict):
-    customer: str
+class _Reservation(_Labelled):
+    processor: NotRequired[str]
     merchant: str
     amount: int
     currency: str
-    metadata: NotRequired[Metadata]
 
 
 class NewHold(_Reservation):
+    customer: NotRequired[str]
     expires_in: NotRequired[int]
 
 
 class Hold(_Reservation):
     id: str
+    customer: str | None
     status: Literal["open", "captured", "voided", "expired"]
     expires: str
     created: str
@@ -160,6 +202,9 @@ class ProcessorNotification(TypedDict):
     dispute: NotRequired[str]
     amount: NotRequired[int]
     timestamp: NotRequired[str]
+    charge: NotRequired[str]
+    amount_captured: NotRequired[int]
+    amount_reinstated: NotRequired[int]
 
 
 class Receipt(TypedDict):

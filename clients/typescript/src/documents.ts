@@ -4,16 +4,19 @@ export type Metadata = Record<string, string>;
 
 export interface NewAccount {
   id: string;
-  kind: 'customer' | 'merchant';
+  kind: 'customer' | 'merchant' | 'internal';
   currency: string;
   opening_balance?: number;
   credit_limit?: number;
+  /** Only for an internal account. */
+  allow_negative?: boolean;
 }
 
 /** An account as of a past time. An amount always fits a `number`, but sums have no limit. */
 export interface PastAccount {
   id: string;
-  kind: 'customer' | 'merchant' | 'fees' | 'funding' | 'disputes' | 'owed';
+  kind: 'customer' | 'merchant' | 'internal' | 'fees' | 'funding' | 'disputes' | 'owed' | 'processor';
+  allow_negative?: boolean;
   currency: string;
   balance: bigint;
   credit_limit: number;
@@ -23,21 +26,38 @@ export interface PastAccount {
 export interface Account extends PastAccount {
   held: bigint;
   owed: bigint;
-  /** What it can spend: `balance + credit_limit - held - owed`. */
+  /** The part of its balance that processors have yet to confirm. */
+  pending: bigint;
+  /** What it can spend: `balance + credit_limit - held - owed - pending`. */
   available: bigint;
+  status: AccountStatus;
 }
 
-export interface Capture {
+export type AccountStatus = 'active' | 'debits_blocked';
+
+export interface AccountUpdate extends Pick<Account, 'id' | 'kind' | 'currency' | 'status'> {
+  reference?: string;
+}
+
+/** The caller's own words on a write. */
+export interface Labelled {
+  metadata?: Metadata;
+  /** What it can be found by. It need not be unique. */
+  reference?: string;
+}
+
+export interface Split {
+  merchant: string;
   amount: number;
   fee: number;
-  metadata?: Metadata;
 }
 
-export interface NewPayment extends Capture {
-  customer: string;
-  merchant: string;
-  currency: string;
-}
+/** A card payment needs no customer. One that it names only lists it. */
+export type Payer = { customer: string } | { processor: string; customer?: string };
+
+export type Capture = Labelled & { amount: number } & ({ fee: number } | { splits: Split[] });
+
+export type NewPayment = Labelled & Payer & { currency: string } & (Split | { amount: number; splits: Split[] });
 
 export interface Entry {
   account: string;
@@ -45,8 +65,17 @@ export interface Entry {
   amount: number;
 }
 
-export interface Payment extends Required<NewPayment> {
+export interface Payment extends Labelled {
   id: string;
+  customer: string | null;
+  /** Null if it has splits. */
+  merchant: string | null;
+  processor?: string;
+  splits?: Split[];
+  amount: number;
+  fee: number;
+  currency: string;
+  metadata: Metadata;
   status: 'pending' | 'failed' | 'succeeded';
   created: string;
   amount_refunded: number;
@@ -58,6 +87,7 @@ export interface Payment extends Required<NewPayment> {
     id: string;
     amount: number;
     status: 'succeeded' | 'failed';
+    merchant?: string;
     processor_id?: string;
     reported?: boolean;
     presumed?: boolean;
@@ -66,16 +96,20 @@ export interface Payment extends Required<NewPayment> {
   entries: Entry[];
 }
 
-export interface NewTransfer {
+export interface NewTransfer extends Labelled {
   from: string;
   to: string;
   amount: number;
   currency: string;
-  metadata?: Metadata;
+  /** What `from` lacks becomes a debt. Only to a `fees:` or `processor:` account. */
+  allow_owed?: boolean;
+  /** Moves the lesser of `amount` and what is available. */
+  up_to?: boolean;
 }
 
-export interface Transfer extends Required<NewTransfer> {
+export interface Transfer extends Omit<NewTransfer, 'allow_owed' | 'up_to'> {
   id: string;
+  metadata: Metadata;
   created: string;
   entries: Entry[];
 }
@@ -84,57 +118,64 @@ export interface Leg extends Entry {
   currency: string;
 }
 
-export interface NewTransaction {
+export interface NewTransaction extends Labelled {
   legs: Leg[];
-  metadata?: Metadata;
 }
 
-export interface NewReversal {
+export interface NewReversal extends Labelled {
   transaction: string;
-  metadata?: Metadata;
+  allow_owed?: boolean;
 }
 
-export interface Transaction {
+export interface Transaction extends Labelled {
   id: string;
   type: string;
   time: string;
   entries: Leg[];
-  metadata?: Metadata;
+  /** By how much it changes each account's pending money. */
+  pending?: Leg[];
+  processor?: string;
+  account?: { id: string; [field: string]: unknown };
   payment?: string;
   fact?: { type: string; [field: string]: unknown };
   hold?: string;
   reverses?: string;
+  reversed_by?: string;
 }
 
-export interface NewRefund {
+export interface NewRefund extends Labelled {
   payment: string;
   amount: number;
   /** The refund's id, which is generated if absent. */
   refund?: string;
-  metadata?: Metadata;
+  /** Refunds this merchant's split alone. It needs `refund`. */
+  merchant?: string;
+  allow_owed?: boolean;
 }
 
-export interface Refund {
+export interface Refund extends Labelled {
   id: string;
   payment: string;
   amount: number;
   transaction: string;
   created: string;
-  metadata?: Metadata;
+  merchant?: string;
 }
 
-export interface NewHold {
-  customer: string;
+interface Reservation extends Labelled {
   merchant: string;
   amount: number;
   currency: string;
-  /** In seconds. The default is a week. */
-  expires_in?: number;
-  metadata?: Metadata;
 }
 
-export interface Hold extends Required<Omit<NewHold, 'expires_in'>> {
+/** `expires_in` is in seconds, and a week by default. */
+export type NewHold = Reservation & Payer & { expires_in?: number };
+
+export interface Hold extends Reservation {
   id: string;
+  customer: string | null;
+  processor?: string;
+  metadata: Metadata;
   status: 'open' | 'captured' | 'voided' | 'expired';
   expires: string;
   created: string;
@@ -148,6 +189,9 @@ export type ProcessorNotification = ({ payment: string } | { payment_key: string
   dispute?: string;
   amount?: number;
   timestamp?: string;
+  charge?: string;
+  amount_captured?: number;
+  amount_reinstated?: number;
 };
 
 export interface Receipt {

@@ -123,6 +123,16 @@ export class Ledger {
     return this.#write(`/v1/holds/${escaped(hold)}/void`, key, {}, options);
   }
 
+  /** Blocks an account's debits, or allows them again. It binds every request that begins after its outcome. */
+  setStatus(
+    key: string,
+    account: string,
+    status: api.AccountStatus,
+    options?: CallOptions,
+  ): Promise<Outcome<api.AccountUpdate>> {
+    return this.#write(`/v1/accounts/${escaped(account)}/updates`, key, { status }, options);
+  }
+
   /** Passes on what a processor said. It needs `webhookSecret`. */
   report(notification: api.ProcessorNotification, options?: CallOptions): Promise<Outcome<api.Receipt>> {
     const signingKey = this.#signingKey;

@@ -48,6 +48,7 @@ const RECORDED = new Set([
   'too_many_refunds',
   'not_reversible',
   'already_reversed',
+  'account_blocked',
   'account_exists',
   'id_lost',
 ]);

@@ -32,5 +32,7 @@ export function readAccount(body: JsonObject): Account | undefined {
   const account = readPastAccount(body);
   const [limit, held, owed] = ['credit_limit', 'held', 'owed'].map((field) => readSum(body, field));
   if (!account || limit === undefined || held === undefined || owed === undefined) return undefined;
-  return { ...account, held, owed, available: readSum(body, 'available') ?? account.balance + limit - held - owed };
+  const pending = readSum(body, 'pending') ?? 0n;
+  const available = readSum(body, 'available') ?? account.balance + limit - held - owed - pending;
+  return { status: 'active', ...account, held, owed, pending, available };
 }

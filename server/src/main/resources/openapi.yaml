@@ -41,6 +41,44 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/Account'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/accounts/{id}/updates:
+    post:
+      operationId: updateAccount
+      summary: Block an account's debits, or allow them again
+      description: It binds every request that begins after its answer. Refunds, requests with `allow_owed` and the processor's facts still apply.
+      parameters:
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              title: AccountUpdateRequest
+              required: [status]
+              properties:
+                status: {$ref: '#/components/schemas/AccountStatus'}
+                metadata: {$ref: '#/components/schemas/Metadata'}
+                reference: {$ref: '#/components/schemas/Reference'}
+      responses:
+        '201':
+          description: The account's new status.
+          content:
+            application/json:
+              schema:
+                type: object
+                title: AccountUpdate
+                required: [id, kind, currency, status]
+                properties:
+                  id: {type: string}
+                  kind: {$ref: '#/components/schemas/AccountKind'}
+                  allow_negative: {type: boolean}
+                  currency: {$ref: '#/components/schemas/Currency'}
+                  status: {$ref: '#/components/schemas/AccountStatus'}
+                  reference: {$ref: '#/components/schemas/Reference'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/accounts/{id}/sub_accounts:
     get:
       operationId: listSubAccounts
@@ -104,6 +142,7 @@ paths:
                         time: {$ref: '#/components/schemas/Time'}
                         payment: {type: string}
                         fact: {$ref: '#/components/schemas/TransactionFact'}
+                        reference: {$ref: '#/components/schemas/Reference'}
                   next_cursor: {$ref: '#/components/schemas/NextCursor'}
                   opening_balance: {$ref: '#/components/schemas/Sum'}
                   opening_balance_text: {$ref: '#/components/schemas/IntegerText'}
@@ -126,12 +165,14 @@ paths:
         default: {$ref: '#/components/responses/Problem'}
     get:
       operationId: findPayments
-      summary: Find a payment by its key, or list an account's payments
-      description: Give exactly one of `key`, `merchant` and `customer`. A key that was refused returns that refusal.
+      summary: Find payments by their key, account, reference or charge
+      description: Give exactly one of `key`, `merchant`, `customer`, `reference` and `charge`. The last two take only `cursor` and `limit`. A key that was refused returns that refusal.
       parameters:
         - {name: key, in: query, schema: {$ref: '#/components/schemas/Key'}}
         - {name: merchant, in: query, schema: {type: string}}
         - {name: customer, in: query, schema: {type: string}}
+        - {name: reference, in: query, schema: {$ref: '#/components/schemas/Reference'}}
+        - {name: charge, in: query, description: Finds the payments that show this charge now., schema: {$ref: '#/components/schemas/Key'}}
         - $ref: '#/components/parameters/from'
         - $ref: '#/components/parameters/to'
         - $ref: '#/components/parameters/order'
@@ -213,6 +254,7 @@ paths:
                 merchant: {$ref: '#/components/schemas/AccountId', description: Refunds that merchant's split alone. It needs `refund`.}
                 allow_owed: {$ref: '#/components/schemas/AllowOwed'}
                 metadata: {$ref: '#/components/schemas/Metadata'}
+                reference: {$ref: '#/components/schemas/Reference'}
       responses:
         '201':
           description: The refund.
@@ -228,6 +270,7 @@ paths:
                   amount: {type: integer, format: int64}
                   merchant: {type: string}
                   metadata: {$ref: '#/components/schemas/Metadata'}
+                  reference: {$ref: '#/components/schemas/Reference'}
                   transaction: {type: string}
                   created: {$ref: '#/components/schemas/Time'}
         default: {$ref: '#/components/responses/Problem'}
@@ -256,6 +299,7 @@ paths:
                 up_to: {type: boolean, description: 'Moves the lesser of `amount` and what is available. The answer has the `amount` that it moved, even when it is minimal.'}
                 currency: {$ref: '#/components/schemas/Currency'}
                 metadata: {$ref: '#/components/schemas/Metadata'}
+                reference: {$ref: '#/components/schemas/Reference'}
       responses:
         '201': {$ref: '#/components/responses/Transfer'}
         default: {$ref: '#/components/responses/Problem'}
@@ -268,7 +312,47 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/Transfer'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/keys:
+    get:
+      operationId: getFirstAnswer
+      summary: Read the first answer of any keyed request
+      description: A 404 allows no new key, since the request may still be on its way.
+      parameters:
+        - {name: key, in: query, required: true, schema: {$ref: '#/components/schemas/Key'}}
+      responses:
+        '200':
+          description: Its status and body, for as long as the key is retained.
+          content:
+            application/json:
+              schema:
+                type: object
+                title: FirstAnswer
+                required: [status, body]
+                properties:
+                  status: {type: integer}
+                  body: {type: object, additionalProperties: true}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/transactions:
+    get:
+      operationId: findTransactions
+      summary: List the transactions that have a reference, oldest first
+      parameters:
+        - {name: reference, in: query, required: true, schema: {$ref: '#/components/schemas/Reference'}}
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: A page of them. The list holds everything acknowledged before its first page.
+          content:
+            application/json:
+              schema:
+                type: object
+                title: TransactionPage
+                required: [data, next_cursor]
+                properties:
+                  data: {type: array, items: {$ref: '#/components/schemas/Transaction'}}
+                  next_cursor: {$ref: '#/components/schemas/NextCursor'}
+        default: {$ref: '#/components/responses/Problem'}
     post:
       operationId: createTransaction
       summary: Post several legs atomically
@@ -287,6 +371,7 @@ paths:
               properties:
                 legs: {type: array, minItems: 2, maxItems: 64, items: {$ref: '#/components/schemas/Leg'}}
                 metadata: {$ref: '#/components/schemas/Metadata'}
+                reference: {$ref: '#/components/schemas/Reference'}
       responses:
         '201': {$ref: '#/components/responses/Transaction'}
         default: {$ref: '#/components/responses/Problem'}
@@ -318,6 +403,7 @@ paths:
                 allow_owed: {$ref: '#/components/schemas/AllowOwed'}
                 transaction: {type: string}
                 metadata: {$ref: '#/components/schemas/Metadata'}
+                reference: {$ref: '#/components/schemas/Reference'}
       responses:
         '201': {$ref: '#/components/responses/Transaction'}
         default: {$ref: '#/components/responses/Problem'}
@@ -346,6 +432,7 @@ paths:
                 currency: {$ref: '#/components/schemas/Currency'}
                 expires_in: {type: integer, minimum: 1, maximum: 31622400, default: 604800, description: Seconds.}
                 metadata: {$ref: '#/components/schemas/Metadata'}
+                reference: {$ref: '#/components/schemas/Reference'}
       responses:
         '201': {$ref: '#/components/responses/Hold'}
         default: {$ref: '#/components/responses/Problem'}
@@ -380,6 +467,7 @@ paths:
                 amount: {$ref: '#/components/schemas/Amount'}
                 fee: {$ref: '#/components/schemas/AmountOrZero'}
                 metadata: {$ref: '#/components/schemas/Metadata'}
+                reference: {$ref: '#/components/schemas/Reference'}
       responses:
         '201': {$ref: '#/components/responses/Payment'}
         default: {$ref: '#/components/responses/Problem'}
@@ -564,6 +652,42 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/ExceptionCase'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/trial_balance:
+    get:
+      operationId: getTrialBalance
+      summary: Sum the debits and credits of each kind of account and currency
+      parameters:
+        - $ref: '#/components/parameters/from'
+        - $ref: '#/components/parameters/to'
+      responses:
+        '200':
+          description: The sums after `from`, up to and including `as_of`. In each row, closing = opening + credits - debits.
+          content:
+            application/json:
+              schema:
+                type: object
+                title: TrialBalance
+                required: [data, as_of]
+                properties:
+                  as_of: {$ref: '#/components/schemas/Time'}
+                  data:
+                    type: array
+                    items:
+                      type: object
+                      title: TrialBalanceRow
+                      required: [kind, currency, opening, debits, credits, closing]
+                      properties:
+                        kind: {$ref: '#/components/schemas/AccountKind'}
+                        currency: {$ref: '#/components/schemas/Currency'}
+                        opening: {$ref: '#/components/schemas/Sum'}
+                        opening_text: {$ref: '#/components/schemas/IntegerText'}
+                        debits: {$ref: '#/components/schemas/Sum'}
+                        debits_text: {$ref: '#/components/schemas/IntegerText'}
+                        credits: {$ref: '#/components/schemas/Sum'}
+                        credits_text: {$ref: '#/components/schemas/IntegerText'}
+                        closing: {$ref: '#/components/schemas/Sum'}
+                        closing_text: {$ref: '#/components/schemas/IntegerText'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/snapshots:
     post:
       operationId: createSnapshot
@@ -1122,6 +1246,9 @@ components:
     webhook-timestamp: {name: webhook-timestamp, in: header, required: true, schema: {type: integer, format: int64}}
 
   headers:
+    Idempotent-Recorded:
+      description: Present on a refusal that is recorded under its key, and on its replays. Only that allows a new key.
+      schema: {type: string, enum: ['true']}
     Idempotent-Replayed:
       description: >-
         Present when the key's result was already recorded. The status and body are those of every other answer, byte for
@@ -1210,6 +1337,7 @@ components:
                   properties:
                     status: {type: integer}
                     replayed: {type: boolean}
+                    recorded: {type: boolean, description: True or absent. See the header `Idempotent-Recorded`.}
                     body: {type: object, additionalProperties: true}
     Verification:
       description: The ledger is correct if the stage is `done` and both lists are empty.
@@ -1240,7 +1368,9 @@ components:
               unchecked: {type: array, items: {type: string}, description: 'What could not be checked, and why.'}
     Problem:
       description: An RFC 9457 problem document. A 429 or 503 comes with `Retry-After`.
-      headers: {Idempotent-Replayed: {$ref: '#/components/headers/Idempotent-Replayed'}}
+      headers:
+        Idempotent-Replayed: {$ref: '#/components/headers/Idempotent-Replayed'}
+        Idempotent-Recorded: {$ref: '#/components/headers/Idempotent-Recorded'}
       content: {application/problem+json: {schema: {$ref: '#/components/schemas/Problem'}}}
 
   # Generators make types of these names. So none is a name from a standard library, or begins with `New` as constructors do in Go.
@@ -1279,6 +1409,7 @@ components:
         id: {type: [integer, 'null'], format: int64, description: Null if the line was too broken or too long to read it.}
         status: {type: integer}
         replayed: {type: boolean}
+        recorded: {type: boolean, description: True or absent. See the header `Idempotent-Recorded`.}
         body: {type: object, additionalProperties: true}
     NodeIds: {type: array, items: {type: integer}}
     StopCheck:
@@ -1377,13 +1508,16 @@ components:
     Key: {type: string, pattern: '^[ -~]{1,255}$'}
     Time: {type: string, format: date-time, examples: ['2027-01-05T14:30:00.000000Z']}
     NextCursor: {type: [string, 'null'], description: Null on the last page.}
-    Role: {type: string, enum: [read-only, read-write, admin]}
+    Role: {type: string, enum: [read-only, payments, read-write, admin]}
     Metadata:
       type: object
       description: Part of the body that a key is bound to.
       maxProperties: 20
       propertyNames: {minLength: 1, maxLength: 64}
       additionalProperties: {type: string, maxLength: 500}
+    AccountKind: {type: string, enum: [customer, merchant, internal, fees, funding, disputes, owed, processor]}
+    AccountStatus: {type: string, enum: [active, debits_blocked]}
+    Reference: {type: string, pattern: '^[ -~]{1,255}$', description: What the transaction can be found by for ever. It need not be unique.}
     Processor:
       type: string
       pattern: '^[a-z0-9_-]{1,32}$'
@@ -1409,17 +1543,20 @@ components:
       required: [id, kind, currency]
       properties:
         id: {$ref: '#/components/schemas/AccountId'}
-        kind: {type: string, enum: [customer, merchant]}
+        kind: {type: string, enum: [customer, merchant, internal]}
+        allow_negative: {type: boolean, description: Only for an internal account. It is then never short of funds.}
         currency: {$ref: '#/components/schemas/Currency'}
         opening_balance: {$ref: '#/components/schemas/AmountOrZero', description: 'Comes from `funding:`.'}
         credit_limit: {$ref: '#/components/schemas/AmountOrZero'}
     Account:
       type: object
-      description: A read with `as_of` has that time in place of `held`, `owed`, `pending` and `available`. Only reads have the `_text` fields.
+      description: A read with `as_of` has that time in place of `held`, `owed`, `pending`, `available` and `status`. Only reads have the `_text` fields.
       required: [id, kind, currency, balance, credit_limit, sub_accounts]
       properties:
         id: {type: string}
-        kind: {type: string, enum: [customer, merchant, fees, funding, disputes, owed, processor]}
+        kind: {$ref: '#/components/schemas/AccountKind'}
+        allow_negative: {type: boolean, description: True or absent.}
+        status: {$ref: '#/components/schemas/AccountStatus'}
         currency: {$ref: '#/components/schemas/Currency'}
         balance: {$ref: '#/components/schemas/Sum'}
         balance_text: {$ref: '#/components/schemas/IntegerText'}
@@ -1437,7 +1574,7 @@ components:
     PaymentRequest:
       type: object
       additionalProperties: false
-      description: It needs `customer` unless it has `processor`, and either `merchant` and `fee` or `splits`.
+      description: It needs `customer` unless it has `processor`, and either `merchant` and `fee` or `splits`. Beside `fee`, an empty `splits` counts as absent.
       required: [amount, currency]
       properties:
         processor: {$ref: '#/components/schemas/Processor'}
@@ -1448,6 +1585,7 @@ components:
         fee: {$ref: '#/components/schemas/AmountOrZero', description: At most the amount. The merchant gets the rest.}
         currency: {$ref: '#/components/schemas/Currency'}
         metadata: {$ref: '#/components/schemas/Metadata'}
+        reference: {$ref: '#/components/schemas/Reference'}
     Payment:
       type: object
       required: [id, status, customer, merchant, amount, fee, currency, metadata, created, amount_refunded,
@@ -1463,6 +1601,7 @@ components:
         fee: {type: integer, format: int64}
         currency: {$ref: '#/components/schemas/Currency'}
         metadata: {$ref: '#/components/schemas/Metadata'}
+        reference: {$ref: '#/components/schemas/Reference'}
         created: {$ref: '#/components/schemas/Time'}
         amount_refunded: {type: integer, format: int64, description: 'Succeeded refunds, capped at the amount.'}
         amount_disputed: {type: integer, format: int64, description: 'Open and lost disputes, less what was reinstated, capped at the amount.'}
@@ -1518,11 +1657,12 @@ components:
         amount: {type: integer, format: int64}
         currency: {$ref: '#/components/schemas/Currency'}
         metadata: {$ref: '#/components/schemas/Metadata'}
+        reference: {$ref: '#/components/schemas/Reference'}
         created: {$ref: '#/components/schemas/Time'}
         entries: {type: array, items: {$ref: '#/components/schemas/NetAmount'}}
     TransactionType:
       type: string
-      enum: [opening, payment, transfer, transaction, notification, refund, hold, hold_end, reversal, shortfall, repayment]
+      enum: [account, account_update, opening, payment, transfer, transaction, notification, refund, hold, hold_end, reversal, shortfall, repayment]
     TransactionFact:
       type: object
       required: [type]
@@ -1551,10 +1691,13 @@ components:
         pending: {type: array, items: {$ref: '#/components/schemas/Leg'}, description: 'By how much it changes each account''s pending money, if it does.'}
         processor: {type: string}
         metadata: {$ref: '#/components/schemas/Metadata'}
+        reference: {$ref: '#/components/schemas/Reference'}
         payment: {type: string}
         fact: {$ref: '#/components/schemas/TransactionFact'}
         hold: {type: string}
         reverses: {type: string}
+        reversed_by: {type: string, description: Only in a look-up by id.}
+        account: {type: object, additionalProperties: true, description: The answer that the account's creation or update got.}
     Hold:
       type: object
       required: [id, status, customer, merchant, amount, currency, metadata, expires, created]
@@ -1567,6 +1710,7 @@ components:
         amount: {type: integer, format: int64}
         currency: {$ref: '#/components/schemas/Currency'}
         metadata: {$ref: '#/components/schemas/Metadata'}
+        reference: {$ref: '#/components/schemas/Reference'}
         expires: {$ref: '#/components/schemas/Time'}
         created: {$ref: '#/components/schemas/Time'}
         payment: {type: string}
@@ -1634,7 +1778,7 @@ components:
           type: string
           enum: [invalid_request, unauthorized, forbidden, not_found, method_not_allowed, too_large, insufficient_funds,
                  account_not_found, payment_not_found, transaction_not_found, hold_not_found, exception_not_found,
-                 api_key_not_found, verification_not_found,
+                 api_key_not_found, verification_not_found, key_not_found, account_blocked,
                  currency_mismatch, wrong_account_kind, idempotency_key_expired,
                  idempotency_key_reused, account_exists, already_reversed, not_reversible, refund_exceeds_payment,
                  refund_exists, too_many_refunds, hold_ended, capture_exceeds_hold, last_admin_key, too_many_api_keys,

@@ -2,7 +2,7 @@
 
 import { get, path } from './api.js';
 import { place } from './place.js';
-import { card, count, el, failure, heading, idLink, money, muted, pagedTable, table, tile, time, words } from './ui.js';
+import { badge, card, count, el, failure, heading, idLink, money, muted, pagedTable, table, tile, time, words } from './ui.js';
 
 const PAGE_SIZE = 50;
 const DAY_MS = 86_400_000;
@@ -61,10 +61,11 @@ export async function accountPage(id, choice = {}) {
     get(path`/v1/accounts/${id}/sub_accounts`)]);
   const amount = value => money(value, account.currency);
   return [
-    heading(`${words(account.kind)} account`, account.id),
+    heading(`${words(account.kind)} account`, account.id, account.status === 'debits_blocked' && badge(account.status)),
     el('div', { class: 'tiles' },
       tile('Balance', amount(account.balance), `on ${count(account.sub_accounts, 'shard')}`),
       tile('Available', amount(account.available), ['credit limit ', amount(account.credit_limit)]),
+      tile('Pending', amount(account.pending), 'until processors confirm it'),
       tile('Held', amount(account.held), 'by open holds'),
       tile('Owed', amount(account.owed), 'for refunds and disputes', account.owed ? 'warn' : 'plain')),
     el('div', { class: 'columns wide' }, card('Statement', rangeForm(id, choice), entries),

@@ -4,7 +4,7 @@ import { accountPage } from './account.js';
 import { get, meetNode, path, session } from './api.js';
 import { exceptionsPage } from './exceptions.js';
 import { overviewPage } from './overview.js';
-import { holdPage, paymentPage, transactionPage } from './payment.js';
+import { holdPage, paymentPage, searchPage, transactionPage } from './payment.js';
 import { arrive, enter, leave } from './place.js';
 import { alertBox, el, failure, idLink, muted } from './ui.js';
 
@@ -25,8 +25,9 @@ async function findPage(query) {
     throw error.status < 429 ? new Error(`The request with that key was refused: ${error.message}`) : error;
   });
   if (account) return [payment && muted(['This is also the key of payment ', idLink(payment.id), '.']), account];
-  if (!payment) throw new Error(`No account, id or payment key matches “${query}”.`);
-  return paymentPage(payment.id);
+  const found = payment ? paymentPage(payment.id) : await searchPage(query);
+  if (!found) throw new Error(`No account, id, payment key, reference or charge matches “${query}”.`);
+  return found;
 }
 
 function page(signal) {

@@ -40,7 +40,7 @@ export const time = stamp => el('time', { datetime: stamp, title: stamp }, stamp
 const TONES = {
   succeeded: 'good', won: 'good', up: 'good', healthy: 'good', closed: 'good', captured: 'good',
   pending: 'warn', open: 'warn', catching_up: 'warn', degraded: 'warn',
-  failed: 'bad', lost: 'bad', down: 'bad', no_leader: 'bad',
+  debits_blocked: 'bad', failed: 'bad', lost: 'bad', down: 'bad', no_leader: 'bad',
 };
 
 export const tone = state => Object.hasOwn(TONES, state) ? TONES[state] : 'plain';

@@ -2,9 +2,11 @@ package org.payledger.client;
 
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.payledger.client.model.Capture;
 import org.payledger.client.model.NewAccount;
 import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.Notification;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Writes the bodies of requests: by hand those that come in millions, and the others with Jackson. */
 public final class Bodies {
@@ -20,15 +22,20 @@ public final class Bodies {
     /** Takes one of the model's requests. */
     public static JsonText write(JsonText out, Object body) {
         if (body instanceof NewPayment payment) return payment(out, payment);
+        if (body instanceof Capture capture && capture.splits() != null) return withSplits(out, capture);
         if (body instanceof Notification notification) return notification(out, notification);
         if (body instanceof NewAccount account) return account(out, account);
         return out.value(body);
     }
 
     private static JsonText payment(JsonText out, NewPayment payment) {
-        out.ascii("{\"customer\":").string(payment.customer()).ascii(",\"merchant\":").string(payment.merchant())
-                .ascii(",\"amount\":").number(payment.amount()).ascii(",\"fee\":").number(payment.fee())
+        if (payment.splits() != null) return withSplits(out, payment);
+        out.ascii("{\"amount\":").number(payment.amount()).ascii(",\"fee\":").number(payment.fee())
                 .ascii(",\"currency\":").string(payment.currency());
+        optional(out, ",\"customer\":", payment.customer());
+        optional(out, ",\"merchant\":", payment.merchant());
+        optional(out, ",\"processor\":", payment.processor());
+        optional(out, ",\"reference\":", payment.reference());
         if (payment.metadata() == null || payment.metadata().isEmpty()) return out.ascii("}");
         String before = ",\"metadata\":{";
         for (Map.Entry<String, String> field : payment.metadata().entrySet()) {
@@ -38,22 +45,34 @@ public final class Bodies {
         return out.ascii("}}");
     }
 
+    /** Each split has its own fee. */
+    private static JsonText withSplits(JsonText out, Object body) {
+        return out.value(Json.MAPPER.<ObjectNode>valueToTree(body).without("fee"));
+    }
+
     private static JsonText notification(JsonText out, Notification notification) {
         out.ascii("{\"id\":").string(notification.id()).ascii(",\"type\":").string(notification.type());
         optional(out, ",\"payment\":", notification.payment());
         optional(out, ",\"payment_key\":", notification.paymentKey());
         optional(out, ",\"refund\":", notification.refund());
         optional(out, ",\"dispute\":", notification.dispute());
-        Long amount = notification.amount();
-        if (amount != null) out.ascii(",\"amount\":").number(amount);
+        optional(out, ",\"amount\":", notification.amount());
+        optional(out, ",\"charge\":", notification.charge());
+        optional(out, ",\"amount_captured\":", notification.amountCaptured());
+        optional(out, ",\"amount_reinstated\":", notification.amountReinstated());
         return out.ascii("}");
     }
 
     private static JsonText account(JsonText out, NewAccount account) {
         out.ascii("{\"id\":").string(account.id());
         if (account.kind() != null) {
-            out.ascii(account.kind() == NewAccount.Kind.CUSTOMER ? ",\"kind\":\"customer\"" : ",\"kind\":\"merchant\"");
+            out.ascii(switch (account.kind()) {
+                case CUSTOMER -> ",\"kind\":\"customer\"";
+                case MERCHANT -> ",\"kind\":\"merchant\"";
+                case INTERNAL -> ",\"kind\":\"internal\"";
+            });
         }
+        if (account.allowNegative() != null) out.ascii(",\"allow_negative\":" + account.allowNegative());
         out.ascii(",\"currency\":").string(account.currency()).ascii(",\"opening_balance\":")
                 .number(account.openingBalance());
         if (account.creditLimit() != 0) out.ascii(",\"credit_limit\":").number(account.creditLimit());
@@ -62,5 +81,9 @@ public final class Bodies {
 
     private static void optional(JsonText out, String name, @Nullable String value) {
         if (value != null) out.ascii(name).string(value);
+    }
+
+    private static void optional(JsonText out, String name, @Nullable Long value) {
+        if (value != null) out.ascii(name).number(value);
     }
 }

@@ -14,9 +14,11 @@ import org.payledger.client.model.Account;
 import org.payledger.client.model.Net;
 import org.payledger.client.model.Payment;
 import org.payledger.client.model.Receipt;
+import org.payledger.client.model.Split;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.databind.DeserializationFeature;
 
 /**
  * Reads the answers that come in millions from a parser's tokens, which takes a third of the time that binding them does.
@@ -42,6 +44,8 @@ final class Documents {
     static Payment payment(JsonParser json) {
         String id = null, customer = null, merchant = null, currency = null, charge = null, account = null;
         Long amount = null, fee = null, refunded = null, disputed = null, captured = null;
+        String processor = null, reference = null;
+        List<Split> splits = null;
         Payment.Status status = null;
         Instant created = null;
         Map<String, String> metadata = Map.of();
@@ -51,8 +55,11 @@ final class Documents {
             switch (name) {
                 case "id" -> id = text(json);
                 case "status" -> status = status(json);
-                case "customer" -> customer = text(json);
-                case "merchant" -> merchant = text(json);
+                case "customer" -> customer = textOrNull(json);
+                case "merchant" -> merchant = textOrNull(json);
+                case "processor" -> processor = text(json);
+                case "reference" -> reference = text(json);
+                case "splits" -> splits = list(json, Documents::split);
                 case "amount" -> amount = json.getLongValue();
                 case "fee" -> fee = json.getLongValue();
                 case "currency" -> currency = text(json);
@@ -69,15 +76,19 @@ final class Documents {
                 default -> json.skipChildren();
             }
         }
-        return new Payment(got(json, id), got(json, status), got(json, customer), got(json, merchant),
+        return new Payment(got(json, id), got(json, status), processor == null ? got(json, customer) : customer,
+                splits == null ? got(json, merchant) : merchant,
                 got(json, amount),
                 got(json, fee), got(json, currency), metadata, got(json, created), got(json, refunded),
-                got(json, disputed), charge, account, captured, refunds, disputes, entries);
+                got(json, disputed), charge, account, captured, refunds, disputes, entries, processor, splits,
+                reference);
     }
 
     static Account account(JsonParser json) {
         String id = null, kind = null, currency = null;
-        BigInteger balance = null, available = null, held = null, owed = null;
+        BigInteger balance = null, available = null, held = null, owed = null, pending = null;
+        Account.Status status = null;
+        boolean allowNegative = false;
         Long creditLimit = null;
         Integer subAccounts = null;
         for (String name = firstName(json); name != null; name = nextName(json)) {
@@ -89,13 +100,17 @@ final class Documents {
                 case "available" -> available = json.getBigIntegerValue();
                 case "held" -> held = json.getBigIntegerValue();
                 case "owed" -> owed = json.getBigIntegerValue();
+                case "pending" -> pending = json.getBigIntegerValue();
+                case "status" ->
+                    status = text(json).equals("active") ? Account.Status.ACTIVE : Account.Status.DEBITS_BLOCKED;
+                case "allow_negative" -> allowNegative = json.getBooleanValue();
                 case "credit_limit" -> creditLimit = json.getLongValue();
                 case "sub_accounts" -> subAccounts = json.getIntValue();
                 default -> json.skipChildren();
             }
         }
         return new Account(got(json, id), got(json, kind), got(json, currency), got(json, balance), available,
-                held, owed, got(json, creditLimit), got(json, subAccounts));
+                held, owed, got(json, creditLimit), got(json, subAccounts), pending, status, allowNegative);
     }
 
     /** Reads the API's own form by position, since the JDK's parser takes longer than all the rest of a payment. */
@@ -128,7 +143,7 @@ final class Documents {
     }
 
     private static Payment.Adjustment adjustment(JsonParser json) {
-        String id = null, status = null, processorId = null;
+        String id = null, status = null, processorId = null, merchant = null;
         Long amount = null, reinstated = null;
         Boolean reported = null, presumed = null;
         for (String name = firstName(json); name != null; name = nextName(json)) {
@@ -136,6 +151,7 @@ final class Documents {
                 case "id" -> id = text(json);
                 case "amount" -> amount = json.getLongValue();
                 case "status" -> status = text(json);
+                case "merchant" -> merchant = text(json);
                 case "processor_id" -> processorId = text(json);
                 case "amount_reinstated" -> reinstated = json.getLongValue();
                 case "reported" -> reported = json.getBooleanValue();
@@ -144,7 +160,16 @@ final class Documents {
             }
         }
         return new Payment.Adjustment(got(json, id), got(json, amount), got(json, status), processorId, reinstated,
-                reported, presumed);
+                reported, presumed, merchant);
+    }
+
+    private static Split split(JsonParser json) {
+        return Json.MAPPER.readerFor(Split.class).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                .readValue(json);
+    }
+
+    private static @Nullable String textOrNull(JsonParser json) {
+        return json.hasToken(JsonToken.VALUE_NULL) ? null : text(json);
     }
 
     private static Net net(JsonParser json) {

@@ -18,10 +18,12 @@ import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Account;
+import org.payledger.client.model.AccountUpdate;
 import org.payledger.client.model.ApiKey;
 import org.payledger.client.model.Balance;
 import org.payledger.client.model.Capture;
 import org.payledger.client.model.ExceptionCase;
+import org.payledger.client.model.FirstAnswer;
 import org.payledger.client.model.Hold;
 import org.payledger.client.model.ListOrder;
 import org.payledger.client.model.NewAccount;
@@ -41,6 +43,7 @@ import org.payledger.client.model.Statement;
 import org.payledger.client.model.SubAccount;
 import org.payledger.client.model.Transaction;
 import org.payledger.client.model.Transfer;
+import org.payledger.client.model.TrialBalance;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -150,6 +153,11 @@ public final class LedgerClient {
         return write(Query.of("/v1/holds/%s/void", hold), key, Map.of(), Shape.HOLD);
     }
 
+    /** Blocks an account's debits, or allows them again. It binds every request that begins after its outcome. */
+    public CompletableFuture<Outcome<AccountUpdate>> setStatus(String key, String account, Account.Status status) {
+        return write(Query.of("/v1/accounts/%s/updates", account), key, Map.of("status", status), Shape.UPDATE);
+    }
+
     /** Passes on what a processor said. It needs the {@linkplain ClientBuilder#webhookSecret webhook secret}. */
     public CompletableFuture<Outcome<Receipt>> report(Notification notification) {
         return dispatcher.report(notification, timeout, Shape.RECEIPT);
@@ -215,6 +223,25 @@ public final class LedgerClient {
         return all(Query.of("/v1/payments/%s/timeline", payment), Transaction.class);
     }
 
+    public Pages<Payment> paymentsWithReference(String reference) {
+        return list(Query.of("/v1/payments").with("reference", reference), Payment.class);
+    }
+
+    /** The payments that show this charge now. */
+    public Pages<Payment> paymentsWithCharge(String charge) {
+        return list(Query.of("/v1/payments").with("charge", charge), Payment.class);
+    }
+
+    public Pages<Transaction> transactionsWithReference(String reference) {
+        return list(Query.of("/v1/transactions").with("reference", reference), Transaction.class);
+    }
+
+    /** The first answer of any keyed request. Empty allows no new key, since the request may still be on its way. */
+    public Optional<FirstAnswer> firstAnswer(String key) {
+        return await(ask(Query.of("/v1/keys").with("key", key), () -> Targets.key(key), "key_not_found",
+                Shape.FIRST_ANSWER));
+    }
+
     public Pages<Payment> paymentsTo(String merchant, @Nullable Instant from, @Nullable Instant to) {
         return paymentsTo(merchant, from, to, ListOrder.OLDEST_FIRST);
     }
@@ -254,6 +281,11 @@ public final class LedgerClient {
     /** Every account's balance at a past time. */
     public Pages<Balance> balances(Instant asOf) {
         return list(Query.of("/v1/balances").with("as_of", asOf), Balance.class);
+    }
+
+    /** For each kind and currency, after {@code from} and up to and including {@code to}. */
+    public List<TrialBalance> trialBalance(@Nullable Instant from, @Nullable Instant to) {
+        return all(Query.of("/v1/trial_balance").with("from", from).with("to", to), TrialBalance.class);
     }
 
     /** One of any number of disjoint shares of {@link #balances(Instant)}, for reading in parallel. */

@@ -3,6 +3,8 @@ package org.payledger.client;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Account;
+import org.payledger.client.model.AccountUpdate;
+import org.payledger.client.model.FirstAnswer;
 import org.payledger.client.model.Hold;
 import org.payledger.client.model.Payment;
 import org.payledger.client.model.Receipt;
@@ -22,6 +24,8 @@ final class Shape<T> {
     static final Shape<Transfer> TRANSFER = having(Transfer.class, Transfer::id);
     static final Shape<Transaction> TRANSACTION = having(Transaction.class, Transaction::id);
     static final Shape<Refund> REFUND = having(Refund.class, Refund::id);
+    static final Shape<AccountUpdate> UPDATE = having(AccountUpdate.class, AccountUpdate::status);
+    static final Shape<FirstAnswer> FIRST_ANSWER = having(FirstAnswer.class, FirstAnswer::body);
     static final Shape<Hold> HOLD = having(Hold.class, Hold::id);
     static final Shape<JsonNode> ANY = new Shape<>(binding(JsonNode.class), tree -> tree);
 

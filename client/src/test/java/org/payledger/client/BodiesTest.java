@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.client.model.NewAccount;
@@ -16,9 +17,19 @@ class BodiesTest {
     void whatIsWrittenByHandIsWhatJacksonWouldWrite(String text) {
         for (Object body : List.of(new NewPayment(text, "m", Long.MAX_VALUE, -10, "USD", Map.of("é\"", text, "n", "v")),
                 new NewAccount(text, NewAccount.Kind.MERCHANT, "USD", 0, 100),
-                new Notification(text, "refund.failed", null, text, "re", "dp", 9L), Notification.failed(text, "p"))) {
+                new Notification(text, "refund.failed", null, text, "re", "dp", 9L),
+                Notification.failed(text, "p").ofCharge(text, 5),
+                new NewPayment(null, "m", 5, 1, "USD", Map.of("n", "v"), "acme", null, text))) {
             assertThat(Json.MAPPER.readTree(Bodies.write(new JsonText(1), body).toBytes()))
                     .isEqualTo(Json.MAPPER.readTree(Json.MAPPER.writeValueAsBytes(body)));
         }
+    }
+
+    @Test
+    void anInternalAccountIsSentWithNoCreditLimit() {
+        assertThat(
+                Json.MAPPER.readTree(Bodies.write(new JsonText(1), NewAccount.internal("bank", "USD", true)).toBytes())
+                        .propertyNames())
+                .containsExactly("id", "kind", "allow_negative", "currency", "opening_balance");
     }
 }

@@ -26,6 +26,7 @@ import org.payledger.tools.lookup.PaymentsCommand;
 import org.payledger.tools.lookup.ShowCommand;
 import org.payledger.tools.lookup.SnapshotCommand;
 import org.payledger.tools.lookup.StatementCommand;
+import org.payledger.tools.lookup.TrialBalanceCommand;
 import org.payledger.tools.money.HoldCommand;
 import org.payledger.tools.money.PayCommand;
 import org.payledger.tools.money.RefundCommand;
@@ -45,7 +46,8 @@ public final class Main {
     private static final List<Class<?>> COMMANDS = List.of(UpCommand.class, InitCommand.class, NodeCommand.class,
             StatusCommand.class, ClusterCommand.class, AccountCommand.class, PayCommand.class, TransferCommand.class,
             RefundCommand.class, HoldCommand.class, ReverseCommand.class, ShowCommand.class, StatementCommand.class,
-            PaymentsCommand.class, ExceptionsCommand.class, SnapshotCommand.class, ExportCommand.class,
+            PaymentsCommand.class, ExceptionsCommand.class, SnapshotCommand.class, TrialBalanceCommand.class,
+            ExportCommand.class,
             VerifyCommand.class, BackupCommand.class, RestoreCommand.class, KeysCommand.class, BenchCommand.class,
             ChaosCommand.class, HelpCommand.class, ReconcileCommand.class, ProcessorCommand.class);
 

@@ -43,9 +43,9 @@ final class ArchitectureTest {
             # What the processor expects must not come from the code that it checks.
             tools.processor.model | tools.processor.model
             # Everyday commands know the ledger only by its HTTP API.
-            tools.lookup         | tools.cli client client.model
+            tools.lookup         | tools.cli tools.csv client client.model
             tools.money          | tools.cli tools.lookup client client.model
-            tools.accounts       | tools.cli tools.csv tools.lookup client client.model
+            tools.accounts       | tools.cli tools.csv tools.lookup tools.money client client.model
             tools.export         | tools.cli tools.csv client client.model
             """)
     void usesOnly(String name, String allowed) {

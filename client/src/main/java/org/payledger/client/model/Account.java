@@ -4,10 +4,17 @@ import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An account and its balance. One that is read as of a past time has no {@code available}, {@code held} or {@code owed}.
+ * An account and its balance. One that is read as of a past time has no {@code available}, {@code held}, {@code owed}, {@code pending} or {@code status}.
  *
- * @param available what it can spend: {@code balance + creditLimit - held - owed}
+ * @param available what it can spend: {@code balance + creditLimit - held - owed - pending}
+ * @param pending the part of its balance that processors have yet to confirm
  * @param subAccounts the number of shards that hold its entries
  */
 public record Account(String id, String kind, String currency, BigInteger balance, @Nullable BigInteger available,
-        @Nullable BigInteger held, @Nullable BigInteger owed, long creditLimit, int subAccounts) {}
+        @Nullable BigInteger held, @Nullable BigInteger owed, long creditLimit, int subAccounts,
+        @Nullable BigInteger pending, @Nullable Status status, boolean allowNegative) {
+    /** Whether callers may debit it. */
+    public enum Status {
+        ACTIVE, DEBITS_BLOCKED
+    }
+}

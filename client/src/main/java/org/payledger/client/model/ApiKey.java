@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A credential.
  *
- * @param role {@code read-only}, {@code read-write} or {@code admin}
+ * @param role {@code read-only}, {@code payments}, {@code read-write} or {@code admin}
  * @param secret given only when the key is created
  */
 public record ApiKey(String id, String name, String role, @Nullable Instant created, @Nullable String secret) {

@@ -1,10 +1,26 @@
 package org.payledger.client.model;
 
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The part of a hold to pay. The rest is released. */
-public record Capture(long amount, long fee, Map<String, String> metadata) {
+public record Capture(long amount, long fee, Map<String, String> metadata, @Nullable List<Split> splits,
+        @Nullable String reference) {
+    public Capture(long amount, long fee, Map<String, String> metadata) {
+        this(amount, fee, metadata, null, null);
+    }
+
     public Capture(long amount, long fee) {
         this(amount, fee, Map.of());
+    }
+
+    /** It may name any merchants. */
+    public Capture(List<Split> splits) {
+        this(Split.amountOf(splits), Split.feeOf(splits), Map.of(), splits, null);
+    }
+
+    public Capture withReference(String text) {
+        return new Capture(amount, fee, metadata, splits, text);
     }
 }

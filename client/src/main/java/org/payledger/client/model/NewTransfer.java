@@ -1,10 +1,30 @@
 package org.payledger.client.model;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A transfer to make. A top-up is from {@code funding:USD}, and a payout is to it. */
-public record NewTransfer(String from, String to, long amount, String currency, Map<String, String> metadata) {
+public record NewTransfer(String from, String to, long amount, String currency, Map<String, String> metadata,
+        @Nullable Boolean allowOwed, @Nullable Boolean upTo, @Nullable String reference) {
+    public NewTransfer(String from, String to, long amount, String currency, Map<String, String> metadata) {
+        this(from, to, amount, currency, metadata, null, null, null);
+    }
+
     public NewTransfer(String from, String to, long amount, String currency) {
         this(from, to, amount, currency, Map.of());
+    }
+
+    /** It is then never refused for lack of funds, and what is lacking becomes a debt. */
+    public NewTransfer allowingOwed() {
+        return new NewTransfer(from, to, amount, currency, metadata, true, upTo, reference);
+    }
+
+    /** It then moves the lesser of its amount and what is available. */
+    public NewTransfer asMuchAsAvailable() {
+        return new NewTransfer(from, to, amount, currency, metadata, allowOwed, true, reference);
+    }
+
+    public NewTransfer withReference(String text) {
+        return new NewTransfer(from, to, amount, currency, metadata, allowOwed, upTo, text);
     }
 }

@@ -8,5 +8,5 @@ import org.jspecify.annotations.Nullable;
 public record Statement(BigInteger openingBalance, BigInteger closingBalance, Instant asOf, Iterable<Line> entries) {
     /** One entry of the account. */
     public record Line(String transaction, String type, long amount, Instant time, @Nullable String payment,
-            Transaction.@Nullable Fact fact) {}
+            Transaction.@Nullable Fact fact, @Nullable String reference) {}
 }

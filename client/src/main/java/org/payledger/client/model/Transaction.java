@@ -4,10 +4,19 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
-/** One record of the journal. Its entries sum to zero in each currency; a change of state alone has none. */
+/**
+ * One record of the journal. Its entries sum to zero in each currency; a change of state alone has none.
+ *
+ * @param reversedBy only in a look-up by id
+ * @param pending by how much it changes each account's pending money, if it does
+ * @param account the answer that an account's creation or update got
+ */
 public record Transaction(String id, String type, Instant time, List<Entry> entries, Map<String, String> metadata,
-        @Nullable String payment, @Nullable Fact fact, @Nullable String hold, @Nullable String reverses) {
+        @Nullable String payment, @Nullable Fact fact, @Nullable String hold, @Nullable String reverses,
+        @Nullable String reversedBy, @Nullable String reference, @Nullable String processor,
+        @Nullable List<Entry> pending, @Nullable JsonNode account) {
     /**
      * What the processor said.
      *

@@ -30,11 +30,13 @@ import org.payledger.ledger.gateway.history.Listings;
 import org.payledger.ledger.gateway.history.PaymentList;
 import org.payledger.ledger.gateway.history.PaymentPages;
 import org.payledger.ledger.gateway.history.Range;
+import org.payledger.ledger.gateway.history.Searches;
 import org.payledger.ledger.gateway.history.Snapshot;
 import org.payledger.ledger.gateway.history.Snapshots;
 import org.payledger.ledger.gateway.history.Statement;
 import org.payledger.ledger.gateway.history.Statements;
 import org.payledger.ledger.gateway.history.Timelines;
+import org.payledger.ledger.gateway.history.TrialBalance;
 import org.payledger.ledger.gateway.moves.Pause;
 import org.payledger.ledger.gateway.moves.SlotMover;
 import org.payledger.ledger.gateway.notices.Delivery;
@@ -132,7 +134,8 @@ public final class Gateway {
         if (clusterVersion() == ALL_SWITCHED_ON) return;
         boolean namesProcessor = request instanceof Order order
                 && order.accounts().stream().anyMatch(Accounts::isProcessor);
-        int needed = Math.max(Codec.of(type).versionOf(request), namesProcessor ? VERSION_6 : 0);
+        boolean isInternal = request instanceof AccountDefinition account && account.kind().isInternal();
+        int needed = Math.max(Codec.of(type).versionOf(request), namesProcessor || isInternal ? VERSION_6 : 0);
         requireVersion(needed);
     }
 
@@ -339,6 +342,17 @@ public final class Gateway {
                         "lists go newest first only once an operator has run `payledger cluster finalize`", false);
             return statements.page(id, range, cursor, limit, paymentsOnly);
         });
+    }
+
+    /** Finds transactions by their reference, and payments by that or their charge. */
+    public Searches searches() {
+        requireVersion(VERSION_6);
+        return new Searches(calls, snapshots);
+    }
+
+    public CompletableFuture<TrialBalance> trialBalance(@Nullable Long from, @Nullable Long to) {
+        requireVersion(VERSION_6);
+        return Futures.attempt(() -> TrialBalance.take(calls, snapshots, from, to));
     }
 
     /** A shard's transactions later than {@code from}, in order. The cursor is never null; no data means caught up. */

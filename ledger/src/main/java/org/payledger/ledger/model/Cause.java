@@ -8,6 +8,10 @@ import org.payledger.codec.Tag;
 
 /** Why a transaction was written. */
 public sealed interface Cause {
+    default Metadata metadata() {
+        return Metadata.NONE;
+    }
+
     /** By how much a record about an earlier card payment changes each account's pending money. Null if it changes none. */
     default @Nullable List<Leg> pending() {
         return null;
@@ -34,6 +38,13 @@ public sealed interface Cause {
 
         public Payment(Metadata metadata, @Nullable Earlier hold) {
             this(metadata, hold, null, null, null);
+        }
+
+        /** The kind of the account of one of its entries. */
+        public AccountKind kindAt(int entry) {
+            if (entry == 0 && processor != null) return AccountKind.PROCESSOR;
+            if (entry == 0 || entry > feesEntry()) return AccountKind.CUSTOMER;
+            return entry == feesEntry() ? AccountKind.FEES : AccountKind.MERCHANT;
         }
 
         /** The index of the entry of {@code fees:}. Every other is in its account's history, even if it is zero. */
@@ -113,4 +124,15 @@ public sealed interface Cause {
     /** Like {@link Notification}, for a notice that names a charge. */
     @Tag(40)
     record Reported(Earlier payment, Notice notice, @Since(6) @Nullable List<Leg> pending) implements Cause {}
+
+    /** An account was created. It has no entries, and any {@link Opening} follows it. */
+    @Tag(13)
+    @Since(6)
+    record Creation(AccountDefinition account) implements Cause {}
+
+    /** An account's status was set. It has no entries. */
+    @Tag(14)
+    @Since(6)
+    record Update(String account, AccountKind kind, String currency, AccountStatus status,
+            Metadata metadata) implements Cause {}
 }

@@ -21,7 +21,7 @@ public sealed interface Order {
             case Release release -> release.hold;
             case Refund refund -> refund.payment;
             case Reversal reversal -> reversal.transaction;
-            case Payment _,Sale _,Transfer _,Legs _,Hold _ -> null;
+            case Payment _,Sale _,Transfer _,Legs _,Hold _,Update _ -> null;
         };
     }
 
@@ -33,7 +33,7 @@ public sealed interface Order {
             case Refund refund ->
                 new Refund(other, refund.refund, refund.amount, refund.metadata, refund.ifShort, refund.merchant);
             case Reversal reversal -> new Reversal(other, reversal.metadata, reversal.ifShort);
-            case Payment _,Sale _,Transfer _,Legs _,Hold _ -> this;
+            case Payment _,Sale _,Transfer _,Legs _,Hold _,Update _ -> this;
         };
     }
 
@@ -44,24 +44,26 @@ public sealed interface Order {
             case Sale sale -> Stream.concat(Stream.of(sale.customer), sale.splits.stream().map(Split::merchant));
             case Transfer transfer -> Stream.of(transfer.from, transfer.to);
             case Legs legs -> legs.legs.stream().map(Leg::account);
+            case Update update -> Stream.of(update.account);
             case Hold hold -> Stream.of(hold.customer, hold.merchant);
             case Capture _,Release _,Refund _,Reversal _ -> Stream.empty();
         };
         return named.filter(Objects::nonNull).filter(account -> !account.isEmpty()).toList();
     }
 
-    /** From a customer's funds to one merchant. Any other payment is a {@link Sale}. */
+    /** From a customer's funds to one merchant, with no reference. Any other payment is a {@link Sale}. */
     @Tag(1)
     record Payment(String customer, String merchant, long amount, long fee, String currency, Metadata metadata)
             implements
                 Order {
         public Payment {
             Checks.requireFee(amount, fee);
+            Checks.require(metadata.reference() == null, "only a sale has a reference");
         }
     }
 
     /**
-     * A payment by card, or to several merchants. See {@link PaymentTerms}.
+     * A payment by card, with splits or with a reference. See {@link PaymentTerms}.
      */
     @Tag(9)
     @Since(6)
@@ -179,4 +181,9 @@ public sealed interface Order {
             this(transaction, metadata, null);
         }
     }
+
+    /** Sets an account's status, on whichever shard is its home by then. */
+    @Tag(10)
+    @Since(6)
+    record Update(String account, AccountStatus status, Metadata metadata) implements Order {}
 }

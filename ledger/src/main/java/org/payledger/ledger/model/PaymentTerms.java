@@ -54,7 +54,7 @@ public record PaymentTerms(@Nullable String processor, @Nullable String customer
 
     /** The one order that asks for these terms, so that equal requests have equal fingerprints. */
     public Order order(Metadata metadata) {
-        return processor == null && !itemized
+        return processor == null && !itemized && metadata.reference() == null
                 ? new Order.Payment(payer(), splits.getFirst().merchant(), amount(), fee(), currency, metadata)
                 : new Order.Sale(splits, itemized, processor, customer, currency, metadata);
     }

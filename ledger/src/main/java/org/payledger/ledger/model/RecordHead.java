@@ -15,6 +15,7 @@ public final class RecordHead {
     public boolean isPayment;
     /** Whether its cause has anything that a later cluster version added, as that of a card payment does. */
     public boolean hasAdditions;
+    public boolean isShortSuccess;
     public boolean isReported;
     public boolean isHold;
     private boolean isSeal;
@@ -25,7 +26,8 @@ public final class RecordHead {
         isReported = false;
         isHold = false;
         isSeal = false;
-        if (isPayment || in.skipIf(ShortRecords.SUCCESS)) {
+        isShortSuccess = !isPayment && in.skipIf(ShortRecords.SUCCESS);
+        if (isPayment || isShortSuccess) {
             time = in.readFixed();
             keyPrefix = isPayment ? prefixOfShortPayment(in) : KeyHash.NO_PREFIX;
             return this;

@@ -14,6 +14,7 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.model.Turnover;
 
 /** A change to one shard, made through its log. Each is safe to apply again, at any later time. */
 public sealed interface Command {
@@ -302,4 +303,12 @@ public sealed interface Command {
     @Tag(182)
     @Since(6)
     record NoteForcings(List<Forcing> forcings) implements Command {}
+
+    /** Keeps a page of {@link Reply.Summed}, unless its last record has been lost. */
+    @Tag(230)
+    @Since(6)
+    record KeepTurnover(Turnover turnover, List<OldCharge> charges) implements Command, Relayed {
+        /** A charge that was reported for a payment before charges were indexed. */
+        public record OldCharge(String id, long paymentTime, long paymentPosition) {}
+    }
 }

@@ -4,6 +4,7 @@ import org.payledger.codec.Exact;
 import org.payledger.codec.Since;
 import org.payledger.codec.Tag;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.AccountStatus;
 import org.payledger.ledger.model.Digest;
 
 /** Something that a gateway learned from one shard and brings to another, along with a command. */
@@ -46,6 +47,11 @@ public sealed interface Evidence {
     @Tag(10)
     @Since(6)
     record Swept(String account) implements Evidence {}
+
+    /** The home's word, at some instant during this request. */
+    @Tag(11)
+    @Since(6)
+    record Status(String account, AccountStatus status) implements Evidence {}
 
     /** Comes first. All that the command brings from other shards was learned at this time or later. */
     @Tag(8)

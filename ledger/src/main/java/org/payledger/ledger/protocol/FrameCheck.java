@@ -6,7 +6,6 @@ import org.payledger.codec.Decoder;
 import org.payledger.codec.Exact;
 import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.AccountDefinition;
-import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.SlotMap;
@@ -141,6 +140,11 @@ public final class FrameCheck {
             case Command.Pass pass -> time(pass.since());
             case Command.Restate restate -> key(restate.key());
             case Command.Adopt adopt -> parcel(adopt.claim());
+            case Command.KeepTurnover keep -> {
+                require(keep.turnover().position() > 0, "a position");
+                time(keep.turnover().time());
+                keep.turnover().rows().forEach(row -> List.of(row.debits(), row.credits()).forEach(FrameCheck::sum));
+            }
             case Command.Refer refer -> shard(refer.referral().shard());
             case Command.Flag _,Command.Withdraw _,Command.ForgetReferral _,Command.Rest _,Command.Tick _,Command.Expire _,Command.ReportElapsedTime _,Command.CloseCase _,Command.SetRegister _ ->
                 {
@@ -162,7 +166,7 @@ public final class FrameCheck {
             case Evidence.Yield yielded -> counters(yielded.counters());
             case Evidence.Grant grant -> counters(grant.counters());
             case Evidence.Solvency solvency -> amount(solvency.inflow());
-            case Evidence.Unknown _,Evidence.Bound _,Evidence.Exhausted _,Evidence.Swept _,Evidence.Dated _,Evidence.Amended _ ->
+            case Evidence.Unknown _,Evidence.Bound _,Evidence.Exhausted _,Evidence.Swept _,Evidence.Status _,Evidence.Dated _,Evidence.Amended _ ->
                 {
                 }
         }
@@ -201,7 +205,7 @@ public final class FrameCheck {
 
     private static void definition(AccountDefinition account) {
         require(account.id().indexOf(':') < 0
-                && (account.kind() == AccountKind.CUSTOMER || account.kind() == AccountKind.MERCHANT), "a new account");
+                && account.kind().isCreated(), "a new account");
     }
 
     private static void part(Reply.Part part) {

@@ -16,13 +16,22 @@ import org.payledger.codec.Since;
  * @param upTo present if the debit takes as much of this amount as there is. It is then refused only as a debit of 1
  */
 public record Need(String account, long debit, Exact missing, boolean forced, Counters counters,
-        @Nullable HomeView home, @Since(5) @Nullable Rank rank, @Since(6) @Nullable Long upTo) {
+        @Nullable HomeView home, @Since(5) @Nullable Rank rank, @Since(6) @Nullable Long upTo,
+        @Since(6) @Nullable Purpose purpose) {
+    /** What sets a need apart from that of a debit which the account's status may refuse. */
+    public enum Purpose {
+        /** Blocking does not stop it. */
+        REFUND,
+        /** It needs no rights, and only asks for the status. */
+        STATUS
+    }
+
     public Need(String account, long debit, Exact missing, boolean forced, Counters counters, @Nullable HomeView home,
             @Nullable Rank rank) {
-        this(account, debit, missing, forced, counters, home, rank, null);
+        this(account, debit, missing, forced, counters, home, rank, null, null);
     }
 
     public Need ranked(@Nullable Rank place) {
-        return new Need(account, debit, missing, forced, counters, home, place, upTo);
+        return new Need(account, debit, missing, forced, counters, home, place, upTo, purpose);
     }
 }

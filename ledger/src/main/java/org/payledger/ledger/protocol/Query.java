@@ -7,7 +7,9 @@ import org.payledger.codec.Since;
 import org.payledger.codec.Tag;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.model.Turnover;
 
 /** A question to one shard's leader. A cursor is empty at first, and afterwards what the last reply gave. */
 public sealed interface Query {
@@ -19,7 +21,7 @@ public sealed interface Query {
     /** Whether the reply can be long, so that the query should have a frame to itself. */
     default boolean bulky() {
         return switch (this) {
-            case Homes _,Entries _,EarlierEntries _,Records _,Cases _,ParkedNotices _,Referrals _,Claims _,Packed _,FormerHomes _,ImpliedClaims _,MilestonesOf _,RivalResults _,NextToDiscard _,RivalRows _ ->
+            case Homes _,Indexed _,Summing _,Entries _,EarlierEntries _,Records _,Cases _,ParkedNotices _,Referrals _,Claims _,Packed _,FormerHomes _,ImpliedClaims _,MilestonesOf _,RivalResults _,NextToDiscard _,RivalRows _ ->
                 true;
             default -> false;
         };
@@ -241,4 +243,23 @@ public sealed interface Query {
     @Tag(190)
     @Since(6)
     record RivalResults(List<Deed> deeds, long after, long until, byte[] cursor) implements Query {}
+
+    /** The transactions that are indexed under a text and follow a time and position, oldest first. Some may be of another text. */
+    @Tag(230)
+    @Since(6)
+    record Indexed(SearchBy by, String text, long afterTime, long afterPosition, long asOf,
+            int limit) implements Query {}
+
+    /**
+     * Sums a page of the journal, towards a time or with {@code asOf} 0 towards its end.
+     *
+     * @param from an earlier reply's, or null to start from the latest that the shard has kept
+     */
+    @Tag(231)
+    @Since(6)
+    record Summing(long asOf, @Nullable Turnover from) implements Query {
+        /** Fewer records than this are quickly summed again. */
+        public static final int WORTH_KEEPING = 2048;
+        public static final int MOST_CHARGES = 1000;
+    }
 }

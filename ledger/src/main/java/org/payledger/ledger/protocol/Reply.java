@@ -22,6 +22,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Total;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.Transaction;
+import org.payledger.ledger.model.Turnover;
 
 /** A shard's answer to a command or query. A returned cursor is empty when there is no more. */
 public sealed interface Reply {
@@ -322,4 +323,19 @@ public sealed interface Reply {
     /** Also the answer to whatever must wait until a forced quorum has been mended. */
     @Tag(90)
     record Doubting(int forcedQuorums, @Nullable Doubt doubt, @Since(5) @Nullable Long password) implements Reply {}
+
+    /** The claim of an update has no result and never will, since this shard is not, or was not then, the account's home. */
+    @Tag(230)
+    @Since(6)
+    record Elsewhere(int home) implements Reply {}
+
+    /**
+     * @param whole whether it reaches the time that was asked for, or else the end of the journal
+     * @param charges those that its page of the journal names, if that is from before cluster version 6
+     * @param worthKeeping whether it would save later queries enough
+     */
+    @Tag(231)
+    @Since(6)
+    record Summed(Turnover turnover, boolean whole, List<Command.KeepTurnover.OldCharge> charges,
+            boolean worthKeeping) implements Reply {}
 }

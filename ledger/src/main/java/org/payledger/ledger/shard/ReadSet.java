@@ -238,6 +238,7 @@ final class ReadSet {
                 addAccount(hold.merchant());
                 holdersDebits.putIfAbsent(hold.customer(), hold.amount());
             }
+            case Order.Update update -> addAccount(update.account());
             case Order.Legs legs -> legs.legs().forEach(leg -> addAccount(leg.account(), -leg.amount()));
             case Order.Capture capture when capture.splits() != null -> {
                 return false;

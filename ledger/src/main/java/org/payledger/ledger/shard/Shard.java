@@ -15,6 +15,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
@@ -42,6 +43,7 @@ import org.payledger.ledger.shard.accounts.Postings;
 import org.payledger.ledger.shard.accounts.Recount;
 import org.payledger.ledger.shard.accounts.ReplacedRows;
 import org.payledger.ledger.shard.accounts.SubAccounts;
+import org.payledger.ledger.shard.accounts.Turnovers;
 import org.payledger.ledger.shard.cases.Cases;
 import org.payledger.ledger.shard.journal.Journal;
 import org.payledger.ledger.shard.keys.BackfillWait;
@@ -97,6 +99,7 @@ public final class Shard {
     final OwnedSlots ownedSlots;
     final Journal journal;
     private final Recount recount;
+    private final Turnovers turnovers;
     final AccountBook book;
     private final Postings postings;
     private final SubAccounts spans;
@@ -148,6 +151,7 @@ public final class Shard {
         journal = new Journal(number, store, header);
         recount = new Recount(rows, header);
         book = new AccountBook(store, header, ownedSlots);
+        turnovers = new Turnovers(store, journal, book);
         jumps = new ClockJumps(header, number < genesis.shards());
         cases = new Cases(number, genesis, store, rules, header);
         holds = new Holds(store, header, book, journal, jumps, cases);
@@ -170,7 +174,7 @@ public final class Shard {
         KeyReuse reuse = new KeyReuse(store, rules, header, jumps, keys, uses);
         early = new EarlyNotices(rules, header, ownedSlots, journal, keys, new ParkedNotices(store, header, oldParked),
                 oldParked, payments, cases, lost, reuse);
-        orders = new Orders(header, book, journal, postings, holds, payments);
+        orders = new Orders(header, book, journal, postings, holds, payments, ownedSlots, lost);
         moveLog = new MoveLog(store, header, ownedSlots);
         PassedClaims passed = new PassedClaims(store, rules, header, uses);
         moves = new Moves(store, header, ownedSlots, book, postings, keys, uses, early, lost, moveLog, passed);
@@ -221,6 +225,7 @@ public final class Shard {
         horizons.enter(version);
         boolean reachesVersion6 = version.atLeast(RuleVersion.V0_6) && !header.follows(RuleVersion.V0_6);
         header.enter(version);
+        if (reachesVersion6) turnovers.noteUpgrade();
         lost.milestones.beginEntry(leaderClockMicros, stopwatch);
         boolean justForced = forcedQuorums > lost.forcedQuorums();
         if (header.follows(RuleVersion.V0_3)) lost.noteForcedQuorums(forcedQuorums, leaderClockMicros, reachesVersion6);
@@ -505,6 +510,7 @@ public final class Shard {
                 yield new Reply.Status(status());
             }
             case Command.ForgetKeys(long before) -> horizons.forgetBefore(before);
+            case Command.KeepTurnover keep -> turnovers.keep(keep);
             case Command.FlagOverdue flag -> overdue.flag(flag);
             case Command.Remember remember -> moves.remember(remember.uses());
             case Command.StepBackfill step -> backfill.step(step);
@@ -571,6 +577,10 @@ public final class Shard {
             case Query.Entries entries -> accounts.entries(entries);
             case Query.EarlierEntries entries -> accounts.earlierEntries(entries);
             case Query.Records(long position, long time, int limit) -> journal.after(position, time, limit);
+            case Query.Indexed indexed -> indexed.by() == SearchBy.CHARGE && !turnovers.hasIndexedOldCharges()
+                    ? Reply.LATER
+                    : journal.index.find(indexed, journal);
+            case Query.Summing summing -> turnovers.sum(summing);
             case Query.Timeline timeline -> journal.timeline(timeline);
             case Query.Recount asked -> recount.answer(asked);
             case Query.Status _ -> new Reply.Status(status());

@@ -31,7 +31,9 @@ public enum Table {
     /** Period, slot and half a key hash (12 bytes) for each use of a key, from cluster version 5. One insert per keyed request. */
     KEY_USES(false),
     /** Slot and key hash to whether the key has been used before, from cluster version 6. One insert per key that notices name, once keys expire. */
-    KEY_FINDINGS(true);
+    KEY_FINDINGS(true),
+    /** A reference or a charge to each of its transactions, and a time to the journal's sums by then, from cluster version 6. Inserted once, read by range. */
+    INDEXES(false);
 
     private final boolean expires;
 

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.gateway.calls.Page;
+import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
@@ -33,7 +34,8 @@ final class SizesTest extends LedgerScript {
         assertThat(all(cursor -> gateway.statement(shop, null, null, cursor, COUNT)
                 .thenApply(statement -> statement.orElseThrow().page()))).hasSize(COUNT);
         assertThat(all(cursor -> gateway.feed(0, null, cursor, COUNT)
-                .thenApply(page -> page.data().isEmpty() ? new Page<>(page.data(), null) : page))).hasSize(COUNT + 1);
+                .thenApply(page -> page.data().isEmpty() ? new Page<>(page.data(), null) : page)))
+                .filteredOn(row -> !(row.cause() instanceof Cause.Creation)).hasSize(COUNT + 1);
     }
 
     @Test

@@ -8,6 +8,8 @@ import org.payledger.ledger.gateway.accounts.AccountView;
 import org.payledger.ledger.gateway.accounts.Balance;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.AccountStatus;
+import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Ids;
 import org.payledger.server.http.Handler;
 import org.payledger.server.http.JsonWriter;
@@ -23,7 +25,10 @@ final class AccountRoutes {
     private static final Name KIND = new Name("kind");
     private static final Name CREDIT_LIMIT = new Name("credit_limit");
     private static final Name SUB_ACCOUNTS = new Name("sub_accounts");
-    private static final List<String> KINDS = Stream.of(AccountKind.values()).map(Documents::word).toList();
+    private static final Name STATUS = new Name("status");
+    private static final List<String> KINDS = Stream.of(AccountKind.values())
+            .map(kind -> kind.isInternal() ? "internal" : Documents.word(kind)).toList();
+    private static final List<String> STATUSES = Stream.of(AccountStatus.values()).map(Documents::word).toList();
 
     private AccountRoutes() {}
 
@@ -38,6 +43,19 @@ final class AccountRoutes {
         BigInteger balance = BigInteger.valueOf(account.openingBalance());
         begin(json, account, balance, 1).field("held", 0).field("owed", 0)
                 .field("available", account.openingBalance() + account.creditLimit()).endObject();
+    }
+
+    /** Writes {@code kind}, and {@code allow_negative} if that is set. */
+    static JsonWriter kind(JsonWriter json, AccountKind kind) {
+        json.name(KIND).value(KINDS.get(kind.ordinal()));
+        return kind == AccountKind.UNLIMITED_INTERNAL ? json.field("allow_negative", true) : json;
+    }
+
+    static void writeUpdate(JsonWriter json, Cause.Update update) {
+        kind(json.startObject().field("id", update.account()), update.kind()).field("currency", update.currency())
+                .field("status", Documents.word(update.status()));
+        if (update.metadata().reference() != null) json.field("reference", update.metadata().reference());
+        json.endObject();
     }
 
     private static Handler ifNamed(Handler handler) {
@@ -66,6 +84,7 @@ final class AccountRoutes {
         Sum.OWED.write(json, view.owed());
         Sum.PENDING.write(json, view.pending());
         Sum.AVAILABLE.write(json, view.available());
+        json.name(STATUS).ascii(STATUSES.get(view.status().ordinal()));
         json.endObject();
     }
 
@@ -81,7 +100,7 @@ final class AccountRoutes {
 
     private static JsonWriter begin(JsonWriter json, AccountDefinition account, BigInteger balance, int parts) {
         json.startObject().name(Documents.ID).value(account.id());
-        json.name(KIND).value(KINDS.get(account.kind().ordinal()));
+        kind(json, account.kind());
         json.name(Documents.CURRENCY).value(account.currency());
         json.name(Sum.BALANCE.number).value(balance);
         return json.name(CREDIT_LIMIT).value(account.creditLimit()).name(SUB_ACCOUNTS).value(parts);

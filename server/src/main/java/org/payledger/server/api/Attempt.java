@@ -28,7 +28,7 @@ record Attempt(Answers answers, int item, @Nullable Traffic traffic) implements 
 
     @Override
     public void decided(Outcome<Recorded> outcome) {
-        answer(Answer.of(outcome, recorded -> answers.preference == Preference.MINIMAL
+        answer(Answer.ofKeyed(outcome, recorded -> answers.preference == Preference.MINIMAL
                 ? json -> Documents.minimal(json, ids(), recorded)
                 : json -> Documents.created(json, ids(), recorded)));
     }

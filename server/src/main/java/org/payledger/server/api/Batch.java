@@ -146,6 +146,7 @@ final class Batch extends Answers {
             json.startObject().name(STATUS).value(answer.status()).name(REPLAYED)
                     .value(answer.replayed()).name(BODY);
             answer.body().write(json);
+            if (answer.isRecordedRefusal()) json.field("recorded", true);
             json.endObject();
         }
     }

@@ -17,6 +17,7 @@ import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.Split;
+import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.http.JsonWriter;
 import org.payledger.server.http.JsonWriter.Name;
@@ -72,6 +73,7 @@ final class Documents {
             case Cause.Hold terms -> hold(json, ids, recorded.id(), recorded.time(), terms, null);
             case Cause.HoldEnd end -> hold(json, ids, recorded.resolve(end.hold()),
                     recorded.time() - end.hold().micros(), end.terms(), new Sequel.Released(end.expired()));
+            case Cause.Update update -> AccountRoutes.writeUpdate(json, update);
             default -> transaction(json, ids, recorded);
         }
     }
@@ -80,6 +82,7 @@ final class Documents {
     private static String createdId(Ids ids, Recorded recorded) {
         return switch (recorded.cause()) {
             case Cause.Refund refund -> refund.refund();
+            case Cause.Update update -> update.account();
             case Cause.HoldEnd end -> ids.format(Ids.HOLD, recorded.resolve(end.hold()));
             default -> ids.format(recorded);
         };
@@ -104,7 +107,7 @@ final class Documents {
 
     static void payment(JsonWriter json, Ids ids, Recorded recorded, PaymentView view) {
         endPayment(startPayment(json, ids, recorded.id()), recorded.time(), PaymentTerms.of(recorded),
-                metadataOf(recorded.cause()), view);
+                recorded.cause().metadata(), view);
     }
 
     /** The same bytes as {@link #created} writes from the payment's record. */
@@ -177,7 +180,7 @@ final class Documents {
         json.field("to", to.account());
         json.name(AMOUNT).value(to.amount());
         json.name(CURRENCY).ascii(to.currency());
-        metadata(json, metadataOf(recorded.cause()));
+        metadata(json, recorded.cause().metadata());
         json.name(CREATED).value(Times.format(recorded.time()));
         json.name(ENTRIES).startArray();
         recorded.entries().forEach(entry -> entry(json, entry.account(), entry.amount()).endObject());
@@ -220,6 +223,11 @@ final class Documents {
     }
 
     static void transaction(JsonWriter json, Ids ids, Recorded recorded) {
+        transaction(json, ids, new Tracked(recorded, null));
+    }
+
+    static void transaction(JsonWriter json, Ids ids, Tracked tracked) {
+        Recorded recorded = tracked.recorded();
         json.startObject();
         json.name(ID).value(ids.format(recorded));
         summary(json, ids, recorded);
@@ -233,10 +241,13 @@ final class Documents {
             case Cause.HoldEnd end -> end.terms().processor();
             default -> null;
         });
-        Metadata metadata = metadataOf(recorded.cause());
-        if (!metadata.labels().isEmpty()) metadata(json, metadata);
-        FactDocuments.of(json, recorded.cause());
+        Metadata metadata = recorded.cause().metadata();
+        if (!metadata.labels().isEmpty()) labels(json, metadata);
+        if (tracked.sequel() instanceof Sequel.Reversed reversed)
+            json.field("reversed_by", ids.format(Ids.OTHER, reversed.by()));
         switch (recorded.cause()) {
+            case Cause.Creation creation -> AccountRoutes.writeNew(json.name(ACCOUNT), creation.account());
+            case Cause.Update update -> AccountRoutes.writeUpdate(json.name(ACCOUNT), update);
             case Cause.Hold _ -> json.field("hold", ids.format(recorded));
             case Cause.HoldEnd end ->
                 json.field("hold", ids.format(Ids.HOLD, recorded.resolve(end.hold())));
@@ -264,12 +275,13 @@ final class Documents {
         json.field("transaction", ids.format(recorded));
         json.name(AMOUNT).value(recorded.transaction().entryOf(account).amount());
         summary(json, ids, recorded);
-        FactDocuments.of(json, recorded.cause());
         json.endObject();
     }
 
     private static void summary(JsonWriter json, Ids ids, Recorded recorded) {
         json.field("type", switch (recorded.cause()) {
+            case Cause.Creation _ -> "account";
+            case Cause.Update _ -> "account_update";
             case Cause.Opening _ -> "opening";
             case Cause.Payment _ -> "payment";
             case Cause.Transfer _ -> "transfer";
@@ -286,6 +298,8 @@ final class Documents {
         json.field("time", Times.format(recorded.time()));
         String payment = paymentOf(ids, recorded);
         if (payment != null) json.field("payment", payment);
+        reference(json, (recorded.cause() instanceof Cause.HoldEnd end ? end.terms() : recorded.cause()).metadata());
+        FactDocuments.of(json, recorded.cause());
     }
 
     private static @Nullable String paymentOf(Ids ids, Recorded recorded) {
@@ -303,19 +317,16 @@ final class Documents {
         return json.startObject().name(ACCOUNT).ascii(account).name(AMOUNT).value(amount);
     }
 
-    private static Metadata metadataOf(Cause cause) {
-        return switch (cause) {
-            case Cause.Payment payment -> payment.metadata();
-            case Cause.Transfer transfer -> transfer.metadata();
-            case Cause.Legs legs -> legs.metadata();
-            case Cause.Refund refund -> refund.metadata();
-            case Cause.Hold hold -> hold.metadata();
-            case Cause.Reversal reversal -> reversal.metadata();
-            default -> Metadata.NONE;
-        };
+    private static void metadata(JsonWriter json, Metadata metadata) {
+        labels(json, metadata);
+        reference(json, metadata);
     }
 
-    private static void metadata(JsonWriter json, Metadata metadata) {
+    private static void reference(JsonWriter json, Metadata metadata) {
+        if (metadata.reference() != null) json.field("reference", metadata.reference());
+    }
+
+    private static void labels(JsonWriter json, Metadata metadata) {
         json.name(METADATA).startObject();
         for (Metadata.Label label : metadata.labels()) {
             json.field(label.name(), label.value());

@@ -54,7 +54,7 @@ final class Echoes {
         running.clear(item);
         largestBytes = Math.max(largestBytes, text.length);
         answeredBytes += text.length;
-        return new Answer(answer.status(), answer.replayed(), json -> json.written(text));
+        return new Answer(answer.status(), answer.replayed(), answer.isRecordedRefusal(), json -> json.written(text));
     }
 
     /** Notes that all of the answers so far have been sent. */

@@ -12,7 +12,7 @@ import org.payledger.server.http.Request;
 import org.payledger.server.http.Response;
 import org.payledger.server.http.Routes;
 
-/** Reads of the whole ledger: snapshots, every balance, and the change feed. */
+/** Reads of the whole ledger: snapshots, every balance, the trial balance and the change feed. */
 final class LedgerRoutes {
     private LedgerRoutes() {}
 
@@ -26,6 +26,23 @@ final class LedgerRoutes {
                     .now();
         });
         routes.list("/v1/feed/{partition}", LedgerRoutes::feed);
+        routes.list("/v1/trial_balance", LedgerRoutes::trialBalance);
+    }
+
+    private static CompletableFuture<Response> trialBalance(Request request) {
+        Query query = request.query("from", "to");
+        return request.gateway().trialBalance(Times.parse(query, "from"), Times.parse(query, "to"))
+                .thenApply(trial -> Response.json(200, json -> {
+                    Documents.data(json.startObject(), trial.rows(), (out, row) -> {
+                        AccountRoutes.kind(out.startObject(), row.kind()).field("currency", row.currency());
+                        Sum.OPENING.write(out, row.opening());
+                        Sum.DEBITS.write(out, row.debits());
+                        Sum.CREDITS.write(out, row.credits());
+                        Sum.CLOSING.write(out, row.closing());
+                        out.endObject();
+                    });
+                    json.field("as_of", Times.format(trial.asOf())).endObject();
+                }));
     }
 
     private static CompletableFuture<Response> snapshot(Request request) {

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.AccountStatus;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.Ids;
@@ -23,17 +24,19 @@ import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Split;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.http.Fields;
+import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 
 /** Reads the bodies of the requests that write. */
 enum Orders {
     PAYMENT("/v1/payments"), TRANSFER("/v1/transfers"), LEGS("/v1/transactions"), REVERSAL("/v1/reversals"),
-    REFUND("/v1/refunds"), HOLD("/v1/holds"), CAPTURE("/v1/holds/{id}/capture"), VOID("/v1/holds/{id}/void");
+    REFUND("/v1/refunds"), HOLD("/v1/holds"), CAPTURE("/v1/holds/{id}/capture"), VOID("/v1/holds/{id}/void"),
+    UPDATE("/v1/accounts/{id}/updates");
 
     private static final Fields.Names PAYMENT_FIELDS = new Fields.Names("customer", "merchant", "amount", "fee",
-            "currency", "metadata", "processor", "splits");
+            "currency", "metadata", "reference", "processor", "splits");
     private static final Fields.Names ACCOUNT_FIELDS = new Fields.Names("id", "kind", "currency", "opening_balance",
-            "credit_limit");
+            "credit_limit", "allow_negative");
     private static final long DEFAULT_HOLD_SECONDS = TimeUnit.DAYS.toSeconds(7);
 
     private final String path;
@@ -49,13 +52,25 @@ enum Orders {
     static AccountDefinition definition(Fields body) {
         body.only(ACCOUNT_FIELDS);
         String id = Syntax.newAccount(body, "id");
+        boolean mayBeNegative = body.flag("allow_negative", false);
         AccountKind kind = switch (body.string("kind")) {
             case "customer" -> AccountKind.CUSTOMER;
             case "merchant" -> AccountKind.MERCHANT;
-            default -> throw body.invalid("kind", "must be customer or merchant");
+            case "internal" -> mayBeNegative ? AccountKind.UNLIMITED_INTERNAL : AccountKind.INTERNAL;
+            default -> throw body.invalid("kind", "must be customer, merchant or internal");
         };
+        if (mayBeNegative && !kind.isInternal())
+            throw body.invalid("allow_negative", "is only for an internal account");
         return new AccountDefinition(id, kind, currency(body), body.integer("opening_balance", 0, Checks.MAX_AMOUNT, 0),
                 body.integer("credit_limit", 0, Checks.MAX_AMOUNT, 0));
+    }
+
+    /** What a key needs at least. A refund that may owe needs more. */
+    Permission permission() {
+        return switch (this) {
+            case PAYMENT, REFUND, HOLD, CAPTURE, VOID -> Permission.PAYMENTS;
+            case TRANSFER, LEGS, REVERSAL, UPDATE -> Permission.WRITE;
+        };
     }
 
     /** Whether its answer repeats what an earlier request stored. */
@@ -85,22 +100,24 @@ enum Orders {
         return switch (this) {
             case PAYMENT -> {
                 body.only(PAYMENT_FIELDS);
-                if (body.has("processor") || body.has("splits")) yield sale(body);
+                if (body.has("processor") || isSplit(body) || body.has("reference")) yield sale(body);
                 yield new Order.Payment(party(body, "customer"), party(body, "merchant"), amount(body, "amount", 1),
                         amount(body, "fee", 0), currency(body), metadata(body));
             }
             case TRANSFER -> {
-                body.only("from", "to", "amount", "currency", "metadata", "allow_owed", "up_to");
+                body.only("from", "to", "amount", "currency", "metadata", "reference", "allow_owed", "up_to");
                 yield new Order.Transfer(account(body, "from"), account(body, "to"), amount(body, "amount", 1),
                         currency(body), metadata(body), ifTransferIsShort(body));
             }
-            case LEGS -> new Order.Legs(legs(body.only("legs", "metadata").array("legs")), metadata(body));
+            case LEGS -> new Order.Legs(legs(body.only("legs", "metadata", "reference").array("legs")), metadata(body));
             case REVERSAL -> {
-                String transaction = body.only("transaction", "metadata", "allow_owed").string("transaction");
+                String transaction = body.only("transaction", "metadata", "reference", "allow_owed")
+                        .string("transaction");
                 yield new Order.Reversal(orMissing(ids.parse(transaction), transaction), metadata(body), ifShort(body));
             }
             case REFUND -> {
-                String payment = body.only("payment", "amount", "refund", "metadata", "allow_owed", "merchant")
+                String payment = body
+                        .only("payment", "amount", "refund", "metadata", "reference", "allow_owed", "merchant")
                         .string("payment");
                 if (body.has("merchant") && !body.has("refund"))
                     throw body.invalid("merchant", "needs 'refund', the refund's id");
@@ -109,17 +126,28 @@ enum Orders {
                         ifShort(body), body.has("merchant") ? party(body, "merchant") : null);
             }
             case HOLD -> {
-                body.only("customer", "merchant", "amount", "currency", "expires_in", "metadata", "processor");
+                body.only("customer", "merchant", "amount", "currency", "expires_in", "metadata", "reference",
+                        "processor");
                 yield new Order.Hold(Objects.requireNonNullElse(customer(body), ""), party(body, "merchant"),
                         amount(body, "amount", 1),
                         currency(body), body.integer("expires_in", 1, Order.Hold.MAX_SECONDS, DEFAULT_HOLD_SECONDS),
                         metadata(body), processor(body));
             }
             case CAPTURE -> {
-                body.only("amount", "fee", "metadata", "splits");
-                List<Split> splits = body.has("splits") ? splits(body) : null;
+                body.only("amount", "fee", "metadata", "reference", "splits");
+                List<Split> splits = isSplit(body) ? splits(body) : null;
                 yield new Order.Capture(orMissing(ids.parse(Ids.HOLD, id), id), amount(body, "amount", 1),
                         splits == null ? amount(body, "fee", 0) : Split.feeOf(splits), metadata(body), splits);
+            }
+            case UPDATE -> {
+                body.only("status", "metadata", "reference");
+                if (id.indexOf(':') >= 0) throw Problem.invalid("a built-in account has no status to update");
+                if (!Syntax.isAccount(id)) throw Problem.invalid("the path's id " + Syntax.ACCOUNT_ID_RULE);
+                yield new Order.Update(id, switch (body.string("status")) {
+                    case "active" -> AccountStatus.ACTIVE;
+                    case "debits_blocked" -> AccountStatus.DEBITS_BLOCKED;
+                    default -> throw body.invalid("status", "must be active or debits_blocked");
+                }, metadata(body));
             }
             case VOID -> {
                 body.only();
@@ -129,8 +157,8 @@ enum Orders {
     }
 
     private static Order sale(Fields body) {
-        List<Split> splits = body.has("splits") ? splits(body) : List.of(split(body));
-        return new PaymentTerms(processor(body), customer(body), splits, body.has("splits"), currency(body))
+        List<Split> splits = isSplit(body) ? splits(body) : List.of(split(body));
+        return new PaymentTerms(processor(body), customer(body), splits, isSplit(body), currency(body))
                 .order(metadata(body));
     }
 
@@ -144,6 +172,11 @@ enum Orders {
     /** Only a card needs none. */
     private static @Nullable String customer(Fields body) {
         return body.has("processor") && !body.has("customer") ? null : party(body, "customer");
+    }
+
+    /** A generated client sends an empty list where its caller gave none. */
+    private static boolean isSplit(Fields body) {
+        return body.has("splits") && !(body.array("splits").isEmpty() && body.has("fee"));
     }
 
     private static List<Split> splits(Fields body) {

@@ -38,6 +38,7 @@ final class Refusals {
             case TOO_MANY_REFUNDS ->
                 "the payment has " + Order.Refund.MAX_PER_PAYMENT + " refunds and disputes already";
             case NOT_REVERSIBLE -> "only a transfer or a transaction of several legs can be reversed";
+            case ACCOUNT_BLOCKED -> account + " is blocked from debits";
             case ID_LOST -> Refusal.ID_LOST_ADVICE;
             case ALREADY_REVERSED -> "the transaction has been reversed already";
         };

@@ -17,7 +17,7 @@ public final class Syntax {
     private static final int LABELS = 20;
     private static final int LABEL_NAME_CHARACTERS = 64;
     private static final int LABEL_VALUE_CHARACTERS = 500;
-    private static final String ACCOUNT_ID_RULE = "must be 1 to " + ACCOUNT_ID_CHARACTERS + " of A-Z a-z 0-9 _ . -";
+    static final String ACCOUNT_ID_RULE = "must be 1 to " + ACCOUNT_ID_CHARACTERS + " of A-Z a-z 0-9 _ . -";
     private static final String KEY_RULE = "must be 1 to " + KEY_CHARACTERS + " printable ASCII characters";
 
     private Syntax() {}
@@ -89,7 +89,13 @@ public final class Syntax {
         return key;
     }
 
+    /** A body's {@code metadata} and {@code reference}. */
     static Metadata metadata(Fields fields) {
+        Metadata labels = labels(fields);
+        return fields.has("reference") ? new Metadata(labels.labels(), key(fields, "reference")) : labels;
+    }
+
+    private static Metadata labels(Fields fields) {
         if (!fields.has("metadata")) return Metadata.NONE;
         Fields labels = fields.object("metadata").within("metadata");
         List<String> names = labels.names();

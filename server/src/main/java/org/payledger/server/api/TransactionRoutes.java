@@ -6,6 +6,7 @@ import static org.payledger.ledger.model.Refusal.Reason.TRANSACTION_NOT_FOUND;
 
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Page;
@@ -15,6 +16,7 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.http.Lane;
@@ -47,7 +49,9 @@ final class TransactionRoutes {
         routes.get("/v1/transactions/{id}", Permission.READ,
                 request -> find(request, null, Cause.class, TRANSACTION_NOT_FOUND)
                         .thenApply(found -> Response.json(200,
-                                json -> Documents.transaction(json, request.gateway().ids(), found.recorded()))));
+                                json -> Documents.transaction(json, request.gateway().ids(), found))));
+        routes.list("/v1/transactions", TransactionRoutes::transactions);
+        routes.get("/v1/keys", Permission.READ, TransactionRoutes::firstAnswer);
     }
 
     private static TransactionId id(Request request, @Nullable String prefix, Refusal.Reason missing) {
@@ -105,13 +109,19 @@ final class TransactionRoutes {
     }
 
     private static CompletableFuture<Response> payments(Request request) {
-        Query query = request.query("key", "merchant", "customer", "from", "to", "order", "cursor", "limit");
+        Query query = request.query("key", "merchant", "customer", "reference", "charge", "from", "to", "order",
+                "cursor",
+                "limit");
         String key = query.get("key");
         String merchant = query.get("merchant");
         String customer = query.get("customer");
-        if ((key == null ? 0 : 1) + (merchant == null ? 0 : 1) + (customer == null ? 0 : 1) != 1) {
-            throw Problem.invalid("the query needs exactly one of 'key', 'merchant' and 'customer'");
+        if (Stream.of("key", "merchant", "customer", "reference", "charge").filter(name -> query.get(name) != null)
+                .count() != 1) {
+            throw Problem
+                    .invalid("the query needs exactly one of 'key', 'merchant', 'customer', 'reference' and 'charge'");
         }
+        if (query.get("reference") != null) return search(request, "reference", SearchBy.REFERENCE);
+        if (query.get("charge") != null) return search(request, "charge", SearchBy.CHARGE);
         if (key != null) {
             request.expectRecords(1);
             return IdempotencyKey.of(key, "'key'").ifUsable(request.gateway(), () -> byKey(request, key));
@@ -123,14 +133,50 @@ final class TransactionRoutes {
                 .payments(account, Paging.range(query), paging.cursor(),
                         paging.limit()))
                 .thenApply(found -> found.orElseThrow(() -> Refusals.noAccount(account)))
-                .thenApply(list -> {
-                    Page<Tracked> page = inRole(list.page(), account, merchant != null);
-                    return Response.json(200, json -> {
-                        Paging.write(json.startObject(), page,
-                                (out, payment) -> Documents.payment(out, ids, payment.recorded(), payment.view()));
-                        json.field("as_of", Times.format(list.asOf())).endObject();
-                    });
-                });
+                .thenApply(list -> payments(ids, inRole(list.page(), account, merchant != null), list.asOf()));
+    }
+
+    private static Response payments(Ids ids, Page<Tracked> page, long asOf) {
+        return Response.json(200, json -> {
+            Paging.write(json.startObject(), page,
+                    (out, payment) -> Documents.payment(out, ids, payment.recorded(), payment.view()));
+            json.field("as_of", Times.format(asOf)).endObject();
+        });
+    }
+
+    private static CompletableFuture<Response> search(Request request, String name, SearchBy by) {
+        Query query = request.query(name, "cursor", "limit");
+        Paging paging = Paging.of(query);
+        return request.gateway().searches().payments(by, required(query, name), paging.cursor(), paging.limit())
+                .thenApply(list -> payments(request.gateway().ids(), list.page(), list.asOf()));
+    }
+
+    private static CompletableFuture<Response> transactions(Request request) {
+        Query query = request.query("reference", "cursor", "limit");
+        Paging paging = Paging.of(query);
+        Ids ids = request.gateway().ids();
+        return request.gateway().searches().transactions(required(query, "reference"), paging.cursor(), paging.limit())
+                .thenApply(
+                        page -> Paging.response(page, (json, recorded) -> Documents.transaction(json, ids, recorded)));
+    }
+
+    private static String required(Query query, String name) {
+        return Syntax.key(Objects.requireNonNullElse(query.get(name), ""), "'" + name + "'");
+    }
+
+    private static CompletableFuture<Response> firstAnswer(Request request) {
+        String key = required(request.query("key"), "key");
+        Gateway gateway = request.gateway();
+        request.expectRecords(1);
+        return IdempotencyKey.of(key, "'key'").ifUsable(gateway, () -> gateway.findByKey(key)).thenApply(found -> {
+            Answer answer = Answer.of(
+                    found.orElseThrow(() -> new Problem(404, "key_not_found", "this key has no answer yet")),
+                    made -> json -> Documents.created(json, gateway.ids(), made.recorded()));
+            return Response.json(200, json -> {
+                answer.body().write(json.startObject().field("status", answer.status()).name("body"));
+                json.endObject();
+            });
+        });
     }
 
     /** An account has one role in all its payments. Those by a customer must not pass for payments to it. */

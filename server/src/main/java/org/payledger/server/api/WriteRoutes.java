@@ -5,6 +5,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.orders.Receipt;
 import org.payledger.ledger.gateway.orders.Submitter;
 import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
@@ -21,7 +22,7 @@ import org.payledger.server.http.Routes;
 final class WriteRoutes {
     private static final String ACCOUNTS = "/v1/accounts";
     private static final String PAYMENTS = Orders.PAYMENT.path();
-    private static final String HOLDS = "/v1/holds/";
+    private static final List<String> PARENTS = List.of("/v1/holds/", ACCOUNTS + "/");
     private static final Fields.Names ITEM_FIELDS = new Fields.Names("path", "key", "body");
     private static final List<Orders> ORDERS = List.of(Orders.values());
 
@@ -32,15 +33,15 @@ final class WriteRoutes {
     }
 
     void addTo(Routes routes) {
-        routes.post(ACCOUNTS, Permission.WRITE, request -> {
+        routes.post(ACCOUNTS, Permission.PAYMENTS, request -> {
             Answers answers = Answers.single(request, Preference.of(request));
             createAccount(request.json(), answers, 0);
             return answers;
         });
         for (Orders kind : ORDERS) {
-            routes.post(kind.path(), Permission.WRITE, request -> single(request, kind));
+            routes.post(kind.path(), kind.permission(), request -> single(request, kind));
         }
-        routes.postLarge("/v1/batch", Permission.WRITE,
+        routes.postLarge("/v1/batch", Permission.PAYMENTS,
                 request -> Batch.start(request, Preference.of(request), () -> {}, "requests", this::item));
     }
 
@@ -60,12 +61,14 @@ final class WriteRoutes {
             return;
         }
         String id = "";
-        if (path.startsWith(HOLDS) && path.lastIndexOf('/') > HOLDS.length()) {
-            id = path.substring(HOLDS.length(), path.lastIndexOf('/'));
-            path = HOLDS + "{id}" + path.substring(path.lastIndexOf('/'));
+        for (String parent : PARENTS) {
+            if (!path.startsWith(parent) || path.lastIndexOf('/') <= parent.length()) continue;
+            id = path.substring(parent.length(), path.lastIndexOf('/'));
+            path = parent + "{id}" + path.substring(path.lastIndexOf('/'));
         }
         for (Orders kind : ORDERS) {
             if (!kind.path().equals(path)) continue;
+            if (kind.permission() != Permission.PAYMENTS) answers.request.require(kind.permission());
             IdempotencyKey key = IdempotencyKey.of(fields.string("key"), "'key'");
             String decoded = id;
             try {
@@ -83,6 +86,10 @@ final class WriteRoutes {
     private static void createAccount(Fields body, Answers answers, int item) {
         Gateway gateway = answers.request.gateway();
         AccountDefinition definition = Orders.definition(body);
+        if (definition.kind() != AccountKind.CUSTOMER || definition.openingBalance() > 0
+                || definition.creditLimit() > 0) {
+            answers.request.require(Permission.WRITE);
+        }
         gateway.requireSwitchedOn(AccountDefinition.class, definition);
         Precedents.create(gateway, definition).whenComplete((outcome, failure) -> answers.set(item,
                 failure != null ? Answer.of(failure) : Answer.of(outcome, created -> document(created, answers))));
@@ -99,6 +106,7 @@ final class WriteRoutes {
             int item) {
         Gateway gateway = answers.request.gateway();
         Order order = kind.read(body, id, gateway.ids());
+        if (order instanceof Order.Refund refund && refund.ifShort() != null) answers.request.require(Permission.WRITE);
         gateway.requireSwitchedOn(Order.class, order);
         if (kind == Orders.PAYMENT) answers.timed = traffic;
         Submitter attempt = new Attempt(answers, item,

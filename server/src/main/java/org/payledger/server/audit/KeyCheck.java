@@ -70,9 +70,10 @@ final class KeyCheck implements AutoCloseable {
     /** Shown each of the shard's records, before any claim arrives. */
     void observe(long position, long time, Cause cause) {
         boolean needsKey = switch (cause) {
-            case Cause.Payment _,Cause.Transfer _,Cause.Legs _,Cause.Refund _,Cause.Hold _,Cause.Reversal _ -> true;
+            case Cause.Payment _,Cause.Transfer _,Cause.Legs _,Cause.Refund _,Cause.Hold _,Cause.Reversal _,Cause.Update _ ->
+                true;
             case Cause.HoldEnd end -> !end.expired();
-            case Cause.Opening _,Cause.Notification _,Cause.Reported _,Cause.Shortfall _,Cause.Repayment _,Cause.Seal _ ->
+            case Cause.Creation _,Cause.Opening _,Cause.Notification _,Cause.Reported _,Cause.Shortfall _,Cause.Repayment _,Cause.Seal _ ->
                 false;
         };
         if (!needsKey || time <= retainedAfter) return;

@@ -69,6 +69,7 @@ final class RowComparison {
         // Release 0.5.0 cannot be asked for a table that it does not know.
         if (site.ask(gateway -> completedFuture(gateway.clusterVersion())).join() < RuleVersion.V0_6.number()) {
             tables.remove(Table.KEY_FINDINGS);
+            tables.remove(Table.INDEXES);
         }
         dissent = new Dissent(peers, shard, site.holders(shard), origins);
     }

@@ -91,11 +91,8 @@ final class Sequels {
 
     private void checkKinds(StoreReader view, long position, Cause.Payment cause) {
         Recorded payment = recordOf(view, findings.shard(), position);
-        if (payment == null || payment.entries().size() < cause.feesEntry()) return;
-        checkKind(view, payment.entries().getFirst().account(),
-                cause.processor() == null ? AccountKind.CUSTOMER : AccountKind.PROCESSOR);
-        payment.entries().subList(Cause.Payment.MERCHANT, cause.feesEntry())
-                .forEach(merchant -> checkKind(view, merchant.account(), AccountKind.MERCHANT));
+        for (int i = 0; payment != null && i < payment.entries().size(); i++)
+            checkKind(view, payment.entries().get(i).account(), cause.kindAt(i));
     }
 
     private void checkKind(StoreReader view, String account, AccountKind kind) {

@@ -9,6 +9,7 @@ import org.payledger.codec.Exacts;
 import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.protocol.Counters;
+import org.payledger.ledger.protocol.Home;
 import org.payledger.ledger.protocol.Sums;
 import org.payledger.ledger.shard.accounts.AccountRow;
 import org.payledger.ledger.shard.accounts.ShortAccountRow;
@@ -17,6 +18,7 @@ import org.payledger.ledger.store.Slice;
 /** Reads what the audit needs from the bytes of one {@link AccountRow} after another, and allocates nothing. */
 final class StoredAccount {
     private static final Codec<Sums> SUMS = Codec.of(Sums.class);
+    private static final Codec<Home> HOMES = Codec.of(Home.class);
     private static final int SLOT_BYTES = Character.BYTES;
     private static final int AT_HOME = Codec.tagOf(AccountRow.AtHome.class);
     private static final int AWAY = Codec.tagOf(AccountRow.Away.class);
@@ -101,12 +103,16 @@ final class StoredAccount {
         atHome = row.skipIf(AT_HOME);
         if (!atHome && !row.skipIf(AWAY)) throw new MalformedException("an account has an unknown role");
         if (!atHome) row.readConstant(PHASES);
-        // A home's time of creation and opening balance, or another part's epoch and time of opening.
-        row.readLong();
-        row.readLong();
-        creditLimit = atHome ? row.readLong() : 0;
-        // What it has borrowed and repaid.
-        if (atHome) sums.read(row, SCRATCH, SCRATCH + 1);
+        if (atHome && row.hasAdditions()) {
+            creditLimit = HOMES.read(row).creditLimit();
+        } else {
+            // A home's time of creation and opening balance, or another part's epoch and time of opening.
+            row.readLong();
+            row.readLong();
+            creditLimit = atHome ? row.readLong() : 0;
+            // What it has borrowed and repaid.
+            if (atHome) sums.read(row, SCRATCH, SCRATCH + 1);
+        }
         links = atHome ? row.readInt() : 0;
         if (atHome) row.readInt();
         if (row.hasAdditions()) {

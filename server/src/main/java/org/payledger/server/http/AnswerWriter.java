@@ -26,6 +26,7 @@ final class AnswerWriter {
     private static final byte[] STATUS = ascii(",\"status\":");
     private static final byte[] FIRST = ascii(",\"replayed\":false,\"body\":");
     private static final byte[] REPLAYED = ascii(",\"replayed\":true,\"body\":");
+    private static final byte[] RECORDED = ascii(",\"recorded\":true");
     static final byte[] LAST_CHUNK = ascii("0\r\n\r\n");
     private static final byte[] LINE_BREAK = ascii("\r\n");
     private static final int END_OF_LINE = '}' << Byte.SIZE | '\n';
@@ -94,6 +95,8 @@ final class AnswerWriter {
     void write(Exchange exchange, ByteBuf out) {
         out.writeBytes(head.array(), 0, head.size());
         if (!exchange.wantsNoBody) out.writeBytes(body, 0, bodyLength);
+        // It follows the body, since the Java client of 0.5.0 reads the fields before that by their places.
+        if (exchange.isCall && response.isRecordedRefusal()) out.writeBytes(RECORDED);
         if (exchange.isCall && rest() == null) out.writeShort(END_OF_LINE);
         if (!isChunk(exchange)) return;
         out.writeBytes(LINE_BREAK);

@@ -145,6 +145,12 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     }
 
     @Override
+    public void require(Permission needed) {
+        if (credential == null || !connection.loop.guard().grantedTo(credential).includes(needed))
+            throw needed.lacking();
+    }
+
+    @Override
     public Gateway gateway() {
         return connection.loop.gateway();
     }

@@ -28,8 +28,7 @@ final class Guard {
         boolean allows(Route route) {
             if (granted == Permission.PUBLIC) return false;
             if (granted.includes(route.permission())) return true;
-            throw new Problem(403, "forbidden", "this request needs "
-                    + (route.permission() == Permission.ADMIN ? "an admin" : "a read-write") + " API key");
+            throw route.permission().lacking();
         }
     }
 
@@ -89,6 +88,13 @@ final class Guard {
     /** Whether a search for the route may succeed where one for another has failed. */
     static boolean isForOperators(Route route) {
         return route.path().equals(STATUS) || route.path().equals(REVOCATION);
+    }
+
+    /** What a request's key grants, now that it has been let in. If the key was unknown at first, it has since been found. */
+    Permission grantedTo(Credential credential) {
+        return credential.granted != Permission.PUBLIC
+                ? credential.granted
+                : authenticator.permissionOf(credential.key);
     }
 
     private Credential judge(byte[] header, String key) {

@@ -13,6 +13,9 @@ public sealed interface Request permits Exchange {
     /** The decoded path segment that matched the route's placeholder. */
     String parameter();
 
+    /** Throws a 403 unless the caller has more than its route asks for, as some bodies and items need. */
+    void require(Permission needed);
+
     /** The query, which may hold only the parameters named. */
     Query query(String... known);
 

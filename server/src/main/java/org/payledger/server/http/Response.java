@@ -20,6 +20,7 @@ public final class Response {
     public static final String JSON = "application/json";
     public static final String PROBLEM = "application/problem+json";
     private static final String REPLAYED = "Idempotent-Replayed: true\r\n";
+    private static final String RECORDED = "Idempotent-Recorded: true\r\n";
     private static final byte[] UNWRITTEN = {};
 
     private final int status;
@@ -85,6 +86,15 @@ public final class Response {
     /** This answer, as that of a request whose result was already recorded. */
     public Response asReplay() {
         return withLine(REPLAYED);
+    }
+
+    /** This refusal, as one that is kept under its key. */
+    public Response asRecordedRefusal() {
+        return withLine(RECORDED);
+    }
+
+    boolean isRecordedRefusal() {
+        return status >= 400 && headers.contains(RECORDED);
     }
 
     /** This answer, for a handler that has nothing to wait for. */

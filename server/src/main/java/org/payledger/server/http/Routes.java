@@ -51,7 +51,7 @@ public final class Routes {
             case PUBLIC -> reads ? Lane.PUBLIC : Lane.NOTIFICATIONS;
             // The one such request that is not a GET takes a snapshot, which visits every shard.
             case READ -> reads ? Lane.READS : Lane.LISTS;
-            case WRITE -> Lane.WRITES;
+            case PAYMENTS, WRITE -> Lane.WRITES;
             case ADMIN -> Lane.OPERATIONS;
         };
         return add(new Route(method, path, permission, maxBodyBytes, _ -> lane, handler));

@@ -107,7 +107,8 @@ class ApiTest {
     void accountsAreIdempotentById() {
         String body = "{'id':'new','kind':'customer','currency':'JPY','opening_balance':7,'credit_limit':3}";
         Answer first = node.post("/v1/accounts", body);
-        assertThat(node.get("/v1/accounts/new").body().replaceAll(",\"\\w+_text\":\"\\d+\"|,\"pending\":0", ""))
+        assertThat(node.get("/v1/accounts/new").body()
+                .replaceAll(",\"\\w+_text\":\"\\d+\"|,\"pending\":0|,\"status\":\"active\"", ""))
                 .isEqualTo(first.body());
         node.keyed("/v1/transfers", "t", "{'from':'new','to':'funding:JPY','amount':10,'currency':'JPY'}");
         assertReplays(first, node.post("/v1/accounts", body));
@@ -250,7 +251,8 @@ class ApiTest {
             listed.addAll(allPages("/v1/balances?as_of=" + asOf + "&partitions=7&partition=" + partition, "/id"));
         }
         assertThat(node.get("/v1/balances?partition=0").status()).isEqualTo(400);
-        assertThat(fed).hasSize(7).containsAll(payments);
+        // The payments, two accounts and an opening balance.
+        assertThat(fed).hasSize(9).containsAll(payments);
         assertThat(listed).containsExactlyInAnyOrderElementsOf(allPages("/v1/balances?as_of=" + asOf, "/id"));
     }
 

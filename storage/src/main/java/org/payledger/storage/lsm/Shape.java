@@ -56,7 +56,7 @@ record Shape(String name, Use use, boolean expires) {
             case CLAIMS, KEY_FINDINGS -> Use.RANDOM;
             case RESULTS -> Use.TIMED;
             case STATES -> Use.RECENT;
-            case MARKS -> Use.RANGES;
+            case MARKS, INDEXES -> Use.RANGES;
             case KEY_USES -> Use.PERIODIC;
             default -> Use.REWRITTEN;
         };

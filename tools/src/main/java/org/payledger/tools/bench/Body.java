@@ -65,8 +65,8 @@ final class Body {
     static Body of(org.payledger.client.model.Payment payment) {
         Body body = ofId(payment.id());
         body.status = STATUSES.get(payment.status().ordinal());
-        body.from = payment.customer();
-        body.to = payment.merchant();
+        body.from = Objects.requireNonNullElse(payment.customer(), "");
+        body.to = Objects.requireNonNullElse(payment.merchant(), "");
         body.currency = payment.currency();
         body.created = payment.created().hashCode() | 1;
         body.metadata = payment.metadata().hashCode();
@@ -87,7 +87,7 @@ final class Body {
             switch (name) {
                 case "id" -> body.id = json.getString();
                 case "status" -> body.status = json.getString();
-                case "customer", "from" -> body.from = json.getString();
+                case "customer", "from" -> body.from = json.getValueAsString("");
                 case "merchant", "to" -> body.to = json.getString();
                 case "currency" -> body.currency = json.getString();
                 case "created" -> body.created = json.getString().hashCode() | 1;

@@ -49,6 +49,9 @@ final class LoadOptions {
     @Option(names = "--spread", paramLabel = "HOW", description = "Over merchants: zipf, uniform or one. Default: zipf")
     private Workload.Spread spread = Workload.Spread.ZIPF;
 
+    @Option(names = "--cards", description = "Take each payment by card, with no customer.")
+    private boolean cards;
+
     @Option(names = "--tagged", description = "Start each key with {payer}.")
     private boolean tagged;
 
@@ -108,7 +111,8 @@ final class LoadOptions {
     }
 
     Workload workload() {
-        return new Workload(customers, merchants, spread, currency, paymentsAlone, tagged, longNames, minimal, client,
+        return new Workload(customers, merchants, spread, currency, paymentsAlone, cards, tagged, longNames, minimal,
+                client,
                 batch,
                 Duration.ofMillis(lingerMillis));
     }

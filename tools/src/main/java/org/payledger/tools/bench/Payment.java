@@ -53,7 +53,7 @@ final class Payment {
         return facts == 0 ? PENDING : facts == 1 ? SUCCEEDED : Standing.after(fate().subList(0, facts));
     }
 
-    /** Whether the body is this payment, exactly as the first {@code facts} of its fate leave it. */
+    /** Whether the body is this payment, exactly as the first {@code facts} of its fate leave it. A card's {@code customerId} is empty. */
     boolean matches(Body body, int facts, String customerId, String merchantId, String currency) {
         Standing standing = standing(facts);
         if (createdDigest == 0) createdDigest = body.created;
@@ -72,7 +72,8 @@ final class Payment {
         long fees = 0;
         long disputes = 0;
         for (Body.Entry entry : entries) {
-            if (entry.account().equals(customerId)) customer += entry.amount();
+            if (customerId.isEmpty() ? entry.account().startsWith("processor:") : entry.account().equals(customerId))
+                customer += entry.amount();
             else if (entry.account().equals(merchantId)) merchant += entry.amount();
             else if (entry.account().startsWith("fees:")) fees += entry.amount();
             else if (entry.account().startsWith("disputes:")) disputes += entry.amount();

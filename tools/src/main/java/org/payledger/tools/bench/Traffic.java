@@ -18,6 +18,7 @@ import org.payledger.tools.processor.model.Standing.Split;
 final class Traffic {
     /** The standard mix, per payment. Notifications follow from {@link Fates#standard}. */
     private static final double RETRIES = 0.02;
+    private static final String PROCESSOR = "bench";
     private static final double CUSTOMER_READS = 0.4;
     private static final double MERCHANT_READS = 0.1;
     private static final double LOOK_UPS = 0.2;
@@ -114,8 +115,11 @@ final class Traffic {
 
     private void send(Payment payment, Consumer<Answer> done) {
         String customerId = population.id(payment.customer);
-        sender.pay(key(payment.keyHigh, payment.keyLow, customerId), new NewPayment(customerId,
-                population.id(payment.merchant), payment.amount, payment.fee, workload.currency(), metadata(payment)),
+        sender.pay(key(payment.keyHigh, payment.keyLow, customerId),
+                new NewPayment(workload.cards() ? null : customerId,
+                        population.id(payment.merchant), payment.amount, payment.fee, workload.currency(),
+                        metadata(payment),
+                        workload.cards() ? PROCESSOR : null, null, null),
                 done);
     }
 
@@ -143,7 +147,8 @@ final class Traffic {
 
     private boolean matches(Payment payment, Body body, int facts) {
         return body.metadata == metadata(payment).hashCode()
-                && payment.matches(body, facts, population.id(payment.customer), population.id(payment.merchant),
+                && payment.matches(body, facts, workload.cards() ? "" : population.id(payment.customer),
+                        population.id(payment.merchant),
                         workload.currency());
     }
 
@@ -196,7 +201,7 @@ final class Traffic {
     }
 
     private void book(Payment payment, Split before, Split after, boolean acknowledged) {
-        book(payment.customer, after.customer() - before.customer(), acknowledged);
+        if (!workload.cards()) book(payment.customer, after.customer() - before.customer(), acknowledged);
         book(payment.merchant, after.merchant() - before.merchant(), acknowledged);
         book(population.fees(), after.fees() - before.fees(), acknowledged);
         book(population.disputes(), after.disputes() - before.disputes(), acknowledged);

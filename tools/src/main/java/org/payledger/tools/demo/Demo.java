@@ -7,7 +7,6 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -18,13 +17,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.ClientBuilder;
 import org.payledger.client.LedgerClient;
-import org.payledger.client.LedgerException;
 import org.payledger.client.Outcome;
-import org.payledger.client.model.Account;
 import org.payledger.client.model.NewAccount;
 import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.NewTransfer;
 import org.payledger.client.model.Payment;
+import org.payledger.client.model.Split;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.load.LoadSettings;
@@ -33,7 +31,7 @@ import org.payledger.tools.processor.Processor;
 import org.payledger.tools.processor.model.Charge;
 import tools.jackson.databind.node.ObjectNode;
 
-/** A small town's payments, top-ups and payouts, with the simulated processor behind them. */
+/** A small town's card and wallet payments, top-ups and payouts, with the simulated processor behind them. */
 public final class Demo {
     private static final String CURRENCY = "USD";
     private static final String FUNDING = "funding:" + CURRENCY;
@@ -41,8 +39,12 @@ public final class Demo {
             .of("grocer", "cafe", "bakery", "cinema", "bookshop", "pharmacy",
                     "florist", "garage")
             .map(trade -> "demo-" + trade).toList();
+    private static final String PROCESSOR = "demo";
+    private static final String COURIER = "demo-courier";
+    private static final long DELIVERY = 350;
     private static final int CUSTOMERS = 500;
     private static final long TOP_UP = 500_000;
+    private static final long LARGEST_PAYOUT = 100_000_000;
     private static final int PAYMENTS_PER_PAYOUT = 500;
     private static final int MAX_IN_FLIGHT = 200;
 
@@ -94,7 +96,8 @@ public final class Demo {
     /** Makes about 100 payments a second, in slow waves, until the thread is interrupted. */
     public void run() throws InterruptedException {
         Stream.concat(IntStream.range(0, CUSTOMERS).mapToObj(i -> NewAccount.customer(customer(i), CURRENCY, TOP_UP)),
-                MERCHANTS.stream().map(id -> NewAccount.merchant(id, CURRENCY))).map(ledger::createAccount).toList()
+                Stream.concat(MERCHANTS.stream(), Stream.of(COURIER)).map(id -> NewAccount.merchant(id, CURRENCY)))
+                .map(ledger::createAccount).toList()
                 .forEach(created -> created.join().orThrow());
         var room = new Semaphore(MAX_IN_FLIGHT);
         for (long count = 1;; count++) {
@@ -114,25 +117,27 @@ public final class Demo {
         String customer = customer(random.nextInt(CUSTOMERS));
         String merchant = MERCHANTS.get((int) Math.pow(MERCHANTS.size() + 1, random.nextDouble()) - 1);
         long amount = 100 + (long) Math.exp(random.nextGaussian(7.3, 0.9));
-        return ledger.pay(key, new NewPayment(customer, merchant, amount, 30 + amount * 29 / 1_000, CURRENCY,
-                Map.of("order", Long.toString(order)))).thenAccept(outcome -> {
-                    switch (outcome) {
-                        case Outcome.Applied<Payment> paid ->
-                            processor.charge(List.of(new Charge(key, paid.value().id(), amount, CURRENCY)));
-                        case Outcome.Refused<Payment> _ -> transfer(FUNDING, customer, TOP_UP);
-                        case Outcome.Unknown<Payment> _ -> {
-                        }
-                    }
-                });
+        var share = new Split(merchant, amount, 30 + amount * 29 / 1_000);
+        NewPayment payment = switch (random.nextInt(5)) {
+            case 0, 1 -> new NewPayment(customer, merchant, amount, share.fee(), CURRENCY);
+            case 2 -> NewPayment.byCard(PROCESSOR, List.of(share, new Split(COURIER, DELIVERY, 0)), CURRENCY)
+                    .withCustomer(customer);
+            default -> NewPayment.byCard(PROCESSOR, merchant, amount, share.fee(), CURRENCY);
+        };
+        return ledger.pay(key, payment.withReference("order-" + order)).thenAccept(outcome -> {
+            switch (outcome) {
+                case Outcome.Applied<Payment> paid ->
+                    processor.charge(List.of(new Charge(key, paid.value().id(), payment.amount(), CURRENCY)));
+                case Outcome.Refused<Payment> _ -> transfer(FUNDING, customer, TOP_UP);
+                case Outcome.Unknown<Payment> _ -> {
+                }
+            }
+        });
     }
 
     private void payOut(String merchant) {
-        try {
-            long available = ledger.account(merchant).map(Account::available).orElseThrow().longValueExact();
-            if (available > 0) transfer(merchant, FUNDING, available);
-        } catch (LedgerException _) {
-            // Someone is trying out what happens without a majority. A later payout will take the money.
-        }
+        ledger.transfer(UUID.randomUUID().toString(),
+                new NewTransfer(merchant, FUNDING, LARGEST_PAYOUT, CURRENCY).asMuchAsAvailable());
     }
 
     private void transfer(String from, String to, long amount) {

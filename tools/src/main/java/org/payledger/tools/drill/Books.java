@@ -113,8 +113,8 @@ final class Books {
     private Map<String, Long> addEntries(Map<String, Long> sums, int number) {
         NewPayment terms = script.payment(number);
         Standing.Split split = Standing.after(facts.get(number)).split(terms.amount(), terms.fee());
-        add(sums, terms.customer(), split.customer());
-        add(sums, terms.merchant(), split.merchant());
+        add(sums, Objects.requireNonNull(terms.customer()), split.customer());
+        add(sums, Objects.requireNonNull(terms.merchant()), split.merchant());
         add(sums, Traffic.FEES, split.fees());
         add(sums, DISPUTES, split.disputes());
         return sums;

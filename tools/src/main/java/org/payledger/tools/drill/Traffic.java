@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -134,7 +135,9 @@ final class Traffic {
             boolean customer = round % 3 == 0;
             String account = customer
                     ? Script.customer(random.nextInt(script.spendthrifts()))
-                    : round % 30 == 1 ? FEES : script.payment(random.nextInt(script.payments())).merchant();
+                    : round % 30 == 1
+                            ? FEES
+                            : Objects.requireNonNull(script.payment(random.nextInt(script.payments())).merchant());
             long available = ledger.account(account).map(Account::available).orElseThrow().longValueExact();
             if (available > 0) transfer("payout-" + round, account, FUNDING, available);
             else if (customer) transfer("top-up-" + round, FUNDING, account, 20_000);

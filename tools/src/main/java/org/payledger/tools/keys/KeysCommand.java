@@ -27,7 +27,7 @@ public final class KeysCommand {
 
     @Command(description = "Create a key and print its secret, which cannot be shown again.")
     void create(@Parameters(paramLabel = "NAME", description = "Who or what will hold it.") String name,
-            @Option(names = "--role", required = true, paramLabel = "ROLE", description = "read-only, read-write or admin.") String role,
+            @Option(names = "--role", required = true, paramLabel = "ROLE", description = "read-only, payments, read-write or admin.") String role,
             @Mixin ClusterOptions cluster, @Mixin Output output) {
         output.fields(cluster.client().createApiKey(name, role));
     }

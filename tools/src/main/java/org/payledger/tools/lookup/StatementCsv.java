@@ -20,14 +20,16 @@ final class StatementCsv implements AutoCloseable {
     StatementCsv(PrintWriter out, String currency) {
         this.currency = currency;
         writer = CsvWriter.builder().build(out);
-        writer.writeRecord("time", "transaction", "type", "payment", "fact", "fact_id", "currency", "amount",
+        writer.writeRecord("time", "transaction", "type", "payment", "fact", "fact_id", "reference", "currency",
+                "amount",
                 "balance");
     }
 
     void add(Statement.Line line, BigInteger balance) {
         Transaction.Fact fact = line.fact();
         Stream<String> words = Stream.of(Json.time(line.time()), line.transaction(), line.type(), text(line.payment()),
-                fact == null ? "" : fact.type(), fact == null ? "" : text(idOf(fact)), currency);
+                fact == null ? "" : fact.type(), fact == null ? "" : text(idOf(fact)), text(line.reference()),
+                currency);
         writer.writeRecord(Stream.concat(words, Stream.of(Long.toString(line.amount()), balance.toString())).toList());
     }
 

@@ -9,10 +9,12 @@ import java.util.Objects;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Account;
+import org.payledger.client.model.AccountUpdate;
 import org.payledger.client.model.Entry;
 import org.payledger.client.model.Hold;
 import org.payledger.client.model.Payment;
 import org.payledger.client.model.Refund;
+import org.payledger.client.model.Split;
 import org.payledger.client.model.Transaction;
 import org.payledger.client.model.Transfer;
 import org.payledger.tools.cli.Money;
@@ -31,17 +33,28 @@ public final class Views {
             var fields = new Fields(account.currency()).text("id", account.id()).text("kind", account.kind())
                     .money("balance", account.balance()).money("available", account.available());
             output.fields(fields.unlessZero("held", account.held()).unlessZero("owed", account.owed())
+                    .unlessZero("pending", account.pending()).text("status", account.status())
                     .unlessZero("credit limit", account.creditLimit()).text("sub-accounts", account.subAccounts()).all);
         });
+    }
+
+    public void update(AccountUpdate update) {
+        output.print(update,
+                () -> output.fields(new Fields("").text("id", update.id()).text("status", update.status()).all));
     }
 
     public void payment(Payment payment) {
         output.print(payment, () -> {
             var fields = new Fields(payment.currency()).text("id", payment.id()).text("status", payment.status())
                     .text("customer", payment.customer()).text("merchant", payment.merchant())
+                    .text("processor", payment.processor()).text("reference", payment.reference())
                     .money("amount", payment.amount()).money("fee", payment.fee()).text("created", payment.created())
                     .text("charge", payment.charge()).text("processor account", payment.processorAccount())
                     .money("captured", payment.amountCaptured());
+            Objects.requireNonNullElse(payment.splits(), List.<Split>of())
+                    .forEach(split -> fields.text("split " + split.merchant(),
+                            Money.format(split.amount(), payment.currency()) + ", fee "
+                                    + Money.format(split.fee(), payment.currency())));
             payment.refunds().forEach(refund -> fields.adjustment("refund", refund));
             payment.disputes().forEach(dispute -> fields.adjustment("dispute", dispute));
             output.fields(fields.metadata(payment.metadata()).all);
@@ -54,19 +67,22 @@ public final class Views {
     public void transfer(Transfer transfer) {
         output.print(transfer, () -> output.fields(new Fields(transfer.currency()).text("id", transfer.id())
                 .text("from", transfer.from()).text("to", transfer.to()).money("amount", transfer.amount())
-                .text("created", transfer.created()).metadata(transfer.metadata()).all));
+                .text("created", transfer.created()).text("reference", transfer.reference())
+                .metadata(transfer.metadata()).all));
     }
 
     /** A refund does not say its currency. */
     public void refund(Refund refund) {
         output.print(refund, () -> output.fields(new Fields("").text("id", refund.id())
                 .text("payment", refund.payment()).text("amount", refund.amount() + " minor units")
+                .text("merchant", refund.merchant()).text("reference", refund.reference())
                 .text("transaction", refund.transaction()).text("created", refund.created()).all));
     }
 
     public void hold(Hold hold) {
         output.print(hold, () -> output.fields(new Fields(hold.currency()).text("id", hold.id())
                 .text("status", hold.status()).text("customer", hold.customer()).text("merchant", hold.merchant())
+                .text("processor", hold.processor()).text("reference", hold.reference())
                 .money("amount", hold.amount()).text("created", hold.created()).text("expires", hold.expires())
                 .text("payment", hold.payment()).metadata(hold.metadata()).all));
     }
@@ -76,6 +92,7 @@ public final class Views {
             output.fields(new Fields("").text("id", transaction.id()).text("type", event(transaction))
                     .text("time", transaction.time()).text("payment", transaction.payment())
                     .text("hold", transaction.hold()).text("reverses", transaction.reverses())
+                    .text("reversed by", transaction.reversedBy()).text("reference", transaction.reference())
                     .metadata(transaction.metadata()).all);
             output.out().println();
             output.table(List.of("account", "amount"), transaction.entries().stream()
@@ -129,6 +146,7 @@ public final class Views {
             var words = new StringJoiner(", ").add(Money.format(part.amount(), currency)).add(part.status());
             Long reinstated = part.amountReinstated();
             if (reinstated != null) words.add(Money.format(reinstated, currency) + " reinstated");
+            if (part.merchant() != null) words.add("of " + part.merchant());
             if (part.processorId() != null) words.add("reported as " + part.processorId());
             if (Objects.equals(part.reported(), false)) words.add("not reported by the processor");
             if (Objects.equals(part.presumed(), true)) words.add("presumed to be a request with no id");

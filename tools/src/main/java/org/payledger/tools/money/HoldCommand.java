@@ -3,6 +3,7 @@ package org.payledger.tools.money;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Capture;
 import org.payledger.client.model.NewHold;
+import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Money;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,6 +19,9 @@ public final class HoldCommand {
         @Mixin
         private Movement money;
 
+        @Option(names = "--processor", paramLabel = "NAME", description = "Note a card's authorisation, which sets nothing aside.")
+        private @Nullable String processor;
+
         @Option(names = "--expires-in", paramLabel = "SECONDS", description = "Default: 7 days")
         private @Nullable Long expiresIn;
 
@@ -26,7 +30,8 @@ public final class HoldCommand {
 
         @Override
         void move() {
-            var hold = new NewHold(money.from, money.to, money.amount, money.currency, expiresIn, metadata.fields());
+            var hold = new NewHold(money.customer(processor), money.to, money.amount, money.currency, expiresIn,
+                    metadata.fields(), processor, metadata.reference);
             views().hold(send((client, key) -> client.placeHold(key, hold)));
         }
     }
@@ -39,15 +44,17 @@ public final class HoldCommand {
         @Parameters(index = "1", paramLabel = "AMOUNT", converter = Money.MinorUnits.class, description = Money.HELP)
         private long amount;
 
-        @Option(names = "--fee", paramLabel = "AMOUNT", converter = Money.MinorUnits.class, description = "Default: 0")
-        private long fee;
+        @Mixin
+        private Shares shares;
 
         @Mixin
         private Metadata metadata;
 
         @Override
         void move() {
-            var capture = new Capture(amount, fee, metadata.fields());
+            var capture = new Capture(amount, shares.fee, metadata.fields(), shares.splits(() -> client().hold(hold)
+                    .orElseThrow(() -> new CommandFailure("there is no such hold")).merchant(), amount),
+                    metadata.reference);
             views()
                     .payment(send((client, key) -> client.captureHold(key, hold, capture)));
         }

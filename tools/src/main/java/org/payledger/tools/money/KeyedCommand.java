@@ -48,13 +48,17 @@ abstract class KeyedCommand implements Runnable {
         }
     }
 
+    final LedgerClient client() {
+        return cluster.client();
+    }
+
     final Views views() {
         return new Views(output);
     }
 
     /** Sends a write and returns what it made. */
     final <T> T send(BiFunction<LedgerClient, String, CompletableFuture<Outcome<T>>> write) {
-        LedgerClient client = cluster.client();
+        LedgerClient client = client();
         if (used == null) {
             used = UUID.randomUUID().toString();
             // Before sending: whoever interrupts the command needs the key to finish it safely.

@@ -4,14 +4,19 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.payledger.tools.cli.CommandFailure;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
-/** The option that attaches the user's own fields to a write. */
+/** The options that attach the user's own fields and reference to a write. */
 final class Metadata {
     @Option(names = "--metadata", paramLabel = "NAME=VALUE", description = "A field of your own. May be repeated.")
     private List<String> given = new ArrayList<>();
+
+    @Option(names = "--reference", paramLabel = "TEXT", description = "What it can be found by, such as an order's number.")
+    @Nullable
+    String reference;
 
     Map<String, String> fields() {
         var fields = new LinkedHashMap<String, String>();

@@ -1,26 +1,33 @@
 package org.payledger.tools.money;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.NewPayment;
-import org.payledger.tools.cli.Money;
+import org.payledger.client.model.Split;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code payledger pay}. */
-@Command(name = "pay", description = "Make a payment from a customer to a merchant.")
+@Command(name = "pay", description = "Make a payment from a customer or a card to merchants.")
 public final class PayCommand extends KeyedCommand {
     @Mixin
     private Movement money;
 
-    @Option(names = "--fee", paramLabel = "AMOUNT", converter = Money.MinorUnits.class, description = "The part of the amount that goes to the fee account. Default: 0")
-    private long fee;
+    @Mixin
+    private Shares shares;
+
+    @Option(names = "--processor", paramLabel = "NAME", description = "Take it by card. The money is pending until this processor confirms it.")
+    private @Nullable String processor;
 
     @Mixin
     private Metadata metadata;
 
     @Override
     void move() {
-        var payment = new NewPayment(money.from, money.to, money.amount, fee, money.currency, metadata.fields());
+        List<Split> splits = shares.splits(() -> money.to, money.amount);
+        var payment = new NewPayment(money.customer(processor), splits == null ? money.to : null, money.amount,
+                shares.fee, money.currency, metadata.fields(), processor, splits, metadata.reference);
         views().payment(send((client, key) -> client.pay(key, payment)));
     }
 }

@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code payledger refund}. */
-@Command(name = "refund", description = "Return some or all of a payment to its customer.")
+@Command(name = "refund", description = "Return some or all of a payment to its payer.")
 public final class RefundCommand extends KeyedCommand {
     @Parameters(index = "0", paramLabel = "PAYMENT", description = "The payment's id.")
     private String payment;
@@ -20,12 +20,19 @@ public final class RefundCommand extends KeyedCommand {
     @Option(names = "--refund", paramLabel = "ID", description = "The processor's id for this refund. Without it, a later notice of the same amount is taken to be this refund's, and the refund is refused if such a notice has come already.")
     private @Nullable String refund;
 
+    @Option(names = "--merchant", paramLabel = "ACCOUNT", description = "Refund this merchant's split alone. It needs --refund.")
+    private @Nullable String merchant;
+
+    @Option(names = "--allow-owed", description = "Never refuse it for lack of funds. What is lacking becomes a debt.")
+    private @Nullable Boolean allowOwed;
+
     @Mixin
     private Metadata metadata;
 
     @Override
     void move() {
-        var request = new NewRefund(payment, amount, refund, metadata.fields());
+        var request = new NewRefund(payment, amount, refund, metadata.fields(), merchant, allowOwed,
+                metadata.reference);
         views().refund(send((client, key) -> client.refund(key, request)));
     }
 }

@@ -59,6 +59,10 @@ public final class ReconcileCommand implements Callable<Integer> {
             + "currencies that the report covers. Payments in others are not listed as missing from it. Default: all")
     private Set<String> currencies = new TreeSet<>();
 
+    @Option(names = "--processor", paramLabel = "NAME", description = "The processor that the report is from. Only its card "
+            + "payments are listed as missing from it. Default: every payment")
+    private @Nullable String processor;
+
     @Option(names = "--from", paramLabel = "TIME", converter = Times.class, description = "The report's start. "
             + Times.HELP)
     private @Nullable Instant from;
@@ -90,7 +94,8 @@ public final class ReconcileCommand implements Callable<Integer> {
                 cluster.timeout());
                 var progress = new Progress(output.err(), "rows, transactions and payments")) {
             var run = new Reconciliation(cluster.client(),
-                    new Reconciliation.Scope(from, to, Duration.ofSeconds(latenessSeconds), currencies), this::add,
+                    new Reconciliation.Scope(from, to, Duration.ofSeconds(latenessSeconds), currencies, processor),
+                    this::add,
                     progress);
             run.run(files, keys);
             summary = new Summary(run.rows(), counts[Finding.MISSING_IN_LEDGER.ordinal()],

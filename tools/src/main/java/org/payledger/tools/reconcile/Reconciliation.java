@@ -15,20 +15,24 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.LedgerException;
+import org.payledger.client.model.Hold;
 import org.payledger.client.model.Page;
 import org.payledger.client.model.Payment;
 import org.payledger.client.model.Snapshot;
 import org.payledger.client.model.Transaction;
 import org.payledger.codec.Codec;
+import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.KeyHash;
+import org.payledger.server.api.Syntax;
 import org.payledger.tools.cli.Progress;
 import org.payledger.tools.reconcile.Attribution.Booked;
 import org.payledger.tools.reconcile.Clue.Row;
@@ -55,6 +59,7 @@ final class Reconciliation {
     private final Progress progress;
     private final Workers lookUps = new Workers(LOOK_UPS);
     private final Set<String> currencies;
+    private final @Nullable String processor;
     private final Map<String, Long> skipped = new TreeMap<>();
     private long rows;
 
@@ -62,14 +67,17 @@ final class Reconciliation {
      * What a report covers.
      *
      * @param currencies empty for all. A payment in another is compared only if the report mentions it
+     * @param processor null for all. The same holds for the payments of others
      */
-    record Scope(@Nullable Instant from, @Nullable Instant to, Duration lateness, Set<String> currencies) {}
+    record Scope(@Nullable Instant from, @Nullable Instant to, Duration lateness, Set<String> currencies,
+            @Nullable String processor) {}
 
     /** {@code found} is called from many threads. */
     Reconciliation(LedgerClient ledger, Scope scope, Consumer<Difference> found, Progress progress) {
         Instant from = scope.from;
         Instant to = scope.to;
         currencies = scope.currencies;
+        processor = scope.processor;
         this.ledger = ledger;
         this.found = found;
         this.progress = progress;
@@ -129,16 +137,22 @@ final class Reconciliation {
         for (Report.Line line = report.next(); line != null; line = report.next()) {
             Row row = line.row();
             String key = line.key();
-            if (!row.payment().isEmpty()) {
+            if (row.payment().startsWith(Ids.HOLD)) {
+                byKey.run(() -> attribution
+                        .add(new Booked(row.of(captureOf(row.payment()).orElse(row.payment())), true, "")));
+            } else if (!row.payment().isEmpty()) {
                 attribution.add(new Booked(row, true, ""));
             } else if (key.isEmpty()) {
                 attribution.add(new Booked(row, false, ""));
             } else {
                 String family = Ids.partThatShows(KeyHash.of(sha256, key));
-                byKey.start(
-                        () -> keys.find(key).thenAccept(
-                                id -> attribution
-                                        .add(new Booked(row.of(id.orElse("key " + key)), id.isPresent(), family))));
+                byKey.start(() -> keys.find(key).thenCompose(id -> id.isPresent()
+                        ? CompletableFuture.completedFuture(new Booked(row.of(id.get()), true, family))
+                        : CompletableFuture.supplyAsync(
+                                () -> captureOfKey(key).map(capture -> new Booked(row.of(capture), true, ""))
+                                        .orElseGet(() -> new Booked(row.of("key " + key), false, family)),
+                                Thread::startVirtualThread))
+                        .thenAccept(attribution::add));
             }
             rows++;
             progress.add(1);
@@ -230,8 +244,24 @@ final class Reconciliation {
     }
 
     private boolean isOutOfScope(List<Clue> clues) {
-        return !currencies.isEmpty() && clues.stream().noneMatch(Row.class::isInstance) && clues.stream()
-                .anyMatch(clue -> clue instanceof Clue.Made made && !currencies.contains(made.currency()));
+        return (!currencies.isEmpty() || processor != null) && clues.stream().noneMatch(Row.class::isInstance)
+                && clues.stream().anyMatch(clue -> clue instanceof Clue.Made made && !isCovered(made));
+    }
+
+    private boolean isCovered(Clue.Made made) {
+        return (currencies.isEmpty() || currencies.contains(made.currency()))
+                && (processor == null || made.payer().equals(Accounts.processor(processor, made.currency())));
+    }
+
+    /** A charge may be labelled with its hold, which stands for the capture. It blocks. */
+    private Optional<String> captureOf(String hold) {
+        return ledger.hold(hold).filter(found -> found.processor() != null).map(Hold::payment);
+    }
+
+    private Optional<String> captureOfKey(String key) {
+        if (!Syntax.isKey(key)) return Optional.empty();
+        return ledger.firstAnswer(key).flatMap(answer -> answer.body().path("id").stringValueOpt())
+                .filter(id -> id.startsWith(Ids.HOLD)).flatMap(this::captureOf);
     }
 
     private List<Clue> timeline(String payment) {

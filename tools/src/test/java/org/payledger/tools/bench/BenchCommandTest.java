@@ -54,6 +54,13 @@ class BenchCommandTest {
     }
 
     @Test
+    void checksTheMixWithCardPayments() {
+        Run run = bench(new StringWriter(), SMALL + " --cards --shards 3 --scratch", dir.toString());
+        assertThat(run.exit()).as(run.out()).isZero();
+        assertThat(run.json().at("/steps/0/latencies").findValuesAsString("request")).contains("payment", "look_up");
+    }
+
+    @Test
     void generatorsShareTheirMerchantsAndTheFirstChecksAndReportsForAll() throws IOException, InterruptedException {
         LocalCluster cluster = LocalCluster.create(dir.resolve("cluster"), 1, 2, 0).startAll();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -65,7 +72,7 @@ class BenchCommandTest {
             assertThat(first.exit()).as(first.out()).isZero();
             assertThat(second.join().exit()).as(second.join().out()).isZero();
             long paid = LedgerClient.builder(cluster.urls(), cluster.apiKey()).build().paymentsTo("sale-m0", null, null)
-                    .stream().map(payment -> payment.customer().split("-", -1)[0]).distinct().count();
+                    .stream().map(payment -> String.valueOf(payment.customer()).split("-", -1)[0]).distinct().count();
             assertThat(paid).as("generators that paid the busiest merchant").isEqualTo(2);
             assertThat(first.json().at("/steps/0/latencies/0/count").longValue())
                     .isGreaterThan(second.join().json().at("/steps/0/latencies/0/count").longValue() + 300);

@@ -16,7 +16,7 @@ import javax.tools.ToolProvider;
 
 /**
  * An imaginary next release, made by editing a few of this one's sources as docs/upgrading.md tells a developer to. A
- * transfer gains a {@code reference}, a new rule refuses transfers of {@link #UNLUCKY}, and reports gain a hint.
+ * transfer gains a {@code memo}, a new rule refuses transfers of {@link #UNLUCKY}, and reports gain a hint.
  */
 final class NextRelease {
     static final long UNLUCKY = 13;
@@ -34,25 +34,25 @@ final class NextRelease {
     /** Compiles the release that brings a cluster version, and returns its class path. */
     static String build(Path directory, int version) throws IOException {
         var release = new NextRelease(Files.createDirectories(directory));
-        String reference = ", " + SINCE + "(" + version + ")" + TEXT + "reference)";
+        String memo = ", " + SINCE + "(" + version + ")" + TEXT + "memo)";
         release.edit("ledger", "shard/state/RuleVersion", "(V0_2, [^;]*);", "$1, NEXT;");
-        release.edit("ledger", "model/Order", "(record Transfer\\(.*?ifShort)\\)([^{]*\\{)", "$1" + reference + "$2"
+        release.edit("ledger", "model/Order", "(record Transfer\\(.*?ifShort)\\)([^{]*\\{)", "$1" + memo + "$2"
                 + "public Transfer(String f, String t, long a, String c, Metadata m, IfShort s) { this(f, t, a, c, m, s, null); }");
         release.edit("ledger", "model/Cause", "(record Transfer\\(.*?upTo)\\)([^{]*\\{)",
-                "$1" + reference + "$2 public Transfer(Metadata m, IfShort s, Long u) { this(m, s, u, null); }");
+                "$1" + memo + "$2 public Transfer(Metadata m, IfShort s, Long u) { this(m, s, u, null); }");
         release.edit("ledger", "shard/orders/Orders",
                 "case Order.Transfer order ->(.*?new Cause.Transfer\\(.*?: null)",
                 "case Order.Transfer order -> header.follows(RuleVersion.NEXT) && order.amount() == " + UNLUCKY
-                        + " ? Reply.Refused.of(Refusal.Reason.NOT_REVERSIBLE) : $1, order.reference()");
+                        + " ? Reply.Refused.of(Refusal.Reason.NOT_REVERSIBLE) : $1, order.memo()");
         release.edit("server", "api/Orders", "(only\\(\"from\", \"to\")(.*?new Order.Transfer\\(.*?)\\);",
-                "$1, \"reference\"$2, body.has(\"reference\") ? body.string(\"reference\") : null);");
+                "$1, \"memo\"$2, body.has(\"memo\") ? body.string(\"memo\") : null);");
         release.edit("server", "api/Documents", "(void transfer\\(.*?startObject\\(\\);)",
-                "$1 if (recorded.cause() instanceof Cause.Transfer(_, _, _, String reference) && reference != null)"
-                        + " json.field(\"reference\", reference);");
+                "$1 if (recorded.cause() instanceof Cause.Transfer(_, _, _, String memo) && memo != null)"
+                        + " json.field(\"memo\", memo);");
         release.edit("server", "cluster/NodeReport", "(record Replica\\([^{]*)\\) \\{",
                 "$1, " + SINCE + "(value = " + version + ", ignorable = true)" + TEXT + "hint) {"
-                        + "public Replica(int s, Phase p, long a, long d, String t, List<Integer> v, Integer f, List<Integer> b) {"
-                        + " this(s, p, a, d, t, v, f, b, \"new\"); }");
+                        + "public Replica(int s, Phase p, long a, long d, String t, List<Integer> v, Integer f, List<Integer> b, List<Integer> u) {"
+                        + " this(s, p, a, d, t, v, f, b, u, \"new\"); }");
         return release.compile();
     }
 

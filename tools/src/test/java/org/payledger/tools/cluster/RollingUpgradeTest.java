@@ -116,7 +116,7 @@ class RollingUpgradeTest {
     private static void upgradeAndGoBack(TestCluster cluster) throws IOException, InterruptedException {
         restart(cluster, 0, true);
         restart(cluster, 1, true);
-        JsonNode early = transfer(cluster, 0, "referenced", 1, Map.of("reference", "too early"));
+        JsonNode early = transfer(cluster, 0, "with-memo", 1, Map.of("memo", "too early"));
         assertThat(early.path("status").asInt()).isEqualTo(503);
         assertThat(early.toString()).contains("cluster finalize");
         assertThat(transfer(cluster, 1, "lucky", NextRelease.UNLUCKY, Map.of()).path("status").asInt()).isEqualTo(201);
@@ -140,11 +140,11 @@ class RollingUpgradeTest {
         }
 
         // Had the refused request bound its key, this body would be a reuse.
-        JsonNode referenced = transfer(cluster, 0, "referenced", 1, Map.of("reference", "r-1"));
-        assertThat(referenced.path("body").path("reference").asString()).isEqualTo("r-1");
-        assertThat(transfer(cluster, 1, "referenced", 1, Map.of("reference", "r-1")).path("body"))
-                .isEqualTo(referenced.path("body"));
-        assertThat(transfer(cluster, 2, "referenced", 1, Map.of()).toString()).contains("idempotency_key_reused");
+        JsonNode noted = transfer(cluster, 0, "with-memo", 1, Map.of("memo", "r-1"));
+        assertThat(noted.path("body").path("memo").asString()).isEqualTo("r-1");
+        assertThat(transfer(cluster, 1, "with-memo", 1, Map.of("memo", "r-1")).path("body"))
+                .isEqualTo(noted.path("body"));
+        assertThat(transfer(cluster, 2, "with-memo", 1, Map.of()).toString()).contains("idempotency_key_reused");
         assertThat(transfer(cluster, 2, "unlucky", NextRelease.UNLUCKY, Map.of()).path("status").asInt())
                 .isEqualTo(422);
         assertThat(transfer(cluster, 2, "lucky", NextRelease.UNLUCKY, Map.of()).path("status").asInt()).isEqualTo(201);

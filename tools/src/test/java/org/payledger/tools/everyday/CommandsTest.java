@@ -67,6 +67,28 @@ record CommandsTest(TestCluster cluster) {
     }
 
     @Test
+    void takesACardForTwoSellersAndPaysOutOnlyWhatIsConfirmedAndNotBlocked() {
+        run("account create potter merchant ZAR");
+        run("account create weaver merchant ZAR");
+        String id = json("pay - potter 1000 ZAR --processor acme --fee 60 --split weaver:400:40 --reference cart-9")
+                .get("id").asString();
+        assertThat(run("show " + id)).contains("acme", "cart-9", "4.00 ZAR, fee 0.40 ZAR");
+        assertThat(run("show potter")).containsPattern("pending +5.40 ZAR");
+        assertThat(attempt("transfer potter funding:ZAR 9999 ZAR --up-to").err()).contains("insufficient_funds");
+
+        cluster.client().build().report(new Notification("evt", "payment.succeeded", id, null, null, null, null)).join()
+                .orThrow();
+        run("account block potter");
+        assertThat(attempt("transfer potter funding:ZAR 9999 ZAR --up-to").err()).contains("account_blocked");
+        run("account unblock potter");
+        assertThat(json("transfer potter funding:ZAR 9999 ZAR --up-to").get("amount").asLong()).isEqualTo(540);
+        run("refund " + id + " 100 --merchant potter --refund re_1 --allow-owed");
+        assertThat(json("show potter").get("owed").asLong()).isEqualTo(90);
+        assertThat(json("payments --reference cart-9").at("/0/id").asString()).isEqualTo(id);
+        assertThat(run("trial-balance")).containsPattern("processor +0.00 ZAR +10.00 ZAR +1.00 ZAR +-9.00 ZAR");
+    }
+
+    @Test
     void reconcilesARefundWhoseNoticeBoreAnotherId(@TempDir Path dir) throws IOException {
         run("account create buyer customer CHF --opening-balance 1000");
         run("account create kiosk merchant CHF");
@@ -262,9 +284,9 @@ record CommandsTest(TestCluster cluster) {
                 .orThrow();
         List<String> lines = run("statement csv-shop --format csv").lines().toList();
         assertThat(lines).hasSize(3).first()
-                .isEqualTo("time,transaction,type,payment,fact,fact_id,currency,amount,balance");
+                .isEqualTo("time,transaction,type,payment,fact,fact_id,reference,currency,amount,balance");
         assertThat(lines.get(1)).contains("Z," + id + ",payment,").endsWith(",MXN,900,900");
-        assertThat(lines.get(2)).endsWith(",notification," + id + ",refund.succeeded,\"'=1,2\",MXN,-300,600");
+        assertThat(lines.get(2)).endsWith(",notification," + id + ",refund.succeeded,\"'=1,2\",,MXN,-300,600");
         assertThat(run("statement csv-shop --format csv --newest-first").lines())
                 .containsExactly(lines.get(0), lines.get(2), lines.get(1));
         assertThat(attempt("statement csv-shop --format csv --json").status()).isEqualTo(2);

@@ -24,6 +24,7 @@ import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.interactions.Actions;
 import org.payledger.client.LedgerClient;
+import org.payledger.client.model.Account;
 import org.payledger.client.model.ExceptionCase;
 import org.payledger.client.model.NewAccount;
 import org.payledger.client.model.NewPayment;
@@ -31,6 +32,7 @@ import org.payledger.client.model.NewRefund;
 import org.payledger.client.model.NewTransfer;
 import org.payledger.client.model.Notification;
 import org.payledger.client.model.Payment;
+import org.payledger.client.model.Split;
 import org.payledger.tools.cluster.TestCluster;
 
 /** The console in headless Chromium, served by a real node. */
@@ -95,6 +97,23 @@ class ConsoleTest {
         await("//input[@id='key']").sendKeys(cluster.nodes().apiKey() + "\n");
         await("//h2[.='Nodes up']");
         assertThat(text()).contains("1 of 1", "3 of 3 shards");
+    }
+
+    @Test
+    void findsACardPaymentByItsReferenceAndShowsItsSplitsAndPendingMoney() {
+        List.of("cart-a", "cart-b")
+                .forEach(id -> client.createAccount(NewAccount.merchant(id, "HUF")).join().orThrow());
+        client.pay("cart", NewPayment
+                .byCard("acme", List.of(new Split("cart-a", 600, 0), new Split("cart-b", 400, 0)), "HUF")
+                .withReference(MARKUP)).join().orThrow();
+        client.setStatus("cart-block", "cart-b", Account.Status.DEBITS_BLOCKED).join().orThrow();
+
+        search(MARKUP);
+        await("//h2[.='Splits']");
+        assertThat(text()).contains("processor:acme:HUF", "2 merchants", "cart-a", "6.00", MARKUP);
+        await("//a[.='cart-b']").click();
+        assertThat(await("//h2[.='Pending']/..").getText()).contains("4.00");
+        assertThat(text()).containsIgnoringCase("debits blocked");
     }
 
     @Test

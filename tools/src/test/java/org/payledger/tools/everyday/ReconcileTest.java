@@ -285,6 +285,21 @@ class ReconcileTest {
     }
 
     @Test
+    void oneProcessorsReportIsComparedWithItsOwnPaymentsAndMayNameAHold() throws IOException {
+        succeed(id);
+        String merchant = "m" + UUID.randomUUID();
+        cluster.run("account", "create", merchant, "merchant", "NOK");
+        succeed(idOf("pay", "-", merchant, "500", "NOK", "--processor", "other", "--json"));
+        String hold = idOf("hold", "place", "-", merchant, "900", "NOK", "--processor", "acme", "--json");
+        succeed(idOf("hold", "capture", hold, "700", "--json"));
+
+        String scope = " --currency NOK --from " + start + " --processor acme";
+        assertThat(reconcile(file() + scope)).isEqualTo("4; missing_in_report charge");
+        assertThat(reconcile(file("charge,ch,7.00,nok," + hold) + scope)).isEqualTo("0");
+        assertThat(reconcile(file("charge,ch,9.00,nok," + hold) + scope)).isEqualTo("4; differs charge");
+    }
+
+    @Test
     void aMistypedCurrencyHidesNothing() throws IOException {
         succeed(id);
         assertThat(reconcile(file() + " --from " + start + " --currency NKO")).isEqualTo("2");

@@ -28,6 +28,7 @@ import org.payledger.ledger.gateway.orders.Receipt;
 import org.payledger.ledger.gateway.orders.Submitter;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.AccountStatus;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Ids;
@@ -168,6 +169,9 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
                     hold.currency(), hold.expiresInSeconds(), none, hold.processor());
             case Operation.Capture capture ->
                 new Order.Capture(id(capture.hold()), capture.amount(), capture.fee(), none, splits(capture.splits()));
+            case Operation.SetStatus set ->
+                new Order.Update(set.account(), set.blocked() ? AccountStatus.DEBITS_BLOCKED : AccountStatus.ACTIVE,
+                        new Metadata(List.of(), set.key()));
             case Operation.VoidHold end -> new Order.Release(id(end.hold()));
         };
     }

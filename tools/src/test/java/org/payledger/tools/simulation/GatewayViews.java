@@ -103,6 +103,8 @@ record GatewayViews(Ids ids) {
     Views.Transaction transaction(Recorded row) {
         Cause cause = row.cause();
         String type = switch (cause) {
+            case Cause.Creation _ -> "account";
+            case Cause.Update _ -> "account_update";
             case Cause.Legs _ -> "transaction";
             case Cause.HoldEnd _ -> "hold_end";
             case Cause.Reported _ -> "notification";
@@ -124,7 +126,8 @@ record GatewayViews(Ids ids) {
                         : null,
                 notice != null ? fact(notice.fact()) : null,
                 cause instanceof Cause.HoldEnd end ? ids.format(Ids.HOLD, row.resolve(end.hold())) : null, row.pending()
-                        .stream().map(leg -> new Views.Entry(leg.account(), leg.amount(), leg.currency())).toList());
+                        .stream().map(leg -> new Views.Entry(leg.account(), leg.amount(), leg.currency())).toList(),
+                cause.metadata().reference());
     }
 
     private static org.payledger.tools.chaos.history.Fact fact(Fact fact) {

@@ -61,6 +61,8 @@ public final class Janitor {
 
     private static final int DEBT_PAGES_PER_RUN = 5;
     private static final int BACKFILL_PAGES_PER_RUN = 5;
+    /** Enough to keep up with the busiest shard. */
+    private static final int SUMMED_PAGES_PER_RUN = 40;
 
     private final Gateway gateway;
     private final Calls calls;
@@ -82,7 +84,10 @@ public final class Janitor {
         reclaimer = new Reclaimer(gateway, shard);
         StrayLinks strayLinks = new StrayLinks(calls, shard, gateway.rules().idleMicros());
         SharedHorizon horizon = new SharedHorizon(gateway);
-        chores = List.of(new Chore(cursor -> calls.write(shard, new Command.Tick()).thenApply(_ -> cursor)),
+        Summer summer = new Summer(calls, shard);
+        chores = List.of(new Chore(
+                cursor -> calls.write(shard, new Command.Tick()).thenAccept(summer::saw).thenApply(_ -> cursor)),
+                new Chore(SUMMED_PAGES_PER_RUN, _ -> summer.step().thenApply(more -> new byte[more ? 1 : 0])),
                 new Chore(DEBT_PAGES_PER_RUN, cursor -> eachName(new Query.Debtors(cursor), this::repay)),
                 new Chore(cursor -> eachName(new Query.IdleParts(cursor), this::retire)),
                 new Chore(cursor -> eachName(new Query.ParkedKeys(cursor), key -> gateway.notices.review(shard, key))),

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Futures;
-import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Evidence;
@@ -60,7 +59,7 @@ final class StrayLinks {
     }
 
     private static boolean hasPartsThatRetire(HomeView home) {
-        return home.kind() == AccountKind.CUSTOMER || home.kind() == AccountKind.MERCHANT;
+        return home.kind().retires();
     }
 
     private CompletableFuture<Reply> deliverIfMissed(HomeView home, Link link, long since) {

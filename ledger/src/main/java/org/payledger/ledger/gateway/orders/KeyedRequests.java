@@ -53,6 +53,7 @@ import org.payledger.ledger.protocol.ReplyReader;
  */
 public final class KeyedRequests {
     private static final int PLACES = 1 << 16;
+    private static final int MAX_REDIRECTS = 12;
 
     private final Calls calls;
     private final PrerequisiteFetcher fetcher;
@@ -282,13 +283,27 @@ public final class KeyedRequests {
 
         private CompletableFuture<Reply> renewIfNeeded(Reply.Claimed claim, Reply executed) {
             if (executed instanceof Reply.Lost) return executeOnReplacement(claim);
+            if (executed instanceof Reply.Elsewhere) return followHome(claim, executed, 0);
             if (!(executed instanceof Reply.Lapsed)) return completedFuture(executed);
             Command renew = new Command.Renew(claimAt(claim.shard(), false), claim.time());
             return calls.atOwner(key().slot(), owner -> calls.relay(owner, since, renew)).thenCompose(
                     next -> next instanceof Reply.Claimed renewed
                             ? execute(renewed, order(), null).thenCompose(again -> again instanceof Reply.Lost
                                     ? executeOnReplacement(renewed)
-                                    : completedFuture(again))
+                                    : followHome(renewed, again, 0))
+                            : completedFuture(next));
+        }
+
+        /** An update runs on its account's home, so its key is claimed anew for each shard that the home may have moved to. */
+        private CompletableFuture<Reply> followHome(Reply.Claimed claim, Reply executed, int hops) {
+            if (!(executed instanceof Reply.Elsewhere(int home))) return completedFuture(executed);
+            if (hops == MAX_REDIRECTS) throw new Unavailable("the account is moving between shards", false);
+            Command redirect = new Command.Redirect(claimAt(home, false), claim.time());
+            return calls.pause(hops)
+                    .thenCompose(_ -> calls.atOwner(key().slot(), owner -> calls.relay(owner, since, redirect)))
+                    .thenCompose(next -> next instanceof Reply.Claimed redirected
+                            ? execute(redirected, order(), null)
+                                    .thenCompose(again -> followHome(redirected, again, hops + 1))
                             : completedFuture(next));
         }
 
@@ -398,6 +413,7 @@ public final class KeyedRequests {
             case Order.Transfer transfer -> Accounts.isSource(transfer.from()) ? transfer.to() : transfer.from();
             case Order.Legs(List<Leg> legs, _) -> legs.stream().filter(leg -> !Accounts.isSource(leg.account()))
                     .min(Comparator.comparingLong(Leg::amount)).orElse(legs.getFirst()).account();
+            case Order.Update update -> update.account();
             case Order.Sale sale -> sale.customer();
             case Order.Hold hold -> hold.customer().isEmpty() ? null : hold.customer();
             case Order.Capture _,Order.Release _,Order.Refund _,Order.Reversal _ -> null;

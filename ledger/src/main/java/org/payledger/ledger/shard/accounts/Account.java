@@ -10,6 +10,7 @@ import org.payledger.codec.Exact;
 import org.payledger.codec.Exacts;
 import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.AccountStatus;
 import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.Home;
 import org.payledger.ledger.protocol.Sums;
@@ -24,6 +25,7 @@ public final class Account {
     private static final int AT_HOME = Codec.tagOf(AccountRow.AtHome.class);
     private static final int AWAY = Codec.tagOf(AccountRow.Away.class);
     private static final Codec<Sums> SUMS = Codec.of(Sums.class);
+    private static final Codec<Home> HOMES = Codec.of(Home.class);
     private static final AccountKind[] KINDS = AccountKind.values();
     private static final AccountRow.Phase[] PHASES = AccountRow.Phase.values();
 
@@ -63,6 +65,7 @@ public final class Account {
     private long created;
     private long openingBalance;
     private long creditLimit;
+    private boolean blocked;
     private int links;
     private int activeLinks;
     private AccountRow.Phase phase = AccountRow.Phase.OPEN;
@@ -102,6 +105,7 @@ public final class Account {
         kind = newKind;
         currency = newCurrency;
         sums.clear();
+        blocked = false;
         era = 0;
         lastPosition = 0;
         lastTime = 0;
@@ -137,6 +141,7 @@ public final class Account {
         atHome = role == 0;
         if (!atHome) phase = PHASES[role - 1];
         creditLimit = era = links = activeLinks = 0;
+        blocked = false;
     }
 
     private void loadFull(Decoder in) {
@@ -144,10 +149,7 @@ public final class Account {
         currency = in.readString();
         atHome = in.skipIf(AT_HOME);
         if (atHome) {
-            created = in.readLong();
-            openingBalance = in.readLong();
-            creditLimit = in.readLong();
-            sums.read(in, BORROWED, REPAID);
+            loadHome(in);
             links = in.readInt();
             activeLinks = in.readInt();
         } else if (in.skipIf(AWAY)) {
@@ -169,6 +171,18 @@ public final class Account {
         unmarked = in.readInt();
     }
 
+    private void loadHome(Decoder in) {
+        if (in.hasAdditions()) {
+            setHome(HOMES.read(in));
+            return;
+        }
+        created = in.readLong();
+        openingBalance = in.readLong();
+        creditLimit = in.readLong();
+        sums.read(in, BORROWED, REPAID);
+        blocked = false;
+    }
+
     private void load(Sums stored) {
         sums.set(CREDITS, stored.credits());
         sums.set(DEBITS, stored.debits());
@@ -180,7 +194,8 @@ public final class Account {
 
     /** Writes its row as a {@link ShortAccountRow} if that can hold it, and otherwise in full. */
     void write(Encoder out) {
-        boolean fits = creditLimit == 0 && era == 0 && (!atHome || links == 0) && sums.areZero(BORROWED, REPAID)
+        boolean fits = creditLimit == 0 && !blocked && era == 0 && (!atHome || links == 0)
+                && sums.areZero(BORROWED, REPAID)
                 && sums.areZero(RESERVED, UNDONE) && sums.fitsLong(CREDITS) && sums.fitsLong(DEBITS);
         if (!fits) {
             writeFull(out);
@@ -226,6 +241,10 @@ public final class Account {
 
     /** Writes the bytes of its {@link #home}. */
     void writeHome(Encoder out) {
+        if (blocked) {
+            HOMES.write(out, home());
+            return;
+        }
         out.writeLong(created);
         out.writeLong(openingBalance);
         out.writeLong(creditLimit);
@@ -294,13 +313,27 @@ public final class Account {
 
     public Home home() {
         if (!atHome) throw new IllegalStateException(id() + " is not at home");
-        return new Home(created, openingBalance, creditLimit, get(BORROWED), get(REPAID));
+        return new Home(created, openingBalance, creditLimit, get(BORROWED), get(REPAID)).with(status());
+    }
+
+    /** Only a home knows it. */
+    public AccountStatus status() {
+        return blocked ? AccountStatus.DEBITS_BLOCKED : AccountStatus.ACTIVE;
+    }
+
+    public void setStatus(AccountStatus status) {
+        setHome(home().with(status));
+    }
+
+    boolean isBlocked() {
+        return blocked;
     }
 
     void setHome(Home home) {
         created = home.created();
         openingBalance = home.openingBalance();
         creditLimit = home.creditLimit();
+        blocked = home.status() == AccountStatus.DEBITS_BLOCKED;
         set(BORROWED, home.borrowed());
         set(REPAID, home.repaid());
     }
@@ -408,6 +441,7 @@ public final class Account {
         phase = newPhase;
         epoch = newEpoch;
         since = newSince;
+        blocked = false;
         creditLimit = 0;
         sums.set(BORROWED, 0);
         sums.set(REPAID, 0);

@@ -56,14 +56,15 @@ public final class AccountRecovery {
         Account account = book.find(command.account());
         if (account == null || !account.isHome() || account.home().created() != command.created()) return Reply.ABSENT;
         Home home = account.home();
-        account.setHome(new Home(BARE_HOME.created(), 0, home.creditLimit(), home.borrowed(), home.repaid()));
+        account.setHome(new Home(BARE_HOME.created(), 0, home.creditLimit(), home.borrowed(), home.repaid())
+                .with(home.status()));
         return Reply.OK;
     }
 
     /** The account is no longer bare, and is still in every snapshot. */
     public static Account define(Account bare, AccountDefinition definition, long time) {
         bare.setHome(new Home(-time, definition.openingBalance(), definition.creditLimit(),
-                bare.home().borrowed(), bare.home().repaid()));
+                bare.home().borrowed(), bare.home().repaid()).with(bare.status()));
         return bare;
     }
 
@@ -180,7 +181,8 @@ public final class AccountRecovery {
         }
         Home home = debtor.home();
         debtor.setHome(
-                new Home(home.created(), home.openingBalance(), home.creditLimit(), sums.debits(), sums.credits()));
+                new Home(home.created(), home.openingBalance(), home.creditLimit(), sums.debits(), sums.credits())
+                        .with(home.status()));
         // What was repaid twice goes back.
         borrowUpTo(debtor, debtor.rights().subtract(debtor.debt()).max(debtor.rights()));
         if (debtor.owes()) postings.debts.add(debtor);

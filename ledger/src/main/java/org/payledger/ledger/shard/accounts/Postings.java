@@ -2,14 +2,15 @@ package org.payledger.ledger.shard.accounts;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Encoder;
 import org.payledger.codec.Exact;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.AccountStatus;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Checks;
@@ -33,8 +34,8 @@ import org.payledger.ledger.store.Store;
  * return what stands in the way, or null.
  */
 public final class Postings {
-    public static final Predicate<Account> VOLUNTARY = _ -> false;
-    public static final Predicate<Account> FORCED = _ -> true;
+    public static final Function<Account, Debit> VOLUNTARY = _ -> Debit.VOLUNTARY;
+    public static final Function<Account, Debit> FORCED = _ -> Debit.FORCED;
 
     private static final Exact LARGEST_AMOUNT = Exact.valueOf(Checks.MAX_AMOUNT);
     /** What one loan or repayment could reach before {@link RuleVersion#V0_5}. */
@@ -99,16 +100,22 @@ public final class Postings {
      * Checks that each debit has the rights that it needs. If all do, it also repays the debt that comes before a
      * voluntary debit and borrows what a forced one lacks.
      */
-    public @Nullable Reply unfunded(Posting legs, Predicate<Account> forced, List<Evidence> evidence) {
+    public @Nullable Reply unfunded(Posting legs, Function<Account, Debit> debits, List<Evidence> evidence) {
         List<Reply.Lacking.Shortage> needs = null;
         List<Posting.Line> indebting = null;
         for (int i = 0; i < legs.size(); i++) {
             Posting.Line leg = legs.line(i);
             if (leg.amount >= 0) continue;
             Account account = accountOf(leg);
-            if (account.kind.unlimited()) continue;
+            Debit why = debits.apply(account);
+            if (why == Debit.VOLUNTARY && isBlocked(account, evidence)) return blocked(account);
+            if (account.kind.unlimited()) {
+                if (why == Debit.VOLUNTARY && lacksStatus(account, evidence))
+                    needs = with(needs, needOfStatus(account));
+                continue;
+            }
             long debit = -leg.amount;
-            boolean isForced = forced.test(account);
+            boolean isForced = why == Debit.FORCED;
             boolean repays = !isForced && account.owes();
             boolean lacks = account.lacks(debit, repays);
             if (lacks) {
@@ -129,11 +136,12 @@ public final class Postings {
             if (certain && account.isHome()) {
                 indebting = with(indebting, leg);
             } else {
-                needs = with(needs, need(account, debit, account.missing(debit, repays), isForced, null));
+                needs = with(needs, need(account, debit, account.missing(debit, repays), isForced, null,
+                        why == Debit.REFUND && header.follows(RuleVersion.V0_6) ? Need.Purpose.REFUND : null));
             }
         }
         if (needs != null) return new Reply.Lacking(ownedSlots.shard, needs);
-        if (indebting != null) indebting.forEach(leg -> borrowOrRepay(leg, forced));
+        if (indebting != null) indebting.forEach(leg -> borrowOrRepay(leg, debits));
         return null;
     }
 
@@ -144,6 +152,7 @@ public final class Postings {
      * @param debit posts a debit of the amount that is chosen, with the usual checks
      */
     public Reply upTo(Account account, long most, List<Evidence> evidence, LongFunction<Reply> debit) {
+        if (isBlocked(account, evidence)) return blocked(account);
         if (!holds.releaseExpired(account)) return Reply.LATER;
         Exact spare = account.missing(0, true).negate();
         if (!account.isHome()) spare = spare.min(solventRights(evidence, account));
@@ -153,22 +162,50 @@ public final class Postings {
         boolean hasAll = isWhole || !account.isHome() || evidence.contains(new Evidence.Swept(account.id()));
         if (amount == most || (amount > 0 && hasAll)) return debit.apply(amount);
         if (amount == 0 && (isWhole || isShort(evidence, account.id(), 1, false))) return debit.apply(1);
-        return new Reply.Lacking(ownedSlots.shard, List.of(need(account, 1, account.missing(most, true), false, most)));
+        return new Reply.Lacking(ownedSlots.shard,
+                List.of(need(account, 1, account.missing(most, true), false, most, null)));
+    }
+
+    /** For a debit that needs no rights, such as a capture's: checks with the account's home that it is not blocked. */
+    public @Nullable Reply unblocked(Account account, List<Evidence> evidence) {
+        if (isBlocked(account, evidence)) return blocked(account);
+        return lacksStatus(account, evidence)
+                ? new Reply.Lacking(ownedSlots.shard, List.of(needOfStatus(account)))
+                : null;
+    }
+
+    private static boolean isBlocked(Account account, List<Evidence> evidence) {
+        return account.isHome()
+                ? account.isBlocked()
+                : evidence.contains(new Evidence.Status(account.id(), AccountStatus.DEBITS_BLOCKED));
+    }
+
+    private boolean lacksStatus(Account account, List<Evidence> evidence) {
+        return !account.isHome() && account.kind.isCreated() && header.follows(RuleVersion.V0_6)
+                && !evidence.contains(new Evidence.Status(account.id(), AccountStatus.ACTIVE));
+    }
+
+    private Reply.Lacking.Shortage needOfStatus(Account account) {
+        return need(account, 0, Exact.ZERO, false, null, Need.Purpose.STATUS);
+    }
+
+    private static Reply blocked(Account account) {
+        return Reply.Refused.of(Refusal.Reason.ACCOUNT_BLOCKED, account.id());
     }
 
     /** Both checks, for accounts of any kind. */
-    public @Nullable Reply obstacle(List<Leg> legs, Predicate<Account> forced, List<Evidence> evidence) {
+    public @Nullable Reply obstacle(List<Leg> legs, Function<Account, Debit> debits, List<Evidence> evidence) {
         Reply unusable = unusable(posting.of(legs), List.of(), evidence);
-        return unusable != null ? unusable : unfunded(posting, forced, evidence);
+        return unusable != null ? unusable : unfunded(posting, debits, evidence);
     }
 
     /** The same for a transaction that also changes pending money, which needs no rights and repays no debt. */
-    public @Nullable Reply obstacle(List<Leg> legs, List<Leg> pending, Predicate<Account> forced,
+    public @Nullable Reply obstacle(List<Leg> legs, List<Leg> pending, Function<Account, Debit> debits,
             List<Evidence> evidence) {
-        if (pending.isEmpty()) return obstacle(legs, forced, evidence);
+        if (pending.isEmpty()) return obstacle(legs, debits, evidence);
         Reply unusable = unusable(posting.of(Stream.concat(legs.stream(), pending.stream()).toList()), List.of(),
                 evidence);
-        return unusable != null ? unusable : unfunded(posting.of(Leg.difference(legs, pending)), forced, evidence);
+        return unusable != null ? unusable : unfunded(posting.of(Leg.difference(legs, pending)), debits, evidence);
     }
 
     public Recorded post(Cause cause, List<Leg> legs) {
@@ -222,10 +259,11 @@ public final class Postings {
         return position;
     }
 
-    Reply.Lacking.Shortage need(Account account, long debit, Exact missing, boolean forced, @Nullable Long upTo) {
+    Reply.Lacking.Shortage need(Account account, long debit, Exact missing, boolean forced, @Nullable Long upTo,
+            Need.@Nullable Purpose purpose) {
         HomeView home = account.isHome() ? book.view(account, account.balance()) : null;
         return new Reply.Lacking.Shortage(
-                new Need(account.id(), debit, missing, forced, account.counters(), home, null, upTo),
+                new Need(account.id(), debit, missing, forced, account.counters(), home, null, upTo, purpose),
                 account.sums().earned(), home == null || forced || debit == 0 ? null : doubted(account));
     }
 
@@ -291,9 +329,9 @@ public final class Postings {
         return ownedSlots.owns(SlotMap.slotOf(id)) || evidence.contains(new Evidence.Unknown(id));
     }
 
-    private void borrowOrRepay(Posting.Line debit, Predicate<Account> forced) {
+    private void borrowOrRepay(Posting.Line debit, Function<Account, Debit> debits) {
         Account account = accountOf(debit);
-        if (forced.test(account)) {
+        if (debits.apply(account) == Debit.FORCED) {
             borrowUpTo(account, Exact.valueOf(-debit.amount));
         } else {
             repay(account);

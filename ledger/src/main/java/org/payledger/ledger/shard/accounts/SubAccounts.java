@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
-import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
@@ -63,7 +62,7 @@ public final class SubAccounts {
                 case Evidence.Grant grant -> {
                     if (account != null && !account.isHome()) account.receive(grant.counters());
                 }
-                case Evidence.Unknown _,Evidence.Solvency _,Evidence.Bound _,Evidence.Exhausted _,Evidence.Swept _,Evidence.Dated _,Evidence.Amended _ ->
+                case Evidence.Unknown _,Evidence.Solvency _,Evidence.Bound _,Evidence.Exhausted _,Evidence.Swept _,Evidence.Status _,Evidence.Dated _,Evidence.Amended _ ->
                     {
                     }
             }
@@ -104,6 +103,11 @@ public final class SubAccounts {
         Need need = ask.need();
         Account home = book.find(need.account());
         if (home == null || !home.isHome() || !holds.releaseExpired(home)) return Reply.LATER;
+        if (need.purpose() == Need.Purpose.STATUS
+                || (home.isBlocked() && !need.forced() && need.purpose() != Need.Purpose.REFUND)) {
+            postings.turns.answered(need);
+            return new Reply.Provided(new Evidence.Status(home.id(), home.status()));
+        }
         Link link = receive(home, ask.shard(), need.counters());
         if (link == null || link.frozen() != null || link.counters().era() != need.counters().era()) return Reply.LATER;
         if (!need.forced()) postings.repay(home);
@@ -125,7 +129,7 @@ public final class SubAccounts {
         if (missing.signum() > 0 && !takesLess) {
             postings.turns.await(need, wanted);
             return new Reply.Lacking(ownedSlots.shard,
-                    List.of(postings.need(home, need.debit(), missing, need.forced(), need.upTo())
+                    List.of(postings.need(home, need.debit(), missing, need.forced(), need.upTo(), need.purpose())
                             .ranked(need.rank())));
         }
         postings.turns.answered(need);
@@ -141,7 +145,7 @@ public final class SubAccounts {
         postings.repay(home);
         boolean worthGathering = home.owes() && home.atHome().activeLinks() > 0 && repay.evidence().isEmpty();
         return worthGathering
-                ? new Reply.Lacking(ownedSlots.shard, List.of(postings.need(home, 0, home.debt(), false, null)))
+                ? new Reply.Lacking(ownedSlots.shard, List.of(postings.need(home, 0, home.debt(), false, null, null)))
                 : Reply.OK;
     }
 
@@ -218,7 +222,7 @@ public final class SubAccounts {
 
     private boolean idle(AccountRow row) {
         return row.role() instanceof AccountRow.Away away && away.phase() != AccountRow.Phase.RETIRED
-                && (row.kind() == AccountKind.CUSTOMER || row.kind() == AccountKind.MERCHANT)
+                && row.kind().retires()
                 && !row.sums().isUnsettled()
                 && header.clock - Math.max(away.since(), row.lastTime()) > rules.idleMicros();
     }

@@ -83,11 +83,12 @@ public final class Turns {
         set(left.isEmpty() ? null : new Turn(turn.rank, turn.until, left));
     }
 
-    /** Only the home gives a grant, and only the whole span a bound. */
+    /** Only the home gives a grant or a status, and only the whole span a bound. */
     private static boolean hasReached(List<Evidence> evidence, String account) {
         return evidence.stream()
                 .anyMatch(
-                        item -> (item instanceof Evidence.Grant || item instanceof Evidence.Bound)
+                        item -> (item instanceof Evidence.Grant || item instanceof Evidence.Bound
+                                || item instanceof Evidence.Status)
                                 && item.account().equals(account));
     }
 

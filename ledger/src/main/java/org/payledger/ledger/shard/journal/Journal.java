@@ -15,6 +15,7 @@ import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.RecordHead;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.model.Tracked;
@@ -46,6 +47,8 @@ public final class Journal {
     /** The {@link Sequel} of a payment that has only succeeded, up to where it says how much later that was. */
     private static final byte[] SUCCEEDED = succeeded();
 
+    public final Index index;
+
     private final RecentPaymentCache pending = new RecentPaymentCache();
     private final int shard;
     private final Store store;
@@ -69,6 +72,7 @@ public final class Journal {
         this.header = header;
         sequels = new Rows<>(store, Table.STATES, Sequel.class);
         paymentRows = new PaymentRows(store);
+        index = new Index(store);
     }
 
     public long lastPosition() {
@@ -93,6 +97,8 @@ public final class Journal {
                 || cause instanceof Cause.Hold || cause instanceof Cause.Payment;
         begin(nameable ? keyPrefix : KeyHash.NO_PREFIX);
         CAUSES.write(unhashed, cause);
+        String reference = cause.metadata().reference();
+        if (reference != null) index.add(SearchBy.REFERENCE, reference, header.clock, lastPosition() + 1);
         return unhashed;
     }
 
@@ -323,7 +329,7 @@ public final class Journal {
     }
 
     /** Whether a restore or a forced quorum has lost the record that had this position and time. */
-    private boolean isLost(long position, long time) {
+    public boolean isLost(long position, long time) {
         return position > lastPosition() || (position > 0 && head(position).time != time);
     }
 

@@ -17,6 +17,7 @@ import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.KeyedCommand;
 import org.payledger.ledger.protocol.PaymentOrder;
@@ -31,6 +32,8 @@ import org.payledger.ledger.shard.accounts.Postings;
 import org.payledger.ledger.shard.journal.Journal;
 import org.payledger.ledger.shard.payments.Payments;
 import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.OwnedSlots;
+import org.payledger.ledger.shard.state.Recovery;
 import org.payledger.ledger.shard.state.RuleVersion;
 
 /** What each kind of order does. An order either posts, or is refused, or says what it lacks. */
@@ -47,12 +50,17 @@ public final class Orders {
     private final Holds holds;
     private final Payments payments;
     private final Sales sales;
+    private final OwnedSlots ownedSlots;
+    private final Recovery recovery;
     /** The currency that was last used, and the ids of two of its accounts in UTF-8. */
     private @Nullable String latestCurrency;
     private byte[] fees = {};
     private byte[] funding = {};
 
-    public Orders(Header header, AccountBook book, Journal journal, Postings postings, Holds holds, Payments payments) {
+    public Orders(Header header, AccountBook book, Journal journal, Postings postings, Holds holds, Payments payments,
+            OwnedSlots ownedSlots, Recovery recovery) {
+        this.ownedSlots = ownedSlots;
+        this.recovery = recovery;
         this.header = header;
         this.book = book;
         this.journal = journal;
@@ -87,6 +95,7 @@ public final class Orders {
             case Order.Release order -> holds.whileOpen(order.hold(),
                     hold -> new Reply.Posted(holds.release(hold, false), false));
             case Order.Refund order -> payments.refund(order, command.key(), claimTime, evidence);
+            case Order.Update order -> update(order, claimTime);
             case Order.Reversal order -> reverse(order, rank, evidence);
         };
     }
@@ -110,11 +119,13 @@ public final class Orders {
         Posting legs = postings.begin().add(funding, 0, funding.length, definition.currency(), -amount);
         Reply obstacle = postings.unusable(legs, List.of(), evidence);
         if (obstacle != null) return obstacle;
-        postings.post(journal.begin(OPENING), legs.add(define(existing, definition), amount));
+        legs.add(define(existing, definition), amount);
+        postings.post(journal.begin(OPENING), legs);
         return CREATED;
     }
 
     private Account define(@Nullable Account bare, AccountDefinition definition) {
+        if (header.follows(RuleVersion.V0_6)) journal.append(new Cause.Creation(definition));
         return bare == null ? book.createHome(definition) : AccountRecovery.define(bare, definition, header.clock);
     }
 
@@ -147,6 +158,24 @@ public final class Orders {
         return null;
     }
 
+    /**
+     * Only the home has the status. A claim that is older than the home's arrival is sent on too, since it may have been sent on
+     * before, while the home was away. So a claim that has been turned away once never executes, and its key can take another.
+     */
+    private Reply update(Order.Update order, long claimTime) {
+        int slot = SlotMap.slotOf(order.account());
+        if (!ownedSlots.owns(slot) || recovery.hasHadArrivalsSince(claimTime))
+            return new Reply.Elsewhere(ownedSlots.map().shardOf(slot));
+        Account account = book.find(order.account());
+        if (account == null) return Reply.Refused.of(Refusal.Reason.ACCOUNT_NOT_FOUND, order.account());
+        if (!account.kind.isCreated()) return Reply.Refused.of(Refusal.Reason.WRONG_ACCOUNT_KIND, order.account());
+        if (!account.isHome()) return Reply.LATER;
+        account.setStatus(order.status());
+        journal.append(
+                new Cause.Update(order.account(), account.kind, account.currency, order.status(), order.metadata()));
+        return new Reply.Posted(journal.last(), false);
+    }
+
     private Reply transfer(Order.Transfer order, Rank rank, List<Evidence> evidence) {
         boolean takesLess = order.ifShort() == IfShort.MOVE_LESS;
         Cause cause = new Cause.Transfer(order.metadata(), order.ifShort(),
@@ -174,7 +203,11 @@ public final class Orders {
         Cause.Hold terms = (Cause.Hold) hold.cause();
         if (holds.isInDoubt(hold)) return new Reply.Leapt();
         if (order.amount() > terms.amount()) return Reply.Refused.of(Refusal.Reason.CAPTURE_EXCEEDS_HOLD);
-        if (terms.processor() != null || order.splits() != null) return sales.capture(hold, order, disputed, evidence);
+        Reply blocked = terms.processor() == null ? postings.unblocked(book.get(terms.customer()), evidence) : null;
+        if (blocked != null) return blocked;
+        boolean hasReference = terms.metadata().reference() != null || order.metadata().reference() != null;
+        if (terms.processor() != null || order.splits() != null || hasReference)
+            return sales.capture(hold, order, disputed, evidence);
         Reply obstacle = pay(PaymentOrder.of(new Order.Payment(terms.customer(), terms.merchant(), order.amount(),
                 order.fee(), terms.currency(), order.metadata())), hold, disputed, evidence);
         if (obstacle != null) return obstacle;

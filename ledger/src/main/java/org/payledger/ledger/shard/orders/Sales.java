@@ -24,7 +24,7 @@ import org.payledger.ledger.shard.accounts.Postings;
 import org.payledger.ledger.shard.journal.Journal;
 import org.payledger.ledger.shard.payments.Payments;
 
-/** Makes the payments that have a processor or splits. Those from a customer to one merchant take a shorter path. */
+/** Makes the payments that have a processor, splits or a reference. Those from a customer to one merchant take a shorter path. */
 final class Sales {
     private final Journal journal;
     private final Postings postings;
@@ -65,8 +65,8 @@ final class Sales {
         Reply obstacle = unusable(terms, disputed || holds.notices.of(hold).stream().anyMatch(Notice::isDispute),
                 evidence);
         if (obstacle != null) return obstacle;
-        boolean inherits = held.processor() != null && order.metadata().labels().isEmpty();
-        Recorded payment = post(terms, inherits ? held.metadata() : order.metadata(), hold,
+        boolean inherits = held.processor() != null || held.metadata().reference() != null;
+        Recorded payment = post(terms, inherits ? order.metadata().orElse(held.metadata()) : order.metadata(), hold,
                 inherits ? order.metadata() : null);
         holds.end(hold, new Sequel.Captured(payment.id()));
         holds.notices.take(hold).forEach(notice -> payments.applyEarly(payment, notice));

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Fact;
@@ -24,6 +23,7 @@ import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.accounts.Account;
+import org.payledger.ledger.shard.accounts.Debit;
 import org.payledger.ledger.shard.accounts.Postings;
 import org.payledger.ledger.shard.cases.Cases;
 import org.payledger.ledger.shard.cases.PaymentCase;
@@ -78,7 +78,7 @@ public final class OldPayments {
                 ? payment.pairing().request(id)
                 : payment.pairing();
         return advance(payment, facts.join(fact), pairing,
-                account -> !account.id().equals(terms.splits().getFirst().merchant()),
+                account -> terms.splitOf(account.id()) < 0 ? Debit.FORCED : Debit.REFUND,
                 earlier -> new Cause.Refund(earlier, id, order.amount(), order.metadata()), evidence);
     }
 
@@ -147,11 +147,11 @@ public final class OldPayments {
         return ids;
     }
 
-    private Reply advance(Tracked payment, Facts reported, Pairing pairing, Predicate<Account> forced,
+    private Reply advance(Tracked payment, Facts reported, Pairing pairing, Function<Account, Debit> debits,
             Function<Cause.Earlier, Cause> cause, List<Evidence> evidence) {
         Recorded first = payment.recorded();
         List<Leg> legs = PaymentTerms.of(first).change(payment.facts().totals(), pairing.resolve(reported).totals());
-        Reply obstacle = postings.obstacle(legs, forced, evidence);
+        Reply obstacle = postings.obstacle(legs, debits, evidence);
         if (obstacle != null) return obstacle;
         Recorded recorded = postings.post(cause.apply(journal.earlier(first)), legs);
         List<Long> later = new ArrayList<>(payment.known().later());

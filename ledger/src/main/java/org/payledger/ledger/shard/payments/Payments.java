@@ -3,7 +3,7 @@ package org.payledger.ledger.shard.payments;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
 import org.payledger.ledger.model.Case;
@@ -22,6 +22,7 @@ import org.payledger.ledger.model.PaymentState;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
@@ -32,6 +33,7 @@ import org.payledger.ledger.protocol.Rank;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.SuccessNotice;
 import org.payledger.ledger.shard.accounts.Account;
+import org.payledger.ledger.shard.accounts.Debit;
 import org.payledger.ledger.shard.accounts.HoldNotices;
 import org.payledger.ledger.shard.accounts.Postings;
 import org.payledger.ledger.shard.cases.Cases;
@@ -215,7 +217,8 @@ public final class Payments {
             }
         }
         boolean mayOwe = order.ifShort() == IfShort.OWE;
-        Reply reply = advance(payment, draft, after, account -> mayOwe || terms.splitOf(account.id()) < 0,
+        Reply reply = advance(payment, draft, after,
+                account -> mayOwe || terms.splitOf(account.id()) < 0 ? Debit.FORCED : Debit.REFUND,
                 (earlier, pending) -> new Cause.Refund(earlier, id, order.amount(), order.metadata(), pending,
                         order.ifShort(), order.merchant()),
                 evidence);
@@ -315,13 +318,13 @@ public final class Payments {
         return true;
     }
 
-    private Reply advance(Stored payment, PaymentDraft draft, Binding after, Predicate<Account> forced,
+    private Reply advance(Stored payment, PaymentDraft draft, Binding after, Function<Account, Debit> debits,
             CauseMaker cause, List<Evidence> evidence) {
         Binding before = payment.binding();
         List<Leg> legs = payment.terms.change(before.totals(), after.totals());
         List<Leg> pending = Leg.difference(payment.terms.pending(after.totals()),
                 payment.terms.pending(before.totals()));
-        Reply obstacle = postings.obstacle(legs, pending, forced, evidence);
+        Reply obstacle = postings.obstacle(legs, pending, debits, evidence);
         if (obstacle != null) return obstacle;
         Recorded recorded = draft.visible || !legs.isEmpty() || before.status() != after.status()
                 ? postings.post(cause.make(journal.earlier(payment.recorded), pending.isEmpty() ? null : pending), legs)
@@ -332,6 +335,10 @@ public final class Payments {
             save(payment.recorded, next, payment.recent, recorded);
             draft.mattersBefore.addAll(before.matters(header.follows(RuleVersion.V0_5)));
             draft.mattersAfter.addAll(after.matters(header.follows(RuleVersion.V0_5)));
+        }
+        Charge bound = after.charge();
+        if (bound != null && after.bound != before.bound && !bound.id().isEmpty() && header.follows(RuleVersion.V0_6)) {
+            journal.index.add(SearchBy.CHARGE, bound.id(), payment.recorded.time(), payment.recorded.position());
         }
         overdue.follow(payment.recorded, before, after);
         oldRequests.follow(payment.recorded, next, after);

@@ -104,6 +104,10 @@ public final class Fences {
         return knownSince == Long.MAX_VALUE;
     }
 
+    boolean hasChangedSince(long time) {
+        return time <= state.latest;
+    }
+
     /** Whether what a node learned since this time may be from a lost log entry. */
     public boolean isOutdated(long since) {
         return since < state.latest || since < knownSince;

@@ -131,6 +131,11 @@ public final class LostClaims implements MoveRecovery {
     }
 
     @Override
+    public boolean hasHadArrivalsSince(long time) {
+        return fences.hasChangedSince(time);
+    }
+
+    @Override
     public boolean barsFrame() {
         return fences.barsFrame();
     }

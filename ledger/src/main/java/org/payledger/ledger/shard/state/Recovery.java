@@ -28,6 +28,9 @@ public interface Recovery {
     /** Whether the claim may have been lost, and the key claimed again. */
     boolean isFenced(int slot, long claimTime);
 
+    /** Whether slots may have arrived, or a fence gone up, at or after a time. */
+    boolean hasHadArrivalsSince(long time);
+
     /** Whether the present frame lacks the fencing token, so that its sender may be passing on what was lost. */
     boolean barsFrame();
 

@@ -54,6 +54,8 @@ public final class RowKeys {
     public static final byte[] BACKFILL_WAIT = {'B', 'w'};
     /** The shard's first time, before which it wrote no row. */
     public static final byte[] BORN = {'b'};
+    /** The last position from before cluster version 6, if the shard had any. */
+    public static final byte[] UNINDEXED = {'I'};
     public static final byte[] PASSED_CLAIMS = {'P'};
     public static final byte[] WAITED_FAILURES = {'f'};
 

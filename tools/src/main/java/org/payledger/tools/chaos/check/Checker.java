@@ -31,6 +31,7 @@ public final class Checker {
         balances.neverOverdrawn();
         balances.nothingLeftBehind(journal);
         new AffordabilityCheck(books, outcomes, findings).run();
+        new BlockCheck(outcomes, books, findings).run();
         facts.money(journal);
         endings.expiries(journal, outcomes);
         new RefusalCheck(outcomes, payments, books, endings, lapses, findings).run();

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Outcomes.Outcome;
@@ -56,6 +57,11 @@ final class Journal {
         feed.forEach(partition -> partitions.add(tightened(partition.stream().map(this::explain).toList())));
         outcomes.byTransaction()
                 .forEach((id, outcome) -> findings.expect(DURABLE, seen.contains(id), () -> "lost " + outcome));
+        for (Outcome outcome : outcomes.keyed()) {
+            if (outcome.operation() instanceof Operation.SetStatus set && outcome.reply().succeeded()) {
+                findings.expect(DURABLE, seen.contains("update " + set.key()), () -> "lost " + outcome);
+            }
+        }
         for (Outcome outcome : outcomes.accounts()) {
             if (outcome.operation() instanceof OpenAccount open && open.openingBalance() > 0) {
                 findings.expect(DURABLE, seen.contains("opening of " + open.id()), () -> "lost " + outcome);
@@ -78,6 +84,11 @@ final class Journal {
         once(transaction.id(), transaction);
         return switch (transaction.type()) {
             case "opening" -> requested(transaction, opening(transaction));
+            case "account" -> new Commit(transaction, null, Window.ANY_TIME);
+            case "account_update" -> {
+                once("update " + transaction.reference(), transaction);
+                yield requested(transaction, outcomes.ofKey(Objects.requireNonNull(transaction.reference()), 0));
+            }
             case "notification" -> notified(transaction);
             case "hold_end" -> holdEnd(transaction);
             case "shortfall", "repayment" -> debt(transaction);
@@ -128,7 +139,7 @@ final class Journal {
             case Transfer transfer ->
                 moved(transfer.from(), transfer.to(), movedUpTo.getOrDefault(id, transfer.amount()));
             case MultiLeg multi -> Amounts.byAccount(multi.legs());
-            case PlaceHold _ -> new Amounts();
+            case PlaceHold _,Operation.SetStatus _ -> new Amounts();
             case Pay _,Capture _ -> {
                 Payments.Known payment = payments.withId(id);
                 yield payment == null ? null : new PaymentState().money(payment.terms());

@@ -168,7 +168,9 @@ final class Outcomes {
     }
 
     private void indexByTransaction(Outcome outcome) {
-        if (!outcome.reply().succeeded() || outcome.operation() instanceof Operation.VoidHold) return;
+        if (!outcome.reply().succeeded() || outcome.operation() instanceof Operation.VoidHold
+                || outcome.operation() instanceof Operation.SetStatus)
+            return;
         Created created = outcome.reply().as(Created.class);
         Outcome other = byTransaction.put(created.transaction() == null ? created.id() : created.transaction(),
                 outcome);

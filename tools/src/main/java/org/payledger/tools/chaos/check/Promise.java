@@ -11,6 +11,7 @@ public enum Promise {
     ORDER("Each shard's order agrees with the order clients saw"),
     NO_OVERDRAFT("No account is overdrawn at any ledger time, and debt is repaid first"),
     AFFORDABLE("The debits that were accepted were affordable together"),
+    BLOCKS("A block stops every debit that is asked for after its answer"),
     FRESH_READS("A read holds all that was acknowledged before it, and nothing unsent"),
     TRUE_REFUSALS("Every refusal was true while its request was open"),
     FACTS("A payment only moves forward, and its money follows its facts"),
@@ -37,7 +38,7 @@ public enum Promise {
     /** Whether only a particular fault or scenario puts it to the test, so that other runs' reports leave it out. */
     boolean isOccasional() {
         return this == ONE_HISTORY || this == PAYMENTS_FIRST || this == RESTORE || this == ARCHIVE || this == DATES
-                || this == ORDERS;
+                || this == ORDERS || this == BLOCKS;
     }
 
     public String text() {

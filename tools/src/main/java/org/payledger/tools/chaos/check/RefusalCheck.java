@@ -47,6 +47,8 @@ record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingChe
             case "insufficient_funds" ->
                 operation instanceof Operation.Keyed keyed && keyed.funds() != Operation.Funds.OWE
                         && couldLackFunds(operation, window);
+            case "account_blocked" -> BlockCheck.isRefusable(operation) && debited(operation).stream()
+                    .anyMatch(account -> BlockCheck.couldBeBlocked(outcomes, account, window));
             case "account_not_found" -> legs(operation).stream().anyMatch(leg -> couldBeAbsent(leg, window));
             case "currency_mismatch" -> wrongCurrency(operation);
             case "wrong_account_kind" -> wrongKind(operation);
@@ -64,6 +66,11 @@ record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingChe
             case "idempotency_key_expired" -> outcomes.rules.mayLapse(window.start(), window.end());
             default -> false;
         };
+    }
+
+    private List<String> debited(Operation operation) {
+        return legs(operation instanceof Capture capture ? outcomes.madeBy(capture.hold()) : operation).stream()
+                .filter(leg -> leg.amount() < 0).map(Entry::account).toList();
     }
 
     private boolean isNoHold(String id) {

@@ -126,6 +126,9 @@ public sealed interface Operation {
         }
     }
 
+    /** It bears its key as its reference, by which its record is known. */
+    record SetStatus(String key, String account, boolean blocked) implements Keyed {}
+
     record VoidHold(String key, String hold) implements Keyed {}
 
     record ReadAccount(String account, @Nullable Instant asOf) implements Operation {}

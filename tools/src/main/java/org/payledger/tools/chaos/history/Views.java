@@ -45,10 +45,10 @@ public final class Views {
     public record Snapshot(Instant asOf, Map<String, Long> totals) {}
 
     public record Transaction(String id, String type, Instant time, List<Entry> entries, @Nullable String payment,
-            @Nullable Fact fact, @Nullable String hold, List<Entry> pending) {
+            @Nullable Fact fact, @Nullable String hold, List<Entry> pending, @Nullable String reference) {
         public Transaction(String id, String type, Instant time, List<Entry> entries, @Nullable String payment,
                 @Nullable Fact fact, @Nullable String hold) {
-            this(id, type, time, entries, payment, fact, hold, List.of());
+            this(id, type, time, entries, payment, fact, hold, List.of(), null);
         }
 
         public Transaction {

@@ -46,7 +46,7 @@ public final class Cards {
                 new Races.Story(16, this::refunds), new Races.Story(8, this::authorisation),
                 new Races.Story(8, this::partialCapture),
                 new Races.Story(12, this::racingPayouts), new Races.Story(4, this::nightlyPayouts),
-                new Races.Story(6, this::debts));
+                new Races.Story(6, this::debts), new Races.Story(6, this::fraud));
     }
 
     void next() {
@@ -148,6 +148,37 @@ public final class Cards {
         } else {
             races.whenApplied(new Transfer(races.key(account), FUNDING, account, races.amount(), CONTENDED),
                     id -> races.soon(() -> caller.send(new Reverse(newId(random), id, Funds.OWE))));
+        }
+    }
+
+    /** An account is blocked for a while, amid the debits that it asks for. */
+    private void fraud() {
+        String account = "suspect-" + newId(random);
+        caller.whenApplied(new OpenAccount(account, "customer", CONTENDED, 20_000, 0), _ -> {
+            races.times(2, 6, () -> caller.later(random.nextInt(3000), () -> spend(account)));
+            caller.later(random.nextInt(1000),
+                    () -> caller.send(new Operation.SetStatus(races.key(account), account, true), _ -> {
+                        races.times(1, 3, () -> spend(account));
+                        caller.later(random.nextInt(2000), () -> caller
+                                .send(new Operation.SetStatus(newId(random), account, false), _ -> spend(account)));
+                    }));
+        });
+    }
+
+    private void spend(String account) {
+        String merchant = people.smallMerchant(random);
+        long amount = races.amount();
+        switch (random.nextInt(5)) {
+            case 0 -> caller.send(new Pay(races.key(account), account, merchant, amount, 0, CONTENDED, null));
+            case 1 -> caller.send(new Transfer(newId(random), account, FUNDING, amount, CONTENDED, Funds.UP_TO));
+            case 2 ->
+                caller.send(new Transfer(newId(random), account, "fees:" + CONTENDED, amount, CONTENDED, Funds.OWE));
+            case 3 -> caller.send(new Operation.MultiLeg(newId(random), List.of(new Views.Entry(account, -1, CONTENDED),
+                    new Views.Entry(people.shopper(random), -amount - 1, CONTENDED),
+                    new Views.Entry(merchant, amount + 2, CONTENDED))));
+            default -> caller.whenApplied(new PlaceHold(newId(random), account, merchant, amount, CONTENDED, 4),
+                    hold -> caller.later(random.nextInt(3000),
+                            () -> caller.send(new Capture(newId(random), hold, amount, 0))));
         }
     }
 

@@ -106,6 +106,7 @@ record Requests(WebhookSigner signer, StripeWebhooks stripe) {
             case Pay _ -> "/v1/payments";
             case Transfer _ -> "/v1/transfers";
             case MultiLeg _ -> "/v1/transactions";
+            case Operation.SetStatus set -> "/v1/accounts/" + set.account() + "/updates";
             case Reverse _ -> "/v1/reversals";
             case Refund _ -> "/v1/refunds";
             case PlaceHold _ -> "/v1/holds";
@@ -152,6 +153,8 @@ record Requests(WebhookSigner signer, StripeWebhooks stripe) {
                     .put("expires_in", hold.expiresInSeconds());
             case Capture capture -> shares(body, capture.amount(), capture.fee(), capture.splits());
             case VoidHold _ -> body;
+            case Operation.SetStatus set ->
+                body.put("status", set.blocked() ? "debits_blocked" : "active").put("reference", set.key());
         };
     }
 

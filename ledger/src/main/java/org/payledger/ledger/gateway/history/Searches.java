@@ -1,0 +1,108 @@
+package org.payledger.ledger.gateway.history;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.calls.Calls;
+import org.payledger.ledger.gateway.calls.Cursors;
+import org.payledger.ledger.gateway.calls.EveryShard;
+import org.payledger.ledger.gateway.calls.Merge;
+import org.payledger.ledger.gateway.calls.Page;
+import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.SearchBy;
+import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.Transaction;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+
+/** Finds transactions by what they are indexed under. Each is indexed where it ran, so this asks every shard. */
+public final class Searches {
+    private static final Comparator<Recorded> ORDER = Comparator.comparingLong(Recorded::time)
+            .thenComparingInt(Recorded::shard).thenComparingLong(Recorded::position);
+
+    /** The last row that has been looked at, and the list's {@linkplain Traces trace}. */
+    private record Cursor(SearchBy by, String text, long asOf, int shards, long time, int shard, long position,
+            long trace) {
+        Cursor at(Recorded last) {
+            return new Cursor(by, text, asOf, shards, last.time(), last.shard(), last.position(), trace);
+        }
+
+        String after(Recorded last) {
+            return Cursors.format(Cursor.class, at(last));
+        }
+    }
+
+    private final Calls calls;
+    private final Snapshots snapshots;
+    private final Traces traces;
+
+    public Searches(Calls calls, Snapshots snapshots) {
+        this.calls = calls;
+        this.snapshots = snapshots;
+        traces = new Traces(calls);
+    }
+
+    public CompletableFuture<Page<Recorded>> transactions(String reference, @Nullable String cursor, int limit) {
+        return start(SearchBy.REFERENCE, reference, cursor)
+                .thenCompose(from -> page(from, limit, row -> reference.equals(row.cause().metadata().reference())));
+    }
+
+    /** Payments as they are now. By charge, those that show it now. */
+    public CompletableFuture<PaymentList> payments(SearchBy by, String text, @Nullable String cursor, int limit) {
+        boolean byCharge = by == SearchBy.CHARGE;
+        return start(by, text, cursor).thenCompose(from -> page(from, limit,
+                row -> row.cause() instanceof Cause.Payment
+                        && (byCharge || text.equals(row.cause().metadata().reference())))
+                .thenCompose(page -> new PaymentPages(calls).track(page, from::after))
+                .thenApply(page -> new PaymentList(from.asOf, new Page<>(page.data().stream()
+                        .filter(payment -> !byCharge
+                                || shows(payment, text))
+                        .toList(), page.nextCursor()))));
+    }
+
+    private static boolean shows(Tracked payment, String charge) {
+        Charge bound = payment.view().charge();
+        return bound != null && bound.id().equals(charge);
+    }
+
+    private CompletableFuture<Cursor> start(SearchBy by, String text, @Nullable String cursor) {
+        if (cursor == null) {
+            return EveryShard.statuses(calls).thenCompose(statuses -> {
+                long asOf = Math.max(1, calls.clock());
+                return traces.ofLedger(asOf)
+                        .thenApply(trace -> new Cursor(by, text, asOf, statuses.size(), 0, 0, 0, trace));
+            });
+        }
+        Cursor from = Cursors.parse(Cursor.class, cursor);
+        Cursors.check(
+                from.by == by && from.text.equals(text) && from.asOf > 0 && from.time >= 0 && from.time <= from.asOf
+                        && from.position >= 0 && from.shards > 0);
+        return EveryShard.includes(calls, from.shards - 1).thenAccept(Cursors::check)
+                .thenCompose(_ -> snapshots.past(from.asOf))
+                .thenCompose(_ -> traces.checkLedger(from.trace, from.asOf)).thenApply(_ -> from);
+    }
+
+    private CompletableFuture<Page<Recorded>> page(Cursor from, int limit, Predicate<Recorded> wanted) {
+        return new Merge<Recorded>((shard, last, count) -> rows(shard, last == null ? from : from.at(last), count),
+                ORDER, wanted,
+                from::after, limit, row -> Transaction.CODEC.encode(row.transaction()).length)
+                .page(IntStream.range(0, from.shards).boxed().toList());
+    }
+
+    private CompletableFuture<Merge.Slice<Recorded>> rows(int shard, Cursor from, int count) {
+        long position = shard == from.shard ? from.position : shard < from.shard ? Long.MAX_VALUE : 0;
+        return calls.read(shard, new Query.Indexed(from.by, from.text, from.time, position, from.asOf, count))
+                .thenApply(reply -> {
+                    if (reply instanceof Reply.Transactions(List<Recorded> rows, boolean full))
+                        return new Merge.Slice<>(shard, rows, full);
+                    throw new Unavailable("shard " + shard + " is still indexing the charges from before its upgrade",
+                            false);
+                });
+    }
+}

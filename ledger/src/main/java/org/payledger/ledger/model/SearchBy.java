@@ -1,0 +1,6 @@
+package org.payledger.ledger.model;
+
+/** What transactions can be found by. They are stored by ordinal. */
+public enum SearchBy {
+    REFERENCE, CHARGE
+}

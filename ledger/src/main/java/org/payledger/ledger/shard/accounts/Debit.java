@@ -1,0 +1,11 @@
+package org.payledger.ledger.shard.accounts;
+
+/** What may stop a debit. */
+public enum Debit {
+    /** A lack of funds, or the account's status. */
+    VOLUNTARY,
+    /** Only a lack of funds. */
+    REFUND,
+    /** Nothing, so the account borrows what it lacks. */
+    FORCED
+}
