@@ -16,7 +16,7 @@ public interface Replica<A> {
     int MAX_ENTRY_BYTES = 16 << 20;
 
     /**
-     * Proposes an entry, and sends it at once. Call it on the replica's loop, best at {@link Loop.Stage#REPLICATE}. The
+     * Proposes an entry, which leaves in this turn. Call it on the replica's loop, best at {@link Loop.Stage#PROPOSE}. The
      * attachment comes back exactly once: in {@link StateMachine#apply} when the entry is durable on a majority, or
      * else in {@link StateMachine#abandon}. The array must not change afterwards. The caller bounds what is in flight.
      *
@@ -37,7 +37,7 @@ public interface Replica<A> {
     /** On a leader's loop: its followers, with those first that get its entries soonest. Empty on any other replica. */
     List<Integer> promptFollowers();
 
-    /** On a leader's loop: tells a follower in this turn what is committed, so that it applies that without delay. */
+    /** On a leader's loop: has a follower apply all that is now in the log, as soon as each entry is committed. */
     void hasten(int node);
 
     /**

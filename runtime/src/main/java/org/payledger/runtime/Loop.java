@@ -17,11 +17,15 @@ import java.util.random.RandomGenerator;
 public interface Loop extends Executor {
     /** The ends of a turn, in order. Each one handles together whatever the turn has gathered for it. */
     enum Stage {
+        /** Replicas that are about to apply entries for a while tell their peers first. {@link #SEND} then has an extra turn. */
+        ANNOUNCE,
         /** Replicas apply committed entries and answer reads. */
         APPLY,
         /** Gateways turn their calls into one frame for each shard. */
         DISPATCH,
-        /** Replicas propose an entry, start a write of their logs, and make their messages. */
+        /** Leaders make an entry of the frames that wait. */
+        PROPOSE,
+        /** Replicas start a write of their logs, and make their messages. */
         REPLICATE,
         /** Each connection is written to once. */
         SEND

@@ -30,11 +30,17 @@ public final class Stages {
      * @param between runs the loop's ordinary tasks, so that what one stage causes is in time for the next
      */
     public void run(Executor runner, Runnable between) {
-        for (Queue<Runnable> tasks : waiting) {
-            if (tasks.isEmpty()) continue;
-            for (int left = tasks.size(); left > 0; left--)
-                runner.execute(tasks.remove());
-            between.run();
+        if (run(waiting.get(Stage.ANNOUNCE.ordinal()), runner)) run(waiting.get(Stage.SEND.ordinal()), runner);
+        for (int stage = Stage.APPLY.ordinal(); stage < waiting.size(); stage++) {
+            if (run(waiting.get(stage), runner)) between.run();
         }
+    }
+
+    /** Returns whether there was any task. */
+    private static boolean run(Queue<Runnable> tasks, Executor runner) {
+        int due = tasks.size();
+        for (int left = due; left > 0; left--)
+            runner.execute(tasks.remove());
+        return due > 0;
     }
 }

@@ -88,6 +88,11 @@ final class Follower implements Role {
     }
 
     @Override
+    public boolean hasNews() {
+        return Math.min(verified, log.synced()) > acknowledged;
+    }
+
+    @Override
     public void flush() {
         if (leader == Raft.NOBODY || !raft.isStateSynced()) return;
         long match = Math.min(verified, log.synced());

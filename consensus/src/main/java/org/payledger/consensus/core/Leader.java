@@ -101,10 +101,10 @@ public final class Leader implements Role {
         return followers.values().stream().sorted(PROMPT_FIRST).map(follower -> follower.node).toList();
     }
 
-    /** Has the next flush tell a follower what is committed, even if it is a spare. */
+    /** Has a follower told at once as each entry that is now in the log is committed, even if it is a spare. */
     public void hasten(int node) {
         Progress follower = followers.get(node);
-        if (follower != null) follower.hastened = true;
+        if (follower != null) follower.awaited = log.last().index();
     }
 
     /** The voters that are heard from, and have yet to acknowledge an entry. */
@@ -259,6 +259,14 @@ public final class Leader implements Role {
     }
 
     @Override
+    public boolean hasNews() {
+        for (Progress follower : followers.values()) {
+            if (follower.lacksNews()) return true;
+        }
+        return false;
+    }
+
+    @Override
     public void flush() {
         welcome();
         // While entries or a round are on their way, reads wait to ride on what follows.
@@ -268,17 +276,15 @@ public final class Leader implements Role {
         boolean sent = followers.isEmpty();
         for (Progress follower : followers.values()) {
             boolean heartbeat = ticked && raft.now - follower.sentAt >= raft.timing.heartbeat() / 2;
-            boolean hastened = follower.hastened && follower.lacksCommit();
-            follower.hastened = false;
-            if (!heartbeat && !hastened && thrift.holdsBack(follower)) continue;
+            if (!heartbeat && !follower.isAwaited() && thrift.holdsBack(follower)) continue;
             boolean owed = rounds.isOwedTo(follower) && (beginsRound || follower.spare);
             if (follower.sendEntries(round, prompt)) {
                 sent = true;
             } else if (heartbeat || owed || follower.sentRound == 0) {
                 follower.sendHeartbeat(round, prompt);
                 sent = true;
-            } else if (hastened) {
-                follower.sendCommit();
+            } else if (follower.lacksNews()) {
+                follower.sendNews();
             }
         }
         ticked = false;

@@ -28,8 +28,8 @@ final class Progress {
     long sentAt;
     /** Whether it is sent entries only with heartbeats, since the others make a quorum. */
     boolean spare;
-    /** Whether something waits for it to apply what is committed. */
-    boolean hastened;
+    /** The last entry that something waits for it to apply. */
+    long awaited;
     /** Whether the next append tells it the members' {@link Holdings}. */
     boolean lacksHoldings;
     /** The nonce that has been logged for it. */
@@ -160,19 +160,26 @@ final class Progress {
         send(inRound, new Message.Offer(raft.term(), inRound, Objects.requireNonNull(offered)));
     }
 
-    boolean lacksCommit() {
-        return sentCommit < log.commit() && !needsCheckpoint();
+    /** Whether something waits for it to apply an entry that it has not been told to. */
+    boolean isAwaited() {
+        return sentCommit < awaited;
+    }
+
+    /** Whether a message with no entries would let it apply more of those. */
+    boolean lacksNews() {
+        return isAwaited() && sentCommit < Math.min(log.commit(), next - 1) && !needsCheckpoint();
     }
 
     /** It repeats the last round and asks for no answer, so it takes the place of no heartbeat. */
-    void sendCommit() {
+    void sendNews() {
         raft.send(node, append(sentRound, false, List.of()));
-        sentCommit = log.commit();
     }
 
     private Message.Append append(long inRound, boolean prompt, List<Entry> entries) {
         List<Message.Held> holdings = lacksHoldings ? raft.holdings.of(log.members()) : null;
         lacksHoldings = false;
+        // A follower takes a commit only as far as the entries that it has been sent.
+        sentCommit = Math.min(log.commit(), next - 1 + entries.size());
         return new Message.Append(raft.term(), inRound, prompt, log.commit(), log.at(next - 1), entries, holdings);
     }
 
@@ -208,9 +215,6 @@ final class Progress {
     private void send(long inRound, Message message) {
         raft.send(node, message);
         sentRound = inRound;
-        // A follower takes a commit only as far as the entries that it has been sent.
-        if (message instanceof Message.Append append)
-            sentCommit = Math.min(append.commit(), append.previous().index() + append.entries().size());
         sentAt = raft.now;
     }
 }

@@ -242,6 +242,16 @@ public final class Raft {
         role = new Follower(this, NOBODY, 2 * timing.solitude());
     }
 
+    /** Whether a peer waits to hear of this replica's progress before it can apply an entry. */
+    public boolean hasNews() {
+        return role.hasNews();
+    }
+
+    /** Whether {@link #ready} would begin a write of entries. */
+    public boolean hasWriteDue() {
+        return writingState == null && log.hasUnsubmitted();
+    }
+
     /** Takes the work that is due. */
     public Ready ready() {
         if (now >= role.deadline()) role.expire();

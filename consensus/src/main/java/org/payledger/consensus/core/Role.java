@@ -10,6 +10,11 @@ sealed interface Role permits Follower, Candidate, Leader {
 
     void expire();
 
+    /** See {@link Raft#hasNews}. */
+    default boolean hasNews() {
+        return false;
+    }
+
     /** Makes the messages that the turn has made due. */
     void flush();
 }

@@ -19,6 +19,8 @@ import org.payledger.runtime.Loop;
  */
 final class Applier<A> {
     static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+    /** Less than this is not worth a packet of its own beforehand. */
+    private static final long LONG_NANOS = TimeUnit.MICROSECONDS.toNanos(150);
     private static final int LOAD_BYTES = 1 << 20;
     private static final int EXPECTED_ENTRIES = 8;
 
@@ -35,6 +37,9 @@ final class Applier<A> {
     private long applied;
     private long expected;
     private long applyingNanos;
+    /** The size of what has lately been applied, and how long that took. Both fade. */
+    private double recentBytes = 1;
+    private double recentNanos;
     private boolean waiting;
     private @Nullable Consumer<RuntimeException> onStall;
     private boolean stalled;
@@ -61,6 +66,11 @@ final class Applier<A> {
 
     boolean hasWork() {
         return applied < log.commit() && !waiting && !stalled;
+    }
+
+    /** Whether the entries that are due will probably take a while. */
+    boolean isLong() {
+        return hasWork() && log.bytesBetween(applied, log.commit()) * recentNanos >= LONG_NANOS * recentBytes;
     }
 
     /** From now on, an entry that meets damage stops only the applying of entries, and not the whole replica. */
@@ -97,6 +107,7 @@ final class Applier<A> {
     void applySome() {
         long start = loop.nanoTime();
         long spent = 0;
+        long before = applied;
         while (hasWork() && spent < TURN_NANOS && !jobs.hasEnded()) {
             Entry next = loaded.isEmpty() ? log.cached(applied + 1) : loaded.getFirst();
             if (next == null) {
@@ -108,6 +119,9 @@ final class Applier<A> {
             spent = loop.nanoTime() - start;
         }
         applyingNanos += spent;
+        if (applied == before) return;
+        recentBytes += log.bytesBetween(before, applied) - recentBytes / 8;
+        recentNanos += spent - recentNanos / 8;
     }
 
     private boolean apply(Entry entry) {

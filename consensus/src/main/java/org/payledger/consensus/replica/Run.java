@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A replica from the opening of its files to its next halt. Whatever happens in a turn of the loop is given to the
  * protocol at once. At {@link Loop.Stage#APPLY} it applies entries and answers reads, and at
- * {@link Loop.Stage#REPLICATE} it sends its messages and starts one write.
+ * {@link Loop.Stage#REPLICATE} it sends its messages and starts one write. It does that first too, if its disk or a peer would
+ * otherwise wait for the applying.
  */
 final class Run<A> {
     private static final Logger LOG = LoggerFactory.getLogger(Run.class);
@@ -54,6 +55,7 @@ final class Run<A> {
     private @Nullable Leadership leadership;
     private long now;
     private long alarmAt = Long.MAX_VALUE;
+    private boolean announceDeferred;
     private boolean applyDeferred;
     private boolean flushDeferred;
     private boolean caughtUp;
@@ -143,7 +145,7 @@ final class Run<A> {
         Leadership serving = serving();
         if (serving == null) return false;
         applier.proposed(serving.leader.propose(entry), attachment);
-        jobs.guard(this::flush);
+        deferWork();
         return true;
     }
 
@@ -197,6 +199,13 @@ final class Run<A> {
             applyDeferred = true;
             loop.defer(Loop.Stage.APPLY, () -> jobs.guard(this::apply));
         }
+        if (!announceDeferred && raft.hasNews() && applier.isLong()) {
+            announceDeferred = true;
+            loop.defer(Loop.Stage.ANNOUNCE, () -> {
+                announceDeferred = false;
+                jobs.guard(this::flush);
+            });
+        }
         if (!flushDeferred) {
             flushDeferred = true;
             loop.defer(Loop.Stage.REPLICATE, () -> {
@@ -215,6 +224,8 @@ final class Run<A> {
     }
 
     private void apply() {
+        // The disk works meanwhile.
+        if (raft.hasWriteDue()) flush();
         applyDeferred = false;
         applier.applySome();
         raft.hasApplied(applier.applied());

@@ -102,9 +102,12 @@ public final class ShardHost {
         batches = new Batches(number, peers.self(), loop, state, clock, clusterVersion, timekeeper,
                 () -> replica().status());
         replica = opener.apply(new Machine(examiner));
-        readAhead = new ReadAhead(state, replica, this::batchOf, entry -> entryBytes.record(entry.length),
+        readAhead = new ReadAhead(state, replica, this::batchOf, entry -> {
+            entryBytes.record(entry.length);
+            logged();
+        },
                 this::settle);
-        proposals = new Proposals(readAhead, loop::nanoTime, task -> loop.defer(Loop.Stage.REPLICATE, task));
+        proposals = new Proposals(readAhead, loop::nanoTime, task -> loop.defer(Loop.Stage.PROPOSE, task));
         crossCheck = new CrossCheck(number, loop, peers, replica);
         polls = new ReplyVerifier(number, peers.self(), loop, replica, crossCheck);
         opinions = new ReplyAttester(loop, state, replica, crossCheck);
@@ -359,6 +362,10 @@ public final class ShardHost {
     /** Null if this replica may log no entry. */
     private @Nullable Batch batchOf(List<Frame> frames) {
         return leads() && !crossCheck.inDispute() ? batches.batchOf(frames) : null;
+    }
+
+    private void logged() {
+        polls.logged();
     }
 
     private void settle() {

@@ -26,7 +26,7 @@ public final class ReadAhead implements Proposals.Log {
     private final ShardState state;
     private final Replica<List<Caller>> replica;
     private final Function<List<Frame>, @Nullable Batch> batches;
-    private final Consumer<byte[]> whenLogging;
+    private final Consumer<byte[]> whenLogged;
     private final Runnable whenDropped;
     /** The latest entries that it has logged, and that have yet to be applied. */
     private final ArrayDeque<Fetched> fetched = new ArrayDeque<>();
@@ -36,11 +36,11 @@ public final class ReadAhead implements Proposals.Log {
      * @param whenDropped hears of an entry that was taken, and then not logged after all
      */
     public ReadAhead(ShardState state, Replica<List<Caller>> replica, Function<List<Frame>, @Nullable Batch> batches,
-            Consumer<byte[]> whenLogging, Runnable whenDropped) {
+            Consumer<byte[]> whenLogged, Runnable whenDropped) {
         this.state = state;
         this.replica = replica;
         this.batches = batches;
-        this.whenLogging = whenLogging;
+        this.whenLogged = whenLogged;
         this.whenDropped = whenDropped;
     }
 
@@ -90,9 +90,10 @@ public final class ReadAhead implements Proposals.Log {
 
     private boolean log(Batch batch, List<Caller> callers, long layerChanges) {
         byte[] entry = batch.encode();
-        whenLogging.accept(entry);
         if (fetched.size() == Proposals.MAX_IN_FLIGHT) fetched.removeFirst();
         fetched.add(new Fetched(entry, layerChanges));
-        return replica.append(entry, callers);
+        if (!replica.append(entry, callers)) return false;
+        whenLogged.accept(entry);
+        return true;
     }
 }

@@ -88,6 +88,12 @@ public final class ReplyVerifier {
         return new Asking(new Opinion.Question(ClusterVersions.THIS_RELEASE.newest(), time, queries));
     }
 
+    /** Has the followers that will be asked about an entry, which has just been logged, apply it as soon as they may. */
+    public void logged() {
+        List<Integer> voters = replica.status().members();
+        ranked(voters).stream().limit(voters.size() / 2).forEach(replica::hasten);
+    }
+
     /** Whether a majority has lately had another answer than this replica. Any thread may ask. */
     public boolean wasOutvoted() {
         Disagreement last = recentDisagreement();
