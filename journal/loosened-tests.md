@@ -303,3 +303,10 @@ A reviewer that wrote none of them, a model, read these changes. It replayed no 
 | `ConsoleTest` and `CommandsTest` change their currencies (e0518387, f3cba8b3, e6fcd24e) | As strict. Only the currencies' codes changed. The tests share a ledger, and `CommandsTest` picks rows by their currency |
 
 Tests were also renamed so that each name makes sense alone, and four long test files were split by topic. No assertion changed.
+
+The reviewer then wrote `Stranding` and the narrower erasing in `Rescue`, which nobody else has checked. `Stranding` is a new excuse: it ends a seed in which the old operator would have erased a replica and gone on to read the books.
+
+## 0.6.0: reads in one round
+
+`QuorumRulesTest.aReadDoesNotRideOnAnEntryThatWasSentBeforeIt` delivered all of a leader's messages, since a read then waited for the entry in flight before its round was sent. A round now leaves at once,
+so the test delivers only what was sent before the read. It demands the same. `ViewReadsTest` checks that no view is left, where it counted calls of a hook that is gone.

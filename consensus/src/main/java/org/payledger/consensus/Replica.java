@@ -25,7 +25,7 @@ public interface Replica<A> {
     boolean append(byte[] entry, A attachment);
 
     /**
-     * Runs a task on state that holds every entry committed before this call. Only a leader can, and it proves that it
+     * Runs a task on state that holds every entry that was in the log at this call. Only a leader can, and it proves that it
      * still leads by a quorum round that starts after the call. Calls that wait together share one round. Exactly one
      * of the two tasks runs.
      */
@@ -33,6 +33,12 @@ public interface Replica<A> {
 
     /** Runs a task between entries on whatever state this replica has. It is refused unless the replica is caught up. */
     void readLocal(Runnable task, Runnable refused);
+
+    /** On the loop: the index of the last entry in its log, or 0 while it does not run. */
+    long lastIndex();
+
+    /** On a leader's loop: the least time in which a majority has answered, or 0 if that is not known. */
+    long roundTripNanos();
 
     /** On a leader's loop: its followers, with those first that get its entries soonest. Empty on any other replica. */
     List<Integer> promptFollowers();

@@ -68,6 +68,9 @@ public interface StateMachine<A> {
      */
     void apply(long index, ByteBuffer entry, @Nullable A attachment);
 
+    /** Says that it has applied all that it will for now, up to an index, which may be that of an entry it was not given. */
+    default void reached(long index) {}
+
     /**
      * Captures the state, which is that as of an index, and returns without waiting for the disk. The future completes
      * when the directory, which exists and is empty, holds that state as synced files that never change again. Hard

@@ -20,6 +20,8 @@ final class Follower implements Role {
     /** The last entry that is known to be the leader's too, and the last that the leader has been told of. */
     private long verified;
     private long acknowledged;
+    /** How far the leader has synced, if the two are a quorum. */
+    private long leaderSynced;
     private long round;
     private boolean owesAnswer;
     private boolean prompt;
@@ -42,6 +44,7 @@ final class Follower implements Role {
     void append(Message.Append append) {
         hear(append.round(), append.prompt());
         leaderCommit = Math.max(leaderCommit, append.commit());
+        if (append.synced() != null) leaderSynced = Math.max(leaderSynced, append.synced());
         Position previous = append.previous();
         if (!agrees(previous)) {
             reject(append.round(), previous.index() > log.last().index() ? log.last().index() : log.commit());
@@ -64,6 +67,14 @@ final class Follower implements Role {
         else if (checkpoint.index() <= log.commit()) reject(offer.round(), log.commit());
         else
             wanted = checkpoint;
+    }
+
+    /** It knows of a commit as soon as it has made one, half a round trip before its leader does. */
+    @Override
+    public void written() {
+        long both = Math.min(leaderSynced, Math.min(verified, log.synced()));
+        if (both > log.commit() && raft.trust() == Trust.SURE && log.at(both).term() == raft.term())
+            log.commitUpTo(both);
     }
 
     @Override
@@ -96,8 +107,7 @@ final class Follower implements Role {
     public void flush() {
         if (leader == Raft.NOBODY || !raft.isStateSynced()) return;
         long match = Math.min(verified, log.synced());
-        // An answer that would be followed by another when a write ends waits for that one.
-        if (match <= acknowledged && !ticked && !(prompt && match == verified)) return;
+        if (match <= acknowledged && !ticked && !prompt) return;
         raft.send(leader, new Message.Ack(raft.term(), round, raft.voice(), match, raft.applied, raft.overheard()));
         acknowledged = match;
         owesAnswer = false;
@@ -131,6 +141,7 @@ final class Follower implements Role {
     private void verify(long index) {
         verified = Math.max(verified, index);
         log.commitUpTo(Math.min(leaderCommit, verified));
+        written();
         wanted = null;
     }
 

@@ -20,6 +20,7 @@ public final class Leader implements Role {
     static final int NEAR_BYTES = 1 << 20;
     /** A new leader has this many election timeouts to apply the entries before its own. */
     private static final int REPLAY_TIMEOUTS = 5;
+    private static final int VERSION_OF_EARLY_COMMITS = 6;
     private static final int PACE_TICKS = 5;
     private static final Comparator<Progress> PROMPT_FIRST = Comparator.comparing((Progress follower) -> follower.spare)
             .thenComparingLong(follower -> -follower.match).thenComparingLong(follower -> -follower.round);
@@ -36,6 +37,7 @@ public final class Leader implements Role {
     private final long electedAt;
     private long commit;
     private long bytesAtTick;
+    private long roundTripNanos;
     private boolean ticked;
     private int heir = Raft.NOBODY;
     private long handOverBy;
@@ -54,7 +56,7 @@ public final class Leader implements Role {
         for (int node : log.members().all()) {
             if (node == raft.self) continue;
             Voice voice = electors.get(node);
-            Progress follower = new Progress(raft, node, voice);
+            Progress follower = new Progress(raft, this, node, voice);
             followers.put(node, follower);
             if (voice != null && !follower.isSure()) {
                 follower.welcomed = voice.nonce();
@@ -96,6 +98,16 @@ public final class Leader implements Role {
         return rounds.confirmed();
     }
 
+    /** The last entry that a read which arrives now must see. A follower may have committed it already. */
+    public long readIndex() {
+        return log.last().index();
+    }
+
+    /** The least time in which the nearest majority has answered. It tells distance, whatever the load. */
+    public long roundTripNanos() {
+        return roundTripNanos;
+    }
+
     /** The followers, with the spares and those that are behind last. */
     public List<Integer> promptFollowers() {
         return followers.values().stream().sorted(PROMPT_FIRST).map(follower -> follower.node).toList();
@@ -104,7 +116,9 @@ public final class Leader implements Role {
     /** Has a follower told at once as each entry that is now in the log is committed, even if it is a spare. */
     public void hasten(int node) {
         Progress follower = followers.get(node);
-        if (follower != null) follower.awaited = log.last().index();
+        if (follower == null) return;
+        follower.awaited = log.last().index();
+        follower.hastened = true;
     }
 
     /** The voters that are heard from, and have yet to acknowledge an entry. */
@@ -125,7 +139,7 @@ public final class Leader implements Role {
         List<Integer> nodes = next.all();
         followers.keySet().retainAll(nodes);
         for (int node : nodes) {
-            if (node != raft.self) followers.computeIfAbsent(node, _ -> new Progress(raft, node, null));
+            if (node != raft.self) followers.computeIfAbsent(node, _ -> new Progress(raft, this, node, null));
         }
         append(Entry.Kind.MEMBERS, next.encode());
         thrift.review(false);
@@ -221,13 +235,26 @@ public final class Leader implements Role {
     }
 
     /** Only an entry of this term is committed by counting. Those before it follow. */
-    boolean advanceCommit() {
+    private boolean advanceCommit() {
         long index = reachedByQuorum(log.synced(), follower -> follower.match, log.commit());
         if (index <= log.commit() || index < firstIndex) return false;
         log.commitUpTo(index);
         commit = index;
         thrift.answered();
         return true;
+    }
+
+    @Override
+    public void written() {
+        advanceCommit();
+    }
+
+    /** Whether a follower commits an entry by syncing it after this leader has, as one of three voters does. */
+    boolean isQuorumWith(Progress follower) {
+        return raft.settings.clusterVersion().getAsInt() >= VERSION_OF_EARLY_COMMITS && mayChangeMembers()
+                && follower.isSure()
+                && Quorum.isReached(log.members(),
+                        node -> node == raft.self || node == follower.node ? Trust.SURE : null);
     }
 
     @Override
@@ -244,6 +271,7 @@ public final class Leader implements Role {
         if (moved != null) changeMembers(moved);
         thrift.review(mayChangeMembers());
         paceLaggards();
+        measureRoundTrip();
         noteHoldings();
         if (!isQuorum(true, follower -> follower.wasHeardWithin(raft.timing.solitude()))) raft.follow(Raft.NOBODY);
     }
@@ -269,16 +297,15 @@ public final class Leader implements Role {
     @Override
     public void flush() {
         welcome();
-        // While entries or a round are on their way, reads wait to ride on what follows.
-        boolean beginsRound = !rounds.isInFlight() && log.commit() == log.last().index();
         long round = rounds.next();
         boolean prompt = rounds.isAwaited();
         boolean sent = followers.isEmpty();
         for (Progress follower : followers.values()) {
             boolean heartbeat = ticked && raft.now - follower.sentAt >= raft.timing.heartbeat() / 2;
-            if (!heartbeat && !follower.isAwaited() && thrift.holdsBack(follower)) continue;
-            boolean owed = rounds.isOwedTo(follower) && (beginsRound || follower.spare);
-            if (follower.sendEntries(round, prompt)) {
+            if (!heartbeat && !follower.hastened && !follower.isAwaited() && thrift.holdsBack(follower)) continue;
+            boolean owed = rounds.isOwedTo(follower);
+            // The others answer when they have synced, which is soon enough to stand in for the one that is waited for.
+            if (follower.sendEntries(round, owed && follower.hastened)) {
                 sent = true;
             } else if (heartbeat || owed || follower.sentRound == 0) {
                 follower.sendHeartbeat(round, prompt);
@@ -286,9 +313,10 @@ public final class Leader implements Role {
             } else if (follower.lacksNews()) {
                 follower.sendNews();
             }
+            follower.hastened = false;
         }
         ticked = false;
-        if (sent || (prompt && beginsRound)) rounds.markSent();
+        if (sent || rounds.isUnsent()) rounds.markSent();
         if (prompt) confirmRound();
         thrift.waiting(rounds.isInFlight() || log.commit() < log.last().index());
         tellHeir();
@@ -307,6 +335,15 @@ public final class Leader implements Role {
             raft.holdings.note(follower.node, Math.min(follower.match, log.commit()));
             follower.lacksHoldings = true;
         }
+    }
+
+    private void measureRoundTrip() {
+        int needed = log.members().voters().size() / 2;
+        long[] times = followers.values().stream()
+                .filter(follower -> isActive(follower.node) && follower.wasHeardWithin(raft.timing.solitude()))
+                .mapToLong(follower -> follower.quickestNanos).filter(nanos -> nanos < Long.MAX_VALUE).sorted()
+                .toArray();
+        roundTripNanos = needed == 0 || times.length < needed ? 0 : times[needed - 1];
     }
 
     private void paceLaggards() {

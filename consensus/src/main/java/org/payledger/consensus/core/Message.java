@@ -25,13 +25,15 @@ public sealed interface Message {
      * Entries from a leader. With none it is a heartbeat.
      *
      * @param round rises with every turn in which the leader sends, and comes back in the answer
-     * @param prompt whether something waits for the answer, which otherwise leaves with the follower's next tick
+     * @param prompt whether a read waits for the answer, which otherwise leaves when a write ends, or with the follower's next tick
+     * @param synced how far the leader has synced its log. It says so only if it and the receiver, while that is sure, are a quorum
      */
     @Tag(1)
     record Append(long term, long round, boolean prompt, long commit, Position previous,
-            List<Entry> entries, @Since(value = 5, ignorable = true) @Nullable List<Held> holdings) implements Message {
+            List<Entry> entries, @Since(value = 5, ignorable = true) @Nullable List<Held> holdings,
+            @Since(value = 6, ignorable = true) @Nullable Long synced) implements Message {
         public Append(long term, long round, boolean prompt, long commit, Position previous, List<Entry> entries) {
-            this(term, round, prompt, commit, previous, entries, null);
+            this(term, round, prompt, commit, previous, entries, null, null);
         }
     }
 

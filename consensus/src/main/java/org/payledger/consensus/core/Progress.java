@@ -30,6 +30,10 @@ final class Progress {
     boolean spare;
     /** The last entry that something waits for it to apply. */
     long awaited;
+    /** Whether it has been asked something in this turn. */
+    boolean hastened;
+    /** The least time in which it has answered a round. */
+    long quickestNanos = Long.MAX_VALUE;
     /** Whether the next append tells it the members' {@link Holdings}. */
     boolean lacksHoldings;
     /** The nonce that has been logged for it. */
@@ -37,9 +41,14 @@ final class Progress {
     Long welcomed;
 
     private final Raft raft;
+    private final Leader leader;
     private final RaftLog log;
     private long next;
-    private long sentCommit;
+    /** The round that is being timed, or 0. */
+    private long timedRound;
+    private long timedSince;
+    /** How far it has been told that it may apply the log. */
+    private long released;
     /** The entry after which sending last began, and the first round that was sent since. */
     private long resumedAfter;
     private long resumedInRound;
@@ -53,8 +62,9 @@ final class Progress {
     private boolean loading;
     private List<Entry> loaded = List.of();
 
-    Progress(Raft raft, int node, @Nullable Voice voice) {
+    Progress(Raft raft, Leader leader, int node, @Nullable Voice voice) {
         this.raft = raft;
+        this.leader = leader;
         this.node = node;
         this.voice = voice;
         log = raft.log;
@@ -107,6 +117,10 @@ final class Progress {
 
     void acknowledged(Message.Ack ack) {
         hear(ack.voice(), ack.round());
+        if (timedRound != 0 && ack.round() >= timedRound) {
+            quickestNanos = Math.min(quickestNanos, raft.now - timedSince);
+            timedRound = 0;
+        }
         match = Math.max(match, ack.match());
         applied = Objects.requireNonNullElse(ack.applied(), 0L);
         next = Math.max(next, match + 1);
@@ -162,12 +176,12 @@ final class Progress {
 
     /** Whether something waits for it to apply an entry that it has not been told to. */
     boolean isAwaited() {
-        return sentCommit < awaited;
+        return released < awaited;
     }
 
     /** Whether a message with no entries would let it apply more of those. */
     boolean lacksNews() {
-        return isAwaited() && sentCommit < Math.min(log.commit(), next - 1) && !needsCheckpoint();
+        return isAwaited() && released < Math.min(releasable(), next - 1) && !needsCheckpoint();
     }
 
     /** It repeats the last round and asks for no answer, so it takes the place of no heartbeat. */
@@ -178,9 +192,17 @@ final class Progress {
     private Message.Append append(long inRound, boolean prompt, List<Entry> entries) {
         List<Message.Held> holdings = lacksHoldings ? raft.holdings.of(log.members()) : null;
         lacksHoldings = false;
+        long releasable = releasable();
         // A follower takes a commit only as far as the entries that it has been sent.
-        sentCommit = Math.min(log.commit(), next - 1 + entries.size());
-        return new Message.Append(raft.term(), inRound, prompt, log.commit(), log.at(next - 1), entries, holdings);
+        released = Math.min(releasable, next - 1 + entries.size());
+        return new Message.Append(raft.term(), inRound, prompt, log.commit(), log.at(next - 1), entries, holdings,
+                releasable > log.commit() ? releasable : null);
+    }
+
+    /** The last entry that is committed, or will be once this follower has synced it. */
+    private long releasable() {
+        boolean early = log.synced() > log.commit() && awaited > log.commit() && leader.isQuorumWith(this);
+        return early ? log.synced() : log.commit();
     }
 
     private boolean hasRoom() {
@@ -214,6 +236,10 @@ final class Progress {
 
     private void send(long inRound, Message message) {
         raft.send(node, message);
+        if (timedRound == 0 && inRound > sentRound) {
+            timedRound = inRound;
+            timedSince = raft.now;
+        }
         sentRound = inRound;
         sentAt = raft.now;
     }

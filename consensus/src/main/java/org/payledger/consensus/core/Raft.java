@@ -216,7 +216,7 @@ public final class Raft {
         syncedState = Objects.requireNonNull(writingState);
         writingState = null;
         log.written();
-        if (role instanceof Leader leader) leader.advanceCommit();
+        role.written();
     }
 
     /** Answers a {@link Ready.Load} with as many of its entries as the disk still had. */

@@ -2,7 +2,7 @@ package org.payledger.consensus.core;
 
 /**
  * Numbers a leader's messages, so that a read can wait for a quorum to answer one that was sent after it arrived. There
- * are no leases. Reads that wait together share a round, and any append can carry it.
+ * are no leases. The reads of one turn share a round, and any append can carry it.
  */
 final class ReadRounds {
     private long sent;
@@ -31,6 +31,10 @@ final class ReadRounds {
 
     boolean isAwaited() {
         return wanted > confirmed;
+    }
+
+    boolean isUnsent() {
+        return wanted > sent;
     }
 
     boolean isInFlight() {

@@ -10,6 +10,9 @@ sealed interface Role permits Follower, Candidate, Leader {
 
     void expire();
 
+    /** Called when more of the log may be synced. */
+    default void written() {}
+
     /** See {@link Raft#hasNews}. */
     default boolean hasNews() {
         return false;

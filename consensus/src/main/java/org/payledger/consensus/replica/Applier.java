@@ -122,6 +122,11 @@ final class Applier<A> {
         if (applied == before) return;
         recentBytes += log.bytesBetween(before, applied) - recentBytes / 8;
         recentNanos += spent - recentNanos / 8;
+        try {
+            if (!stalled && !jobs.hasEnded()) machine.reached(applied);
+        } catch (RuntimeException e) {
+            throw Halt.ofStateMachine(e);
+        }
     }
 
     private boolean apply(Entry entry) {

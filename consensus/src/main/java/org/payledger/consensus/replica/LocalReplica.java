@@ -125,6 +125,17 @@ final class LocalReplica<A> implements Replica<A> {
     }
 
     @Override
+    public long lastIndex() {
+        return run == null ? 0 : run.raft.log().last().index();
+    }
+
+    @Override
+    public long roundTripNanos() {
+        Leader leader = run == null ? null : run.raft.leadership();
+        return leader == null ? 0 : leader.roundTripNanos();
+    }
+
+    @Override
     public List<Integer> promptFollowers() {
         Leader leader = run == null ? null : run.raft.leadership();
         return leader == null ? List.of() : leader.promptFollowers();

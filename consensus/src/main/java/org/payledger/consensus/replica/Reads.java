@@ -3,7 +3,7 @@ package org.payledger.consensus.replica;
 import java.util.ArrayDeque;
 import org.payledger.runtime.Loop;
 
-/** The reads that wait for a quorum round, and for the entries that were committed when they arrived. */
+/** The reads that wait for a quorum round, and for the entries that were in the log when they arrived. */
 final class Reads {
     private record Read(long round, long index, Runnable task, Runnable refused) {}
 

@@ -155,7 +155,7 @@ final class Run<A> {
             refused.run();
             return;
         }
-        reads.add(serving.leader.requestRound(), raft.log().commit(), task, refused);
+        reads.add(serving.leader.requestRound(), serving.leader.readIndex(), task, refused);
         deferWork();
     }
 

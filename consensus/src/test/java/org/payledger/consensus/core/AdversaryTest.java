@@ -55,8 +55,8 @@ class AdversaryTest {
             nodes = changesMembers ? voters + 1 : voters;
             group = new Bench(seed, voters, nodes, random.nextBoolean());
             benches = random.nextBoolean();
-            // The leaders' own choice would bring a voter back as soon as it is heard.
-            if (random.nextBoolean()) group.clusterVersion = Membership.VERSION_OF_STANDING - 1;
+            // Such leaders neither bring a voter back unasked, nor let followers commit.
+            if (random.nextInt(3) == 0) group.clusterVersion = Membership.VERSION_OF_STANDING - 1;
         }
 
         long play() {
@@ -97,13 +97,19 @@ class AdversaryTest {
             int other = random.nextInt(nodes);
             switch (group.serves(node) ? random.nextInt(benches ? 12 : 6) : 0) {
                 case 0 -> group.tick(node, 1);
-                case 1, 2 -> group.propose(node);
+                case 1, 2 -> propose(node);
                 case 3 -> group.read(node);
                 case 4 -> group.act(node, leader -> change(leader, node, other));
                 case 5 -> group.act(node, leader -> leader.handOver(other));
                 default -> group.act(node, leader -> move(leader, node, other));
             }
             exchange(node);
+        }
+
+        /** A follower that is hastened commits by itself where it can. */
+        private void propose(int node) {
+            group.propose(node);
+            group.act(node, leader -> some(0.6).forEach(leader::hasten));
         }
 
         private void change(Leader leader, int self, int other) {

@@ -133,7 +133,7 @@ final class Bench {
 
     void read(int node) {
         act(node, leader -> reads
-                .add(new Read(leader, leader.requestRound(), raft(node).log.commit(), invariants.committed())));
+                .add(new Read(leader, leader.requestRound(), leader.readIndex(), invariants.committed())));
     }
 
     /** Takes the pending messages that match out of the network. */

@@ -266,8 +266,9 @@ class QuorumRulesTest {
     void aReadDoesNotRideOnAnEntryThatWasSentBeforeIt() {
         Bench group = ledBy(3, A, B, C);
         group.propose(A);
+        List<Bench.Letter> sentBefore = group.take(letter -> letter.to() == B);
         group.read(A);
-        group.take(letter -> letter.to() == B).forEach(group::deliver);
+        sentBefore.forEach(group::deliver);
         group.sync(A);
         group.sync(B);
         group.take(letter -> letter.from() == B).forEach(group::deliver);

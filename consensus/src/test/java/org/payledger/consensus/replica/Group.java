@@ -136,6 +136,8 @@ final class Group {
     double unruliness;
     long checkpointLogBytes = 1 << 20;
     boolean thrifty;
+    /** How many followers are to apply each entry as soon as they may. */
+    int hastened;
     Duration benchAfter = ConsensusOptions.BENCH_AFTER;
     /** Off for stories that no protocol survives. */
     boolean checks = true;
@@ -297,6 +299,8 @@ final class Group {
         };
         at.loop().execute(() -> {
             if (!at.replica.append(entry, receipt)) receipt.abandoned();
+            else
+                at.replica.promptFollowers().stream().limit(hastened).forEach(at.replica::hasten);
         });
         return outcome;
     }

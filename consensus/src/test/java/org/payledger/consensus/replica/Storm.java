@@ -52,6 +52,7 @@ final class Storm {
         group = new Group(seed, size);
         random = group.random.split();
         group.thrifty = random.nextBoolean();
+        group.hastened = random.nextInt(3);
         group.checkpointLogBytes = 32L << (10 + random.nextInt(5));
         if (random.nextBoolean()) group.benchAfter = Duration.ofMillis(random.nextInt(1, 1_000));
     }

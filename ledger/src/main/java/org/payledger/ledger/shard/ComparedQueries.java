@@ -2,7 +2,6 @@ package org.payledger.ledger.shard;
 
 import java.util.BitSet;
 import java.util.OptionalLong;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Decoder;
@@ -13,7 +12,6 @@ import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.keys.LiveClaims;
 import org.payledger.ledger.shard.state.Effort;
-import org.payledger.ledger.store.StoreReader;
 
 /**
  * Those of a frame's queries whose answers reach callers, or move to another shard. Each has the same answer on every replica with the same
@@ -56,11 +54,6 @@ public final class ComparedQueries {
     /** A frame of these queries alone. */
     public byte[] frame() {
         return frame;
-    }
-
-    /** Answers them on any thread, from a view of a shard's store. */
-    public Function<StoreReader, byte[]> onViewOf(Shard shard) {
-        return shard.copies().andThen(copy -> copy.read(frame));
     }
 
     /**

@@ -106,12 +106,9 @@ public final class Prefetcher {
             return new Reading.Answered(shard.read(frame));
         } catch (GuardedStore.WouldWait wait) {
             Function<StoreReader, Shard> copies = shard.copies();
-            Outlook fixed = outlook().forWorker(false);
-            return wait.bulky && mayLeave(frame)
-                    ? new Reading.Bulky(view -> copies.apply(view).read(frame))
-                    : new Reading.Cold(view -> {
-                        if (!new ReadSet(view, fixed, true).fetch(frame)) copies.apply(view).read(frame);
-                    });
+            Function<StoreReader, byte[]> answer = view -> copies.apply(view).read(frame);
+            if (!mayLeave(frame)) return new Reading.Unfetched(view -> copies.apply(view).read(frame));
+            return wait.bulky ? new Reading.Bulky(answer) : new Reading.Cold(answer);
         } finally {
             guard.guarded = false;
         }

@@ -29,7 +29,6 @@ import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.KeyedCommand;
 import org.payledger.ledger.protocol.PaymentOrder;
-import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.SuccessNotice;
 import org.payledger.ledger.shard.accounts.Account;
 import org.payledger.ledger.shard.accounts.TwoAges;
@@ -132,25 +131,6 @@ final class ReadSet {
         }
         rows.fetch();
         return rehearsed;
-    }
-
-    /** Reads what a frame of queries will. Returns false if only answering them can tell all of that. */
-    boolean fetch(byte[] queries) {
-        Decoder in = new Decoder(queries);
-        for (Frames.open(in); in.hasMore();) {
-            boolean foreseen = switch (Frames.QUERIES.read(in)) {
-                case Query.OutlineOf(String id) -> {
-                    addAccount(id);
-                    yield !outlook.holds();
-                }
-                case Query.Find find -> foreseeState(find.id().position());
-                case Query.FindKey find -> foreseeState(rows.positionOf(find.key(), find.claimTime()));
-                default -> false;
-            };
-            if (!foreseen) return false;
-        }
-        rows.fetch();
-        return true;
     }
 
     private void add(Command command) {
@@ -341,14 +321,6 @@ final class ReadSet {
         Sequel sequel = sequel(position);
         return (!hasParts(sequel) || store.isResident(Table.PAYMENT_PARTS))
                 && (!(earlier.cause() instanceof Cause.Payment) || areCasesResident());
-    }
-
-    /** For a look-up of a transaction. An open hold's age takes further rows. */
-    private boolean foreseeState(long position) {
-        byte[] record = rows.record(position);
-        if (record == null) return true;
-        Sequel sequel = sequel(position);
-        return sequel == null ? !head.read(new Decoder(record)).isHold : !hasParts(sequel);
     }
 
     private @Nullable Sequel sequel(long position) {

@@ -8,8 +8,11 @@ import org.payledger.ledger.store.StoreReader;
 public sealed interface Reading {
     record Answered(byte[] replies) implements Reading {}
 
-    /** Some rows are on disk. Once these reads have fetched them, {@link Shard#read} will not wait. */
-    record Cold(Consumer<StoreReader> reads) implements Reading {}
+    /** Some rows are on disk. This gives the frame of replies. */
+    record Cold(Function<StoreReader, byte[]> answer) implements Reading {}
+
+    /** Only the shard itself can answer it. Once these reads have fetched its rows, {@link Shard#read} will not wait. */
+    record Unfetched(Consumer<StoreReader> reads) implements Reading {}
 
     /** It reads too much for the shard's own thread. This gives the frame of replies. */
     record Bulky(Function<StoreReader, byte[]> answer) implements Reading {}

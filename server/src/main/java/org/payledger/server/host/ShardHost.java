@@ -34,6 +34,7 @@ import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.Batch;
 import org.payledger.server.host.log.Batches;
+import org.payledger.server.host.log.Cadence;
 import org.payledger.server.host.log.Caller;
 import org.payledger.server.host.log.Caller.Refusal;
 import org.payledger.server.host.log.EarlyReads;
@@ -52,6 +53,7 @@ import org.payledger.server.host.time.Sighting;
 import org.payledger.server.host.time.Timekeeper;
 import org.payledger.server.host.verification.CrossCheck;
 import org.payledger.server.host.verification.DigestPeers;
+import org.payledger.server.host.verification.Opinion;
 import org.payledger.server.host.verification.Poll;
 import org.payledger.server.host.verification.ReplyVerifier;
 import org.payledger.storage.DurableStore;
@@ -102,16 +104,18 @@ public final class ShardHost {
         batches = new Batches(number, peers.self(), loop, state, clock, clusterVersion, timekeeper,
                 () -> replica().status());
         replica = opener.apply(new Machine(examiner));
-        readAhead = new ReadAhead(state, replica, this::batchOf, entry -> {
-            entryBytes.record(entry.length);
-            logged();
-        },
-                this::settle);
-        proposals = new Proposals(readAhead, loop::nanoTime, task -> loop.defer(Loop.Stage.PROPOSE, task));
         crossCheck = new CrossCheck(number, loop, peers, replica);
         polls = new ReplyVerifier(number, peers.self(), loop, replica, crossCheck);
-        opinions = new ReplyAttester(loop, state, replica, crossCheck);
-        reads = new Reads(number, loop, state, replica, polls, proposals);
+        opinions = new ReplyAttester(loop, state, replica);
+        reads = new Reads(number, loop, state, replica, polls, cadence());
+        readAhead = new ReadAhead(state, replica, this::batchOf, entry -> {
+            entryBytes.record(entry.length);
+            polls.logged(replica.lastIndex());
+        }, this::settle);
+        proposals = new Proposals((frames, callers) -> {
+            reads.send();
+            return readAhead.propose(frames, callers);
+        }, loop::nanoTime, cadence(), task -> loop.defer(Loop.Stage.PROPOSE, task));
         merges = new MergeWatch(replica);
         trials = new Trials(loop, state, replica, batches::readsOf);
     }
@@ -285,24 +289,25 @@ public final class ShardHost {
     }
 
     CompletableFuture<?> close() {
-        loop.enter(this::forgetState);
+        loop.enter(() -> forgetState(0));
         return replica.close().thenCompose(_ -> loop.offload(Loop.Workers.URGENT, () -> {
             state.close();
             return true;
         }));
     }
 
-    private void forgetState() {
+    private void forgetState(long index) {
         crossCheck.restart();
         polls.restart();
-        opinions.restart();
+        opinions.restart(index);
+        reads.restart(index);
     }
 
     /** Gives the replies to the entry that has just been applied, once the followers have made the same of it. */
-    private void answer(List<Caller> callers, List<byte[]> replies, Shard shard, long replyHash, boolean isMilestone) {
+    private void answer(long index, List<Caller> callers, List<byte[]> replies, Opinion own, boolean isMilestone) {
         // The other side of a move will remember it, and a voter that lacked it could then not be forced.
         CompletableFuture<?> spread = isMilestone ? replica.whenEveryVoterHasAll(MILESTONE_WAIT) : null;
-        polls.ask(shard.clock(), new byte[0]).compare(shard.digest(), replyHash, verdict -> {
+        polls.about(index).compare(own, verdict -> {
             if (verdict != Poll.Verdict.CONFIRMED) callers.forEach(caller -> caller.refuse(Refusal.NOT_LEADER));
             else if (spread == null) reply(callers, replies);
             else
@@ -364,8 +369,8 @@ public final class ShardHost {
         return leads() && !crossCheck.inDispute() ? batches.batchOf(frames) : null;
     }
 
-    private void logged() {
-        polls.logged();
+    private Cadence cadence() {
+        return new Cadence(loop::nanoTime, replica::roundTripNanos, (task, delay) -> loop.schedule(delay, task));
     }
 
     private void settle() {
@@ -395,11 +400,11 @@ public final class ShardHost {
             fetchedIndex = 0;
             long time = state.get().shard().clock();
             long digest = state.get().shard().digest();
+            long index = state.get().store().checkpointIndex();
             loop.execute(() -> {
-                forgetState();
+                forgetState(index);
                 crossCheck.add(time, digest);
             });
-            long index = state.get().store().checkpointIndex();
             soundTime.restored(index, state.get().shard());
             return index;
         }
@@ -426,7 +431,7 @@ public final class ShardHost {
 
         @Override
         public boolean isReadyFor(long index, ByteBuffer entry, Runnable wake) {
-            opinions.serve();
+            reached(index - 1);
             ShardState.Open open = state.get();
             if (!open.store().hasRoom(wake)) return false;
             if (earlyReads.awaits(index, wake)) return false;
@@ -459,13 +464,19 @@ public final class ShardHost {
                 soundTime.applied(index, batch, shard);
                 lagMicros = shard.lagMicros();
                 merges.look(state.get().store(), loop.nanoTime());
-                long replyHash = opinions.applied(shard);
+                Opinion own = opinions.applied(index, shard);
                 boolean isMilestone = shard.takeMilestone();
                 polled = callers != null && !crossCheck.inDispute();
-                if (callers != null && polled) answer(callers, replies, shard, replyHash, isMilestone);
+                if (callers != null && polled) answer(index, callers, replies, own, isMilestone);
             } finally {
                 if (callers != null && !polled) callers.forEach(caller -> caller.refuse(Refusal.NOT_LEADER));
             }
+        }
+
+        @Override
+        public void reached(long index) {
+            opinions.reached(index);
+            reads.reached(index);
         }
 
         @Override
@@ -505,6 +516,7 @@ public final class ShardHost {
                     .log("Shard {} is {}{}", number, status.phase(),
                             status.problem() == null ? "" : ": " + status.problem());
             announce(status);
+            if (status.phase() != Phase.LEADING) loop.execute(reads::send);
         }
     }
 }

@@ -104,7 +104,11 @@ final class OvertakenReadTest {
         long index = ++logged;
         uncommitted.add(() -> {
             machines.getLast().apply(index, ByteBuffer.wrap(entry), null);
-            unapplied.add(() -> machines.getFirst().apply(index, ByteBuffer.wrap(entry), callers));
+            machines.getLast().reached(index);
+            unapplied.add(() -> {
+                machines.getFirst().apply(index, ByteBuffer.wrap(entry), callers);
+                machines.getFirst().reached(index);
+            });
         });
         loop.schedule(MILLISECONDS.toNanos(1), () -> uncommitted.remove().run());
         return true;
@@ -129,6 +133,8 @@ final class OvertakenReadTest {
         return (Replica<List<Caller>>) Proxy.newProxyInstance(Replica.class.getClassLoader(),
                 new Class<?>[]{Replica.class}, (_, method, given) -> switch (method.getName()) {
                     case "status" -> new ReplicaStatus(phase, 0, List.of(0, 1), logged, 0, null);
+                    case "lastIndex" -> logged;
+                    case "roundTripNanos" -> 0L;
                     case "origin" -> Origin.own(node);
                     case "promptFollowers" -> List.of(1);
                     case "append" -> append((byte[]) given[0], (List<Caller>) given[1]);

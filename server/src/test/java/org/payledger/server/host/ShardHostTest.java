@@ -182,6 +182,7 @@ class ShardHostTest {
         @Override
         public boolean append(byte[] entry, List<Caller> callers) {
             machine.apply(++logged, ByteBuffer.wrap(entry), callers);
+            machine.reached(logged);
             return true;
         }
 
@@ -193,6 +194,16 @@ class ShardHostTest {
         @Override
         public void readLocal(Runnable task, Runnable refused) {
             task.run();
+        }
+
+        @Override
+        public long lastIndex() {
+            return logged;
+        }
+
+        @Override
+        public long roundTripNanos() {
+            return 0;
         }
 
         @Override

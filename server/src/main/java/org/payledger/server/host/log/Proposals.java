@@ -11,20 +11,22 @@ import org.payledger.server.host.log.Caller.Refusal;
 
 /**
  * The frames that wait for a leader's log. There is one rule for batching: at the end of a turn, all of them become one
- * entry, unless the last one is still on its way to a majority. So what arrives during a write or a round shares the
+ * entry, unless the last one is still on its way to a majority that is near. So what arrives during a write or a round shares the
  * next. It belongs to the replica's loop.
  */
 public final class Proposals {
     /** The log. If it takes an entry, {@link #settled} must be called once that is committed or abandoned. */
     @FunctionalInterface
-    interface Log {
+    public interface Log {
         boolean propose(List<Frame> frames, List<Caller> callers);
     }
 
     /** An entry takes frames until it has this size. It bounds how long a read waits behind one entry. */
     public static final int ENTRY_BYTES = 256 << 10;
-    /** Entries that may be in flight. All but the first must be full. */
+    /** Entries that may be in flight to followers that are near. All but the first must be full. */
     public static final int MAX_IN_FLIGHT = 4;
+    /** The same for those that are far away, where the {@link Cadence} spaces them. */
+    static final int MAX_IN_LONG_FLIGHT = 2 * Cadence.BEATS;
     static final int MAX_WAITING_BYTES = 32 << 20;
     /** New work is refused once more than an entry's worth is waiting, and some of it for this long. It is well
      * beyond the queue that admission allows, so only a shard that is hotter than the rest refuses admitted work. */
@@ -36,15 +38,16 @@ public final class Proposals {
 
     private final Log log;
     private final LongSupplier nanos;
+    private final Cadence cadence;
     private final Executor endOfTurn;
     private final ArrayDeque<Waiting> finishing = new ArrayDeque<>();
     private final ArrayDeque<Waiting> starting = new ArrayDeque<>();
     private final AtomicInteger waitingBytes = new AtomicInteger();
-    private final ArrayDeque<Runnable> awaitingLull = new ArrayDeque<>();
     private int inFlight;
     private boolean deferred;
 
-    public Proposals(Log log, LongSupplier nanos, Executor endOfTurn) {
+    public Proposals(Log log, LongSupplier nanos, Cadence cadence, Executor endOfTurn) {
+        this.cadence = cadence;
         this.log = log;
         this.nanos = nanos;
         this.endOfTurn = endOfTurn;
@@ -68,16 +71,7 @@ public final class Proposals {
 
     public void settled() {
         inFlight--;
-        while (inFlight == 0 && !awaitingLull.isEmpty())
-            awaitingLull.remove().run();
         deferIfDue();
-    }
-
-    /** Runs a task once no entry is in flight, and makes no new entry until then. */
-    public void atALull(Runnable task) {
-        if (inFlight == 0) task.run();
-        else
-            awaitingLull.add(task);
     }
 
     /** Any thread may ask. */
@@ -86,8 +80,9 @@ public final class Proposals {
     }
 
     private boolean isDue() {
-        return !(finishing.isEmpty() && starting.isEmpty()) && awaitingLull.isEmpty()
-                && inFlight < (waitingBytes() >= ENTRY_BYTES ? MAX_IN_FLIGHT : 1);
+        if (finishing.isEmpty() && starting.isEmpty()) return false;
+        return inFlight < (waitingBytes() >= ENTRY_BYTES ? MAX_IN_FLIGHT : 1)
+                || (inFlight < MAX_IN_LONG_FLIGHT && cadence.isDue(this::deferIfDue));
     }
 
     private void deferIfDue() {
@@ -117,6 +112,7 @@ public final class Proposals {
             }
         }
         inFlight++;
+        cadence.sent();
         if (frames.isEmpty() || !log.propose(frames, callers)) {
             settled();
             callers.forEach(caller -> caller.refuse(Refusal.NOT_LEADER));

@@ -90,7 +90,7 @@ public final class ReadAhead implements Proposals.Log {
 
     private boolean log(Batch batch, List<Caller> callers, long layerChanges) {
         byte[] entry = batch.encode();
-        if (fetched.size() == Proposals.MAX_IN_FLIGHT) fetched.removeFirst();
+        if (fetched.size() == Proposals.MAX_IN_LONG_FLIGHT) fetched.removeFirst();
         fetched.add(new Fetched(entry, layerChanges));
         if (!replica.append(entry, callers)) return false;
         whenLogged.accept(entry);

@@ -5,271 +5,370 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
+import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.ledger.shard.ComparedQueries;
-import org.payledger.ledger.shard.Reading;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
+import org.payledger.server.host.log.Cadence;
 import org.payledger.server.host.log.Caller;
 import org.payledger.server.host.log.Caller.Refusal;
-import org.payledger.server.host.log.Proposals;
 import org.payledger.server.host.log.ShardState;
+import org.payledger.server.host.verification.Opinion;
+import org.payledger.server.host.verification.Poll.Verdict;
 import org.payledger.server.host.verification.ReplyVerifier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The frames of queries that a leader has taken. Once a quorum round has shown that it still leads, any later state will
- * do. So the loop answers from memory for a few milliseconds in each turn, workers first fetch what is on disk, and one worker
- * answers the bulky frames. The followers confirm each answer before it is given. It belongs to the replica's loop.
+ * The frames of queries that a leader has taken. Those that wait together make a <b>round</b>, which has its place in the log: after
+ * the last entry, and before the next. The leader and a follower both answer it there, while a quorum shows that the leader still leads,
+ * so a read takes one round trip. A round leaves with the next entry, or at once if nothing is on its way. It belongs to the replica's loop.
  */
 public final class Reads {
     private static final int MAX_WAITING_BYTES = 8 << 20;
     /** Of replies that wait for the followers. */
     private static final int MAX_HELD_BYTES = 32 << 20;
-    static final int MAX_FETCHING = 4;
-    /** A fetch takes at least a turn of the loop, so it serves many frames. */
-    private static final int FRAMES_PER_FETCH = 64;
+    /** With one more frame, a question still travels in line with the log. */
+    private static final int ROUND_BYTES = 64 << 10;
+    private static final int MAX_ROUND_FRAMES = 256;
+    /** Full rounds do not wait for the next entry, but only so many wait for their place. */
+    private static final int MAX_FULL_ROUNDS = 2;
+    /** Frames that have a round to themselves, and no answer yet. Each may hold a view. */
+    private static final int MAX_LONE = 64;
+    /** How long the loop works on one round. */
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
     /** This is well before its gateway gives up, or a long queue would serve only frames that nobody waits for. */
     private static final long STALE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
     private static final Logger LOG = LoggerFactory.getLogger(Reads.class);
 
-    /** @param open the state that the quorum round vouched for. One that replaces it may be older */
-    private record Read(byte[] frame, Caller caller, ShardState.Open open, long sinceNanos) {}
-
-    private record Step(Read read, Runnable action) {}
-
-    private record Wanted(Read read, Consumer<StoreReader> rows) {}
-
-    private record Check(ComparedQueries queries, ReplyVerifier.Asking asking) {}
+    /** @param fetched whether its rows have been fetched for the shard itself to answer it */
+    private record Read(byte[] frame, Caller caller, long sinceNanos, boolean fetched) {}
 
     private final int shard;
     private final Loop loop;
     private final ShardState state;
     private final Replica<?> replica;
-    private final ReplyVerifier polls;
-    private final Proposals proposals;
-    private final ViewReads worker;
-    private final ArrayDeque<Step> ready = new ArrayDeque<>();
-    private final ArrayDeque<Step> cold = new ArrayDeque<>();
-    private final ArrayDeque<Step> bulky = new ArrayDeque<>();
-    private final List<Wanted> nextFetch = new ArrayList<>();
-    private final List<Bulky> nextJob = new ArrayList<>();
-    private final AtomicInteger waitingBytes = new AtomicInteger();
-    private int fetching;
+    private final ReplyVerifier verifier;
+    private final Cadence cadence;
+    private final Answerer answerer;
+    private final ArrayDeque<Read> waiting = new ArrayDeque<>();
+    /** Those that are bulky, or were in a round that settled nothing. */
+    private final ArrayDeque<Read> lone = new ArrayDeque<>();
+    /** The rounds that wait for their place in the log, in order. */
+    private final ArrayDeque<Round> placed = new ArrayDeque<>();
+    private volatile int waitingBytes;
+    private int queuedBytes;
     private long heldBytes;
-    private boolean sliceStarted;
-    private long sliceNanos;
+    private long appliedIndex;
+    private int unproved;
+    private int loneUnanswered;
+    /** As many as the loop has lately answered in its slice. */
+    private int roundFrames = MAX_ROUND_FRAMES;
+    private boolean deferred;
 
-    public Reads(int shard, Loop loop, ShardState state, Replica<?> replica, ReplyVerifier polls, Proposals proposals) {
+    public Reads(int shard, Loop loop, ShardState state, Replica<?> replica, ReplyVerifier verifier, Cadence cadence) {
         this.shard = shard;
         this.loop = loop;
         this.state = state;
         this.replica = replica;
-        this.polls = polls;
-        this.proposals = proposals;
-        worker = new ViewReads(loop, 1, this::resume);
+        this.verifier = verifier;
+        this.cadence = cadence;
+        answerer = new Answerer(loop, state, 1);
+    }
+
+    /** The hash of the replies to a frame's compared queries, as an {@link Opinion} has it. */
+    static long hashOf(ComparedQueries queries, byte[] replies, long journalWork) {
+        OptionalLong hash = queries.hash(replies, journalWork);
+        return hash.isPresent() ? hash.getAsLong() | 1 : Opinion.NO_HASH;
     }
 
     public void offer(byte[] frame, Caller caller) {
-        if (waitingBytes() > MAX_WAITING_BYTES) {
+        if (waitingBytes > MAX_WAITING_BYTES) {
             caller.refuse(Refusal.OVERLOADED);
             return;
         }
-        waitingBytes.addAndGet(frame.length);
-        replica.read(() -> {
-            Read read = new Read(frame, caller, state.get(), loop.nanoTime());
-            ready.add(new Step(read, () -> tryFromMemory(read)));
-            work();
-        }, () -> {
-            waitingBytes.addAndGet(-frame.length);
-            caller.refuse(Refusal.NOT_LEADER);
-        });
+        count(frame.length);
+        // A frame that meets damage must not take others with it.
+        enqueue(new Read(frame, caller, loop.nanoTime(), false), replica.isDamaged());
     }
 
     /** Any thread may ask. */
     public int waitingBytes() {
-        return waitingBytes.get();
+        return waitingBytes;
     }
 
-    /** Only the replica may run this, since it knows when the state is whole. */
-    private void work() {
-        if (!sliceStarted) loop.defer(Loop.Stage.SEND, this::endSlice);
-        sliceStarted = true;
-        while (!ready.isEmpty() && sliceNanos < SLICE_NANOS) {
-            long start = loop.nanoTime();
-            take(ready.removeFirst());
-            sliceNanos += loop.nanoTime() - start;
+    /** Sends the frames that wait. Call it just before an entry is logged, and when the replica has ceased to lead. */
+    public void send() {
+        while (!lone.isEmpty() && loneUnanswered < MAX_LONE) {
+            Read read = lone.removeFirst();
+            if (!refuseIfUseless(read)) new Round(List.of(read), true).begin();
         }
-        while (!cold.isEmpty() && fetching < MAX_FETCHING) {
-            while (!cold.isEmpty() && nextFetch.size() < FRAMES_PER_FETCH)
-                take(cold.removeFirst());
-            fetch();
+        List<Read> reads = new ArrayList<>();
+        for (int bytes = 0; !waiting.isEmpty() && bytes < ROUND_BYTES && reads.size() < roundFrames;) {
+            Read read = waiting.removeFirst();
+            queuedBytes -= read.frame.length;
+            if (refuseIfUseless(read)) continue;
+            reads.add(read);
+            bytes += read.frame.length;
         }
-        while (!bulky.isEmpty() && worker.views() == 0) {
-            while (!bulky.isEmpty() && nextJob.size() < FRAMES_PER_FETCH)
-                take(bulky.removeFirst());
-            answerOnWorker();
-        }
+        if (!reads.isEmpty()) new Round(reads, reads.size() == 1 && loneUnanswered < MAX_LONE).begin();
+        // The questions leave first, so that the two replicas work side by side.
+        if (!placed.isEmpty() && placed.getFirst().index <= appliedIndex)
+            replica.readLocal(() -> reached(appliedIndex), this::failPlaced);
+        cadence.sent();
+        deferIfDue();
     }
 
-    private void endSlice() {
-        sliceStarted = false;
-        sliceNanos = 0;
-        if (!ready.isEmpty()) loop.execute(this::resume);
+    /** Answers the rounds whose place has come. Only the replica may run this, since it knows when the state is whole. */
+    public void reached(long index) {
+        appliedIndex = index;
+        while (!placed.isEmpty() && placed.getFirst().index <= index)
+            placed.removeFirst().answer();
+        answerer.offload();
+        deferIfDue();
     }
 
-    private void resume() {
-        if (ready.isEmpty() && cold.isEmpty() && bulky.isEmpty()) return;
-        replica.readLocal(this::work, () -> {
-            for (ArrayDeque<Step> steps : List.of(ready, cold, bulky)) {
-                while (!steps.isEmpty()) {
-                    refuse(steps.removeFirst().read, Refusal.NOT_LEADER);
-                }
-            }
+    /** Forgets the state that the replica has left, for one as of an index. */
+    public void restart(long index) {
+        appliedIndex = index;
+        failPlaced();
+    }
+
+    private void failPlaced() {
+        List.copyOf(placed).forEach(Round::fail);
+    }
+
+    /** Only the loop writes it. */
+    @SuppressWarnings("NonAtomicVolatileUpdate")
+    private void count(int bytes) {
+        waitingBytes += bytes;
+    }
+
+    private void enqueue(Read read, boolean alone) {
+        (alone ? lone : waiting).add(read);
+        if (!alone) queuedBytes += read.frame.length;
+        deferIfDue();
+    }
+
+    private boolean isDue() {
+        if (waiting.isEmpty() && (lone.isEmpty() || loneUnanswered >= MAX_LONE)) return false;
+        boolean full = waiting.size() >= roundFrames || queuedBytes >= ROUND_BYTES;
+        return (unproved == 0 && appliedIndex >= replica.lastIndex()) || (full && placed.size() < MAX_FULL_ROUNDS)
+                || replica.status().phase() != Phase.LEADING || cadence.isDue(this::deferIfDue);
+    }
+
+    private void deferIfDue() {
+        if (deferred || !isDue()) return;
+        deferred = true;
+        loop.defer(Loop.Stage.PROPOSE, () -> {
+            deferred = false;
+            if (isDue()) send();
         });
     }
 
-    private void take(Step step) {
-        try {
-            if (!refuseIfUseless(step.read)) step.action.run();
-        } catch (RuntimeException e) {
-            fail(step.read, e);
-        }
-    }
-
-    @SuppressWarnings("ReferenceEquality")
     private boolean refuseIfUseless(Read read) {
-        boolean replaced = read.open != state.ifOpen();
-        boolean useless = replaced || loop.nanoTime() - read.sinceNanos > STALE_NANOS || heldBytes > MAX_HELD_BYTES;
-        if (useless) refuse(read, replaced ? Refusal.NOT_LEADER : Refusal.OVERLOADED);
+        boolean useless = loop.nanoTime() - read.sinceNanos > STALE_NANOS || heldBytes > MAX_HELD_BYTES;
+        if (useless) refuse(read, Refusal.OVERLOADED);
         return useless;
     }
 
-    private void tryFromMemory(Read read) {
-        long before = read.open.store().journalWork();
-        switch (read.open.shard().prefetcher().tryRead(read.frame)) {
-            case Reading.Answered(byte[] replies) ->
-                confirm(read, check(read), replies, read.open.store().journalWork() - before);
-            case Reading.Cold(var reads) -> cold.add(new Step(read, () -> nextFetch.add(new Wanted(read, reads))));
-            case Reading.Bulky(var answer) -> bulky.add(new Step(read, () -> nextJob.add(new Bulky(read, answer))));
-        }
-    }
-
-    private void answerFetched(Read read) {
-        long before = read.open.store().journalWork();
-        byte[] replies = read.open.shard().read(read.frame);
-        confirm(read, check(read), replies, read.open.store().journalWork() - before);
-    }
-
-    private void fetch() {
-        if (nextFetch.isEmpty()) return;
-        List<Wanted> frames = List.copyOf(nextFetch);
-        nextFetch.clear();
-        state.get().store().fetch(store -> frames.forEach(wanted -> wanted.rows.accept(store)), () -> {
-            fetching--;
-            for (Wanted wanted : frames) {
-                Read read = wanted.read;
-                ready.add(new Step(read, () -> answerFetched(read)));
-            }
-            resume();
-        });
-        fetching++;
-    }
-
-    private void answerOnWorker() {
-        if (nextJob.isEmpty()) return;
-        List<Bulky> frames = List.copyOf(nextJob);
-        nextJob.clear();
-        worker.add(state.get().store().view(), frames);
-    }
-
-    /** Asks the followers for their answer as of the present state. Null if there is nothing for them to confirm. */
-    private @Nullable Check check(Read read) {
-        ComparedQueries queries = polls.hasFollowers() ? ComparedQueries.in(read.frame) : null;
-        return queries == null ? null : new Check(queries, polls.ask(read.open.shard().clock(), queries.frame()));
-    }
-
-    private void confirm(Read read, @Nullable Check check, byte[] replies, long journalWork) {
-        OptionalLong hash = check == null ? OptionalLong.empty() : check.queries.hash(replies, journalWork);
-        if (check == null || hash.isEmpty()) {
-            reply(read, replies);
-            return;
-        }
-        heldBytes += replies.length;
-        check.asking.compare(0, hash.getAsLong(), verdict -> {
-            heldBytes -= replies.length;
-            switch (verdict) {
-                case CONFIRMED -> reply(read, replies);
-                case OVERTAKEN -> proposals.atALull(() -> retry(read));
-                case OUTVOTED, CONTRADICTED, ONLY_COPIES, UNHEARD -> refuse(read, Refusal.NOT_LEADER);
-            }
-        });
-    }
-
-    /** It comes when this replica has applied its whole log, so that no follower is ahead, however slowly it applies. */
-    private void retry(Read read) {
-        ready.add(new Step(read, () -> tryFromMemory(read)));
-        resume();
-    }
-
-    /** A read that meets damage has changed nothing, so the replica goes on, and sees to its repair. */
-    @SuppressWarnings("ReferenceEquality")
-    private void fail(Read read, Throwable failure) {
-        boolean anotherMayAnswer = read.open != state.ifOpen() || replica.reportFault(failure);
-        if (!anotherMayAnswer) LOG.error("A read of shard {} failed", shard, failure);
-        refuse(read, anotherMayAnswer ? Refusal.NOT_LEADER : Refusal.OVERLOADED);
-    }
-
-    private void reply(Read read, byte[] replies) {
-        waitingBytes.addAndGet(-read.frame.length);
-        read.caller.reply(replies);
-    }
-
     private void refuse(Read read, Refusal why) {
-        waitingBytes.addAndGet(-read.frame.length);
+        count(-read.frame.length);
         read.caller.refuse(why);
     }
 
-    /** A frame that a worker answers from a view of the state as it is when this is made. */
-    private final class Bulky implements ViewReads.Task {
-        private final Read read;
-        private final Function<StoreReader, byte[]> answer;
-        private final @Nullable Check check;
+    /** Frames that share a place in the log, a proof of leadership and a poll. */
+    private final class Round {
+        private final List<Part> parts = new ArrayList<>();
+        private final boolean alone;
+        private final long index = replica.lastIndex();
+        private ReplyVerifier.@Nullable Asking asking;
+        private ShardState.@Nullable Open open;
+        private @Nullable Verdict verdict;
+        private long time;
+        private int unanswered;
+        private boolean proved;
+        private boolean failed;
 
-        Bulky(Read read, Function<StoreReader, byte[]> answer) {
-            this.read = read;
-            this.answer = answer;
-            check = check(read);
+        Round(List<Read> reads, boolean alone) {
+            this.alone = alone;
+            reads.forEach(read -> parts.add(new Part(read)));
+            unanswered = parts.size();
+            if (alone) loneUnanswered++;
         }
 
-        @Override
-        public boolean isWanted() {
-            return !refuseIfUseless(read);
-        }
-
-        @Override
-        public Function<StoreReader, byte[]> answer() {
-            return answer;
-        }
-
-        @Override
-        public void answered(byte[] replies, long journalWork) {
-            try {
-                confirm(read, check, replies, journalWork);
-            } catch (RuntimeException e) {
-                fail(read, e);
+        void begin() {
+            unproved++;
+            replica.read(() -> endProof(true), () -> endProof(false));
+            if (failed) return;
+            List<byte[]> frames = new ArrayList<>(parts.size());
+            for (Part part : parts) {
+                if (verifier.hasFollowers()) part.findComparedQueries();
+                if (part.queries != null) frames.add(part.queries.frame());
             }
+            if (!frames.isEmpty()) asking = verifier.ask(index, frames);
+            open = state.ifOpen();
+            placed.add(this);
         }
 
-        @Override
-        public void failed(Throwable failure) {
-            fail(read, failure);
+        @SuppressWarnings("ReferenceEquality")
+        void answer() {
+            if (open != state.ifOpen()) fail();
+            if (failed) return;
+            time = state.get().shard().clock();
+            long start = loop.nanoTime();
+            int begun = 0;
+            do {
+                parts.get(begun++).begin();
+            } while (begun < parts.size() && loop.nanoTime() - start < SLICE_NANOS);
+            if (begun < parts.size()) roundFrames = begun;
+            else if (begun == roundFrames) roundFrames = Math.min(MAX_ROUND_FRAMES, 2 * roundFrames);
+            for (Part part : parts.subList(begun, parts.size()).reversed())
+                part.giveBack();
+        }
+
+        private void endProof(boolean leads) {
+            unproved--;
+            proved = leads;
+            if (leads) parts.forEach(Part::replyIfDue);
+            else
+                fail();
+            deferIfDue();
+        }
+
+        private void fail() {
+            failed = true;
+            placed.remove(this);
+            parts.forEach(part -> part.refuse(Refusal.NOT_LEADER));
+        }
+
+        private void compare() {
+            if (alone) loneUnanswered--;
+            deferIfDue();
+            List<Long> hashes = new ArrayList<>(parts.size());
+            for (Part part : parts) {
+                if (part.queries != null) hashes.add(part.hash);
+            }
+            if (failed || asking == null || hashes.stream().allMatch(hash -> hash == Opinion.NO_HASH)) return;
+            asking.compare(Opinion.ofFrames(time, hashes), decided -> {
+                verdict = decided;
+                parts.forEach(Part::replyIfDue);
+            });
+        }
+
+        /** One frame's stay in the round. */
+        private final class Part implements Answerer.Task {
+            private final Read read;
+            private @Nullable ComparedQueries queries;
+            private byte @Nullable [] replies;
+            private long hash = Opinion.NO_HASH;
+            private boolean gone;
+
+            Part(Read read) {
+                this.read = read;
+            }
+
+            void findComparedQueries() {
+                try {
+                    queries = ComparedQueries.in(read.frame);
+                } catch (RuntimeException e) {
+                    failed(e);
+                }
+            }
+
+            void begin() {
+                if (!isWanted()) return;
+                if (read.fetched) answerer.answerFetched(this);
+                else
+                    answerer.answer(this);
+            }
+
+            @Override
+            public byte[] frame() {
+                return read.frame;
+            }
+
+            @Override
+            public boolean isWanted() {
+                if (!gone && refuseIfUseless(read)) leave();
+                return !gone;
+            }
+
+            @Override
+            public boolean mayBeBulky() {
+                return alone;
+            }
+
+            @Override
+            public void answered(byte[] answer, long journalWork) {
+                if (gone) return;
+                if (queries != null) hash = hashOf(queries, answer, journalWork);
+                replies = answer;
+                heldBytes += answer.length;
+                replyIfDue();
+                if (--unanswered == 0) compare();
+            }
+
+            @Override
+            public void putOff(@Nullable Consumer<StoreReader> rows) {
+                if (!leave()) return;
+                if (rows == null) enqueue(read, true);
+                else
+                    state.get().store().fetch(rows,
+                            () -> enqueue(new Read(read.frame, read.caller, read.sinceNanos, true), true));
+            }
+
+            @Override
+            public void overloaded() {
+                refuse(Refusal.OVERLOADED);
+            }
+
+            /** A read that meets damage has changed nothing, so the replica goes on, and sees to its repair. */
+            @Override
+            @SuppressWarnings("ReferenceEquality")
+            public void failed(Throwable failure) {
+                boolean anotherMayAnswer = (open != null && open != state.ifOpen()) || replica.reportFault(failure);
+                if (!anotherMayAnswer) LOG.error("A read of shard {} failed", shard, failure);
+                refuse(anotherMayAnswer ? Refusal.NOT_LEADER : Refusal.OVERLOADED);
+            }
+
+            void giveBack() {
+                if (!leave()) return;
+                waiting.addFirst(read);
+                queuedBytes += read.frame.length;
+            }
+
+            /** Replies that no follower could confirm wait only for the proof. */
+            void replyIfDue() {
+                byte[] answer = replies;
+                Verdict decided = hash == Opinion.NO_HASH ? Verdict.CONFIRMED : verdict;
+                if (gone || !proved || answer == null || decided == null) return;
+                switch (decided) {
+                    case CONFIRMED -> {
+                        leave();
+                        count(-read.frame.length);
+                        read.caller.reply(answer);
+                    }
+                    case OVERTAKEN -> putOff(null);
+                    case OUTVOTED, CONTRADICTED, ONLY_COPIES, UNHEARD -> refuse(Refusal.NOT_LEADER);
+                }
+            }
+
+            void refuse(Refusal why) {
+                if (leave()) Reads.this.refuse(read, why);
+            }
+
+            /** Returns false if it has left already. */
+            private boolean leave() {
+                if (gone) return false;
+                gone = true;
+                if (replies != null) heldBytes -= replies.length;
+                else if (--unanswered == 0) compare();
+                return true;
+            }
         }
     }
 }

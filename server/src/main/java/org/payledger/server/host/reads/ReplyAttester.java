@@ -1,26 +1,22 @@
 package org.payledger.server.host.reads;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
 import org.payledger.ledger.shard.ComparedQueries;
-import org.payledger.ledger.shard.Reading;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.ClusterVersions;
 import org.payledger.server.host.log.ShardState;
-import org.payledger.server.host.verification.CrossCheck;
-import org.payledger.server.host.verification.Digests;
 import org.payledger.server.host.verification.Opinion;
-import org.payledger.storage.StoreView;
 
 /**
  * A follower's side of its leader's {@code ReplyVerifier}. A question waits until the replica has applied the entry that it names,
@@ -28,50 +24,48 @@ import org.payledger.storage.StoreView;
  */
 public final class ReplyAttester {
     private static final int MAX_WAITING_BYTES = 16 << 20;
-    /** In place of the hash of replies that damage has hidden. Every other is odd. */
-    private static final long UNREAD = 0;
-    private static final int MAX_VIEWS = 256;
-    private static final int COLD_FRAMES_PER_VIEW = 8;
+    private static final int KEPT_ENTRIES = 512;
+    /** With more workers than its leader has, it is not the one that falls behind. */
+    private static final int BULKY_WORKERS = 2;
     /** This is before the leader's call times out. */
     private static final long STALE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_700);
     private static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private record Asked(Opinion.Question question, Consumer<Opinion> answer, long sinceNanos) {}
 
+    private record Applied(long index, Opinion opinion) {}
+
     private final Loop loop;
     private final ShardState state;
     private final Replica<?> replica;
-    private final CrossCheck crossCheck;
+    private final Answerer answerer;
     private final PriorityQueue<Asked> waiting = new PriorityQueue<>(
-            Comparator.comparingLong(asked -> asked.question.time()));
-    /** Apart, so that a look-up waits behind no long page. */
-    private final ViewReads cold;
-    private final ViewReads bulky;
-    private Digests replyHashes = new Digests();
+            Comparator.comparingLong(asked -> asked.question.index()));
+    /** The latest entries, each at the remainder of its index. */
+    private final @Nullable Applied[] entries = new Applied[KEPT_ENTRIES];
+    private long appliedIndex;
     private int waitingBytes;
     private boolean sweeping;
 
-    public ReplyAttester(Loop loop, ShardState state, Replica<?> replica, CrossCheck crossCheck) {
+    public ReplyAttester(Loop loop, ShardState state, Replica<?> replica) {
         this.loop = loop;
         this.state = state;
         this.replica = replica;
-        this.crossCheck = crossCheck;
-        // With more workers than its leader has, it is not the one that falls behind.
-        cold = new ViewReads(loop, 2 * Reads.MAX_FETCHING, () -> {});
-        bulky = new ViewReads(loop, 2, () -> {});
+        answerer = new Answerer(loop, state, BULKY_WORKERS);
     }
 
-    /** Forgets the state that the replica has left. */
-    public void restart() {
-        replyHashes = new Digests();
+    /** Forgets the state that the replica has left, for one as of an index. */
+    public void restart(long index) {
+        Arrays.fill(entries, null);
+        appliedIndex = index;
     }
 
     /** Gives exactly one opinion. */
     public void ask(Opinion.Question question, Consumer<Opinion> answer) {
         if (question.release() != ClusterVersions.THIS_RELEASE.newest() || isStoppedByDamage()) {
             answer.accept(Opinion.ABSTAINS);
-        } else if (question.isOfEntry() && replyHashes.size() > 0 && replyHashes.time(0) >= question.time()) {
-            answer.accept(ofEntry(question.time()));
+        } else if (question.isOfEntry() && question.index() <= appliedIndex) {
+            answer.accept(ofEntry(question.index()));
         } else if (waitingBytes > MAX_WAITING_BYTES) {
             answer.accept(Opinion.NONE);
         } else {
@@ -79,122 +73,149 @@ public final class ReplyAttester {
             waitingBytes += question.queries().length;
             if (!sweeping) loop.schedule(SWEEP_NANOS, this::sweep);
             sweeping = true;
-            replica.readLocal(this::serve, () -> {});
+            if (question.index() <= appliedIndex) serveSoon();
         }
     }
 
-    /** Takes the end of an entry, and returns the hash of its replies. */
-    public long applied(Shard shard) {
-        long hash = UNREAD;
+    /** Takes the end of an entry, and returns what this replica has made of it. */
+    public Opinion applied(long index, Shard shard) {
+        long hash = Opinion.NO_HASH;
         try {
             hash = shard.takeReplyHash() | 1;
         } catch (RuntimeException e) {
             if (!replica.reportFault(e)) throw e;
         }
-        replyHashes.add(shard.clock(), hash);
-        serve();
-        return hash;
+        Opinion opinion = Opinion.ofEntry(shard.clock(), shard.digest(), hash);
+        entries[Math.floorMod(index, KEPT_ENTRIES)] = new Applied(index, opinion);
+        return opinion;
     }
 
-    /** Answers the questions that are due. Only the replica may run this, since it knows when the state is whole. */
-    public void serve() {
-        if (waiting.isEmpty()) return;
-        ShardState.Open open = state.get();
-        List<OnView> coldTasks = new ArrayList<>();
-        List<OnView> bulkyTasks = new ArrayList<>();
-        while (!waiting.isEmpty() && waiting.element().question.time() <= open.shard().clock()) {
+    /** Answers the questions that are due once an entry is applied. Only the replica may run this, since it knows when the state is whole. */
+    public void reached(long index) {
+        appliedIndex = index;
+        while (!waiting.isEmpty() && waiting.element().question.index() <= index) {
             Asked asked = waiting.remove();
             waitingBytes -= asked.question.queries().length;
-            if (asked.question.isOfEntry()) {
-                asked.answer.accept(ofEntry(asked.question.time()));
-                continue;
-            }
-            OnView task = new OnView(asked, open);
-            try {
-                long before = open.store().journalWork();
-                switch (open.shard().prefetcher().tryRead(asked.question.queries())) {
-                    case Reading.Answered(byte[] replies) ->
-                        task.answered(replies, open.store().journalWork() - before);
-                    case Reading.Cold _ -> coldTasks.add(task);
-                    case Reading.Bulky _ -> bulkyTasks.add(task);
-                }
-            } catch (RuntimeException e) {
-                task.failed(e);
-            }
+            if (asked.question.isOfEntry()) asked.answer.accept(ofEntry(asked.question.index()));
+            else
+                new Hashing(asked).begin();
         }
-        for (int from = 0; from < coldTasks.size(); from += COLD_FRAMES_PER_VIEW) {
-            offload(cold, coldTasks.subList(from, Math.min(coldTasks.size(), from + COLD_FRAMES_PER_VIEW)),
-                    open.store()::cachingView);
-        }
-        offload(bulky, bulkyTasks, open.store()::view);
+        answerer.offload();
     }
 
-    private static void offload(ViewReads worker, List<OnView> tasks, Supplier<StoreView> views) {
-        if (worker.views() >= MAX_VIEWS) tasks.forEach(task -> task.asked.answer.accept(Opinion.NONE));
-        else if (!tasks.isEmpty()) worker.add(views.get(), tasks);
+    private void serveSoon() {
+        replica.readLocal(() -> reached(appliedIndex), () -> {});
     }
 
-    private Opinion ofEntry(long time) {
-        OptionalLong digest = crossCheck.digestAt(time);
-        OptionalLong replies = replyHashes.at(time);
-        if (digest.isEmpty() || replies.isEmpty()) return Opinion.NONE;
-        return replies.getAsLong() == UNREAD
-                ? Opinion.ABSTAINS
-                : Opinion.given(time, digest.getAsLong(), replies.getAsLong());
+    private Opinion ofEntry(long index) {
+        Applied applied = entries[Math.floorMod(index, KEPT_ENTRIES)];
+        if (applied == null || applied.index != index) return Opinion.NONE;
+        return applied.opinion.replies() == Opinion.NO_HASH ? Opinion.ABSTAINS : applied.opinion;
     }
 
     private boolean isStoppedByDamage() {
         return replica.isDamaged() && !replica.status().caughtUp();
     }
 
-    private boolean dropIfStale(Asked asked) {
-        boolean stale = isStoppedByDamage() || loop.nanoTime() - asked.sinceNanos > STALE_NANOS;
-        if (stale) asked.answer.accept(isStoppedByDamage() ? Opinion.ABSTAINS : Opinion.NONE);
-        return stale;
+    /** What to say in place of an opinion that is no longer worth forming, or null if it still is. */
+    private @Nullable Opinion excuseFor(Asked asked) {
+        if (isStoppedByDamage()) return Opinion.ABSTAINS;
+        return loop.nanoTime() - asked.sinceNanos > STALE_NANOS ? Opinion.NONE : null;
     }
 
     private void sweep() {
-        waiting.removeIf(this::dropIfStale);
+        waiting.removeIf(asked -> {
+            Opinion excuse = excuseFor(asked);
+            if (excuse != null) asked.answer.accept(excuse);
+            return excuse != null;
+        });
         waitingBytes = waiting.stream().mapToInt(asked -> asked.question.queries().length).sum();
         sweeping = !waiting.isEmpty();
         if (!sweeping) return;
         loop.schedule(SWEEP_NANOS, this::sweep);
-        replica.readLocal(this::serve, () -> {});
+        serveSoon();
     }
 
     /** A question about queries, to be answered as of the moment when this is made. */
-    private final class OnView implements ViewReads.Task {
+    private final class Hashing {
         private final Asked asked;
-        private final ComparedQueries queries;
-        private final Function<StoreReader, byte[]> answer;
-        private final long time;
+        private final List<byte[]> frames;
+        private final List<Long> hashes;
+        private final long time = state.get().shard().clock();
+        private int left;
 
-        OnView(Asked asked, ShardState.Open open) {
+        Hashing(Asked asked) {
             this.asked = asked;
-            queries = ComparedQueries.all(asked.question.queries());
-            answer = queries.onViewOf(open.shard());
-            time = open.shard().clock();
+            frames = asked.question.frames();
+            hashes = new ArrayList<>(Collections.nCopies(frames.size(), Opinion.NO_HASH));
+            left = frames.size();
         }
 
-        @Override
-        public boolean isWanted() {
-            return !dropIfStale(asked);
+        void begin() {
+            for (int place = 0; place < frames.size(); place++)
+                answerer.answer(new Part(place));
         }
 
-        @Override
-        public Function<StoreReader, byte[]> answer() {
-            return answer;
+        private void give(Opinion opinion) {
+            if (left > 0) asked.answer.accept(opinion);
+            left = 0;
         }
 
-        @Override
-        public void answered(byte[] replies, long journalWork) {
-            OptionalLong hash = queries.hash(replies, journalWork);
-            asked.answer.accept(hash.isPresent() ? Opinion.given(time, 0, hash.getAsLong()) : Opinion.ABSTAINS);
-        }
+        private final class Part implements Answerer.Task {
+            private final int place;
 
-        @Override
-        public void failed(Throwable failure) {
-            asked.answer.accept(replica.reportFault(failure) ? Opinion.ABSTAINS : Opinion.NONE);
+            Part(int place) {
+                this.place = place;
+            }
+
+            @Override
+            public byte[] frame() {
+                return frames.get(place);
+            }
+
+            @Override
+            public boolean isWanted() {
+                Opinion excuse = excuseFor(asked);
+                if (excuse != null) give(excuse);
+                return left > 0;
+            }
+
+            @Override
+            public boolean mayBeBulky() {
+                return frames.size() == 1;
+            }
+
+            @Override
+            public void answered(byte[] replies, long journalWork) {
+                end(Reads.hashOf(ComparedQueries.all(frame()), replies, journalWork));
+            }
+
+            @Override
+            public void putOff(@Nullable Consumer<StoreReader> rows) {
+                end(Opinion.NO_HASH);
+            }
+
+            @Override
+            public void overloaded() {
+                give(Opinion.NONE);
+            }
+
+            @Override
+            public void failed(Throwable failure) {
+                if (replica.reportFault(failure)) end(Opinion.NO_HASH);
+                else
+                    give(Opinion.NONE);
+            }
+
+            /** The leader asks again, a frame at a time, if one of several is left out. */
+            private void end(long hash) {
+                hashes.set(place, hash);
+                if (left > 1) left--;
+                else
+                    give(hash == Opinion.NO_HASH && frames.size() == 1
+                            ? Opinion.ABSTAINS
+                            : Opinion.ofFrames(time, hashes));
+            }
         }
     }
 }

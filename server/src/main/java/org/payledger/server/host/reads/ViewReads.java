@@ -31,14 +31,12 @@ final class ViewReads {
 
     private final Loop loop;
     private final int mostWorkers;
-    private final Runnable whenIdle;
     private final ArrayDeque<Group> waiting = new ArrayDeque<>();
     private int workers;
 
-    ViewReads(Loop loop, int mostWorkers, Runnable whenIdle) {
+    ViewReads(Loop loop, int mostWorkers) {
         this.mostWorkers = mostWorkers;
         this.loop = loop;
-        this.whenIdle = whenIdle;
     }
 
     /** How many views it holds. */
@@ -76,7 +74,8 @@ final class ViewReads {
             if (failure != null && !group.tasks.isEmpty()) group.tasks.removeFirst().failed(failure);
             Group next = answers.size() < frames.size() ? group : waiting.poll();
             if (next != null) work(next);
-            else if (--workers == 0) whenIdle.run();
+            else
+                workers--;
         });
     }
 }

@@ -95,10 +95,6 @@ public final class CrossCheck {
         return report(own.encode(), null, null);
     }
 
-    public OptionalLong digestAt(long time) {
-        return own.at(time);
-    }
-
     /** Puts a question to another replica. It completes on the loop. */
     CompletableFuture<Poll.Vote> consult(int node, Opinion.Question question) {
         return peers.exchange(node, report(NO_DIGESTS, question, null)).thenApply(bytes -> {

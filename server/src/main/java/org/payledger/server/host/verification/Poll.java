@@ -1,6 +1,7 @@
 package org.payledger.server.host.verification;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,7 @@ public final class Poll {
         OUTVOTED,
         /** A follower has another answer, and no majority is to be had. */
         CONTRADICTED,
-        /** A follower had applied later entries, and has another answer. Asking again may settle it. */
+        /** A follower had applied later entries and has another answer, or left out one of several frames. Asking again may settle it. */
         OVERTAKEN,
         /** Only copies of the leader's own state agree, and a replica that could show it wrong is away. */
         ONLY_COPIES,
@@ -37,6 +38,10 @@ public final class Poll {
 
     void add(int follower, Vote vote) {
         votes.put(follower, vote);
+    }
+
+    Collection<Vote> votes() {
+        return votes.values();
     }
 
     boolean hasHeard(int follower) {
@@ -65,8 +70,8 @@ public final class Poll {
             running++;
             onlyCopies &= vote.origin == own.origin;
             if (vote.opinion.kind() == Opinion.Kind.ABSTAINS) continue;
-            if (vote.opinion.isLike(own.opinion)) with.add(vote.origin);
-            else if (vote.opinion.time() == own.opinion.time()) against.add(vote);
+            if (vote.opinion.bearsOut(own.opinion)) with.add(vote.origin);
+            else if (vote.opinion.isComparableWith(own.opinion)) against.add(vote);
             else
                 overtaken = true;
         }
@@ -83,6 +88,6 @@ public final class Poll {
 
     private boolean hasMajority(Vote one, List<Vote> all) {
         Majority alike = new Majority(voters);
-        return all.stream().anyMatch(other -> other.opinion.isLike(one.opinion) && alike.add(other.origin));
+        return all.stream().anyMatch(other -> other.opinion.bearsOut(one.opinion) && alike.add(other.origin));
     }
 }

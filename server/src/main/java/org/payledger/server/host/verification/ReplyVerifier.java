@@ -3,6 +3,7 @@ package org.payledger.server.host.verification;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -58,6 +59,8 @@ public final class ReplyVerifier {
     private final int self;
     private final Map<Integer, Follower> followers = new HashMap<>();
     private final Set<Asking> open = new LinkedHashSet<>();
+    /** About the entries that have yet to be applied here, in order. */
+    private final ArrayDeque<Asking> ofEntries = new ArrayDeque<>();
     private volatile @Nullable Disagreement disagreement;
     /** Followers of the leader's origin, since another replica has had another answer. They no longer stand in for that one. */
     private final Set<Integer> discredited = ConcurrentHashMap.newKeySet();
@@ -81,17 +84,27 @@ public final class ReplyVerifier {
     }
 
     /**
-     * Asks about the state at a time, as {@link Opinion.Question} says. Call it while that is the leader's own state, so that
-     * the question reaches the followers before the commit of a later entry does.
+     * Asks for the answers to some frames after an entry. Call it while no later entry is logged, so that the question reaches the
+     * followers before they may apply one.
      */
-    public Asking ask(long time, byte[] queries) {
-        return new Asking(new Opinion.Question(ClusterVersions.THIS_RELEASE.newest(), time, queries));
+    public Asking ask(long index, List<byte[]> frames) {
+        return new Asking(Opinion.Question.of(ClusterVersions.THIS_RELEASE.newest(), index, frames));
     }
 
-    /** Has the followers that will be asked about an entry, which has just been logged, apply it as soon as they may. */
-    public void logged() {
-        List<Integer> voters = replica.status().members();
-        ranked(voters).stream().limit(voters.size() / 2).forEach(replica::hasten);
+    /** Asks about an entry that has just been logged, so that the question travels with it. */
+    public void logged(long index) {
+        while (!ofEntries.isEmpty() && ofEntries.getLast().question.index() >= index)
+            ofEntries.removeLast();
+        ofEntries.add(ask(index, List.of()));
+    }
+
+    /** The poll about an entry that has just been applied. It begins anew if a follower tired of waiting for the commit. */
+    public Asking about(long index) {
+        while (!ofEntries.isEmpty() && ofEntries.getFirst().question.index() <= index) {
+            Asking early = ofEntries.removeFirst();
+            if (early.question.index() == index && early.isOfUse()) return early;
+        }
+        return ask(index, List.of());
     }
 
     /** Whether a majority has lately had another answer than this replica. Any thread may ask. */
@@ -113,6 +126,7 @@ public final class ReplyVerifier {
     /** Forgets the state that the replica has left, and gives none of its answers. */
     public void restart() {
         List.copyOf(open).forEach(asking -> asking.end(Verdict.UNHEARD));
+        ofEntries.clear();
         disagreement = null;
         discredited.clear();
         copies.clear();
@@ -179,6 +193,7 @@ public final class ReplyVerifier {
     /** One poll, from its first question to its verdict. */
     public final class Asking {
         private final Opinion.Question question;
+        private final List<Integer> voters;
         private final List<Integer> order;
         private final Poll poll;
         private Poll.@Nullable Vote own;
@@ -191,7 +206,7 @@ public final class ReplyVerifier {
 
         private Asking(Opinion.Question question) {
             this.question = question;
-            List<Integer> voters = replica.status().members();
+            voters = replica.status().members();
             order = ranked(voters);
             poll = new Poll(voters.size(), order);
             askedAt = new long[order.size()];
@@ -199,8 +214,9 @@ public final class ReplyVerifier {
         }
 
         /** Takes the leader's own answer. The verdict comes once, by the time that the calls time out. */
-        public void compare(long digest, long replies, Consumer<Verdict> whenDecided) {
-            own = new Poll.Vote(replica.origin().node(), Opinion.given(question.time(), digest, replies));
+        public void compare(Opinion answer, Consumer<Verdict> whenDecided) {
+            own = new Poll.Vote(replica.origin().node(), answer);
+            poll.votes().forEach(this::compareDigest);
             then = whenDecided;
             answeredAt = loop.nanoTime();
             open.add(this);
@@ -223,17 +239,27 @@ public final class ReplyVerifier {
 
         private void hear(int node, Poll.Vote vote) {
             Follower follower = follower(node);
-            Opinion opinion = vote.opinion();
-            boolean given = opinion.kind() == Opinion.Kind.GIVEN;
             follower.origin = vote.origin();
-            if (!given) shun(follower);
+            if (vote.opinion().kind() != Opinion.Kind.GIVEN) shun(follower);
             else if (own == null || waitedFor(node) < PATIENCE_NANOS) follower.slow = false;
-            if (given && question.isOfEntry()) crossCheck.compare(opinion.time(), opinion.digest());
+            compareDigest(vote);
             if (!discredited.isEmpty())
                 discredited.removeIf(other -> !isTwin(other) || !order.contains(other));
             poll.add(node, discredited.contains(node) ? new Poll.Vote(vote.origin(), Opinion.NONE) : vote);
             heard++;
             decide();
+        }
+
+        private void compareDigest(Poll.Vote vote) {
+            if (own != null && question.isOfEntry() && vote.opinion().kind() == Opinion.Kind.GIVEN)
+                crossCheck.compare(vote.opinion().time(), vote.opinion().digest());
+        }
+
+        private boolean isOfUse() {
+            for (Poll.Vote vote : poll.votes()) {
+                if (vote.opinion().kind() == Opinion.Kind.NONE) return false;
+            }
+            return voters.equals(replica.status().members());
         }
 
         private void age() {

@@ -23,9 +23,11 @@ class ProposalsTest {
     private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
     private boolean leading = true;
     private long nanos;
+    private long roundTripNanos;
+    private final ArrayDeque<Runnable> timers = new ArrayDeque<>();
     private final Proposals proposals = new Proposals(
             (frames, _) -> leading && entries.add(frames.stream().map(frame -> (int) frame.id()).toList()),
-            () -> nanos, deferred::add);
+            () -> nanos, new Cadence(() -> nanos, () -> roundTripNanos, (task, _) -> timers.add(task)), deferred::add);
 
     @Test
     void makesOneEntryOfAllThatArrivesInATurn() {
@@ -44,6 +46,23 @@ class ProposalsTest {
         assertThat(entries).containsExactly(List.of(1));
         settle();
         assertThat(entries).containsExactly(List.of(1), List.of(3, 2));
+    }
+
+    @Test
+    void sendsToFarFollowersSixteenTimesInARoundTripAndToNearOnesOnce() {
+        offer(1, 10, START);
+        nanos += 5_000_000;
+        roundTripNanos = 1_000_000;
+        offer(2, 10, START);
+        assertThat(entries).hasSize(1);
+        roundTripNanos = 80_000_000;
+        offer(3, 10, START);
+        offer(4, 10, START);
+        assertThat(entries).containsExactly(List.of(1), List.of(2, 3));
+        nanos += 5_000_000;
+        timers.remove().run();
+        endTurns();
+        assertThat(entries).hasSize(3);
     }
 
     @Test

@@ -49,11 +49,10 @@ final class ViewReadsTest {
                 jobs.add(new Job((Callable<?>) given[1], new CompletableFuture<>()));
                 return jobs.getLast().done;
             });
-    private int idle;
 
     @Test
     void viewsAreReadSideBySideUpToTheLimit(@TempDir Path directory) throws Exception {
-        ViewReads reads = new ViewReads(loop, 3, () -> idle++);
+        ViewReads reads = new ViewReads(loop, 3);
         List<Integer> answered = new ArrayList<>();
         try (DurableStore store = Storage.create(16 << 20).open(directory)) {
             for (int view = 0; view < 5; view++)
@@ -67,6 +66,5 @@ final class ViewReadsTest {
         }
         assertThat(answered).containsExactly(0, 2, 4, 1, 3, 5, 6, 8, 7, 9);
         assertThat(reads.views()).isZero();
-        assertThat(idle).isOne();
     }
 }

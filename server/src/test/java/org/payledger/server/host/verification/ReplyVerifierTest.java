@@ -44,7 +44,7 @@ final class ReplyVerifierTest {
             new CrossCheck(0, loop, new Followers(), leader));
     private final List<Integer> asked = new ArrayList<>();
     private int silent = -1;
-    private Opinion opinion = Opinion.given(1, 2, 3);
+    private Opinion opinion = Opinion.ofEntry(1, 2, 3);
 
     @Test
     void whileAllAreSlowOnlyOneIsAskedUntilItFallsSilent() {
@@ -73,7 +73,7 @@ final class ReplyVerifierTest {
         asked.clear();
         Poll.Verdict verdict = simulation.await(loop, Duration.ofSeconds(1), () -> {
             var decided = new CompletableFuture<Poll.Verdict>();
-            polls.ask(1, new byte[0]).compare(2, 3, decided::complete);
+            polls.about(1).compare(Opinion.ofEntry(1, 2, 3), decided::complete);
             return decided;
         });
         assertThat(verdict).isEqualTo(Poll.Verdict.CONFIRMED);
