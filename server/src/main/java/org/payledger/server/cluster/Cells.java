@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -52,9 +53,10 @@ final class Cells {
         return capacity;
     }
 
-    List<List<Member>> divide() {
+    /** @param loaded the nodes that have been given shards */
+    List<List<Member>> divide(Set<Integer> loaded) {
         List<Member> spare = new ArrayList<>();
-        var unfinished = new ArrayDeque<>(oldCores(spare));
+        var unfinished = new ArrayDeque<>(oldCores(loaded, spare));
         List<List<Member>> cells = new ArrayList<>();
         while (!unfinished.isEmpty()) {
             List<Member> core = unfinished.removeFirst();
@@ -80,15 +82,21 @@ final class Cells {
         return cells;
     }
 
-    /** Returns what remains of each old cell's core, the fullest first, and puts all other nodes among the spare. */
-    private List<List<Member>> oldCores(List<Member> spare) {
+    /**
+     * Returns what remains of each old cell's core, and puts all other nodes among the spare. The last are broken up to fill the first,
+     * so those with shards come first, and of those the fullest.
+     */
+    private List<List<Member>> oldCores(Set<Integer> loaded, List<Member> spare) {
         Map<Integer, List<Member>> cores = new TreeMap<>();
         for (Member node : nodes) {
             List<Member> core = cores.computeIfAbsent(node.cell(), _ -> new ArrayList<>());
             (node.cell() != Member.NO_CELL && core.size() < replicas && fits(node, core) ? core : spare).add(node);
         }
         return cores.values().stream().filter(core -> !core.isEmpty())
-                .sorted(Comparator.comparingInt(core -> -core.size())).toList();
+                .sorted(Comparator
+                        .comparing((List<Member> core) -> core.stream().noneMatch(node -> loaded.contains(node.id())))
+                        .thenComparingInt(core -> -core.size()))
+                .toList();
     }
 
     /** Takes from the zone with the most spare nodes, which leaves the most for other cores. */

@@ -67,7 +67,7 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
     }
 
     /**
-     * One for each cell, so that no node holds two replicas. Four or five nodes get three, so that none is idle.
+     * The most that a cluster gets unasked: one for each cell, so that no node holds two replicas. Four or five nodes get three, so that none is idle.
      * Shards can be added but not removed, and each one thins every node's batches.
      */
     public static int defaultShards(int nodes) {

@@ -8,6 +8,8 @@ import static java.util.Comparator.comparingLong;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -35,7 +37,9 @@ final class Planner {
     private Planner(ClusterMap map) {
         this.map = map;
         zones = new Cells(map.active(), map.replicas());
-        cells = zones.divide().stream().map(nodes -> new Cell(nodes, zones.capacity(nodes), new ArrayList<>()))
+        Set<Integer> loaded = map.placements().stream().flatMap(shard -> shard.goal().stream())
+                .collect(Collectors.toSet());
+        cells = zones.divide(loaded).stream().map(nodes -> new Cell(nodes, zones.capacity(nodes), new ArrayList<>()))
                 .toList();
         map.placements().forEach(_ -> goals.add(new ArrayList<>()));
         replicasOn = new int[map.members().size()];

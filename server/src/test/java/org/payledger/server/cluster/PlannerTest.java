@@ -97,6 +97,18 @@ class PlannerTest {
         assertThat(copies(map.dead(151))).isBetween(1L, 3L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"27,3", "96,3", "96,0", "28,3"})
+    void aNodeThatHoldsNothingTakesADeadOnesReplicaAndNoOtherMoves(int nodes, int zones) {
+        ClusterMap map = founded(nodes, zones, 8, 3);
+        for (Placement shard : map.placements()) {
+            ClusterMap next = map.dead(shard.goal().get(1));
+            assertSound(next, zones);
+            assertThat(copies(next)).isOne();
+            assertThat(load(next, Placement::goal).getMax()).isOne();
+        }
+    }
+
     @Test
     void anOutageOfMostOfAZoneDoesNotHeapItsShardsOnTheRest() {
         ClusterMap map = founded(30, 3, 30, 3);

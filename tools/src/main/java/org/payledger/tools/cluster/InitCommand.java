@@ -3,10 +3,12 @@ package org.payledger.tools.cluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Member;
+import org.payledger.tools.cli.CommandFailure;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -28,11 +30,16 @@ public final class InitCommand implements Callable<Integer> {
     @Mixin
     private LedgerOptions ledger;
 
+    @Mixin
+    private DemandOptions demand;
+
     @Override
     public Integer call() throws IOException {
         List<Site> sites = nodes.sites();
         var directory = new ClusterDirectory(dir);
-        int shards = ClusterMap.defaultShards(sites.size());
+        if (demand.isStated() && ledger.statesShards())
+            throw new CommandFailure("give --shards, or --rate and --keys from which it follows, not both");
+        int shards = demand.shards(sites.size());
         ClusterMap map = directory.found(ledger.newMap(sites.size(), shards), sites, nodes.security(),
                 JvmOptions.forSites(sites), null);
         report(spec.commandLine().getOut(), directory, map, nodes.security());
@@ -45,6 +52,12 @@ public final class InitCommand implements Callable<Integer> {
         out.printf("Wrote a cluster of %d nodes and %d %s, with %s.%n", map.members().size(),
                 map.placements().size(), map.placements().size() == 1 ? "shard" : "shards",
                 describeReplicas(map));
+        IntSummaryStatistics held = map.members().stream().mapToInt(node -> map.shardsOn(node.id()).size())
+                .filter(count -> count > 0).summaryStatistics();
+        if (held.getCount() < map.members().size())
+            out.printf("%d of the nodes hold them. The others take callers, and are spares.%n", held.getCount());
+        if (held.getMax() > 1)
+            out.printf("A node holds up to %d replicas, each of which can use a core.%n", held.getMax());
         for (Member member : map.members())
             out.printf("  %s  %s%n", directory.root().resolve("node-" + member.id()), member.url());
         out.println(map.member(0).peer().isLoopback()

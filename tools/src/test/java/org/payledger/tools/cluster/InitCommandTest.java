@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +28,28 @@ class InitCommandTest {
 
     @TempDir
     private Path dir;
+
+    @ParameterizedTest
+    @CsvSource({"12,--no-tls,4,12", "96,--no-tls,8,24", "12,--rate 3000,1,3",
+            "96,--rate 100000 --keys 1000000000,20,60",
+            "30,--rate 1000 --keys 65000000000,8,24", "3,--rate 10000 --keys 1000000,2,3"})
+    void shardsFollowTheRateAndTheKeysAndTheOtherNodesHoldNothing(int nodes, String options, int shards, int holders)
+            throws IOException {
+        String sites = IntStream.range(0, nodes).mapToObj(node -> "127.0.0.1:" + (7400 + 2 * node))
+                .collect(Collectors.joining(","));
+        assertThat(init(dir, options + " " + sites).status()).isZero();
+        ClusterMap map = Maps.read(new ClusterDirectory(dir).node(0).firstMap());
+        assertThat(map.placements()).hasSize(shards);
+        assertThat(map.members()).filteredOn(node -> !map.shardsOn(node.id()).isEmpty()).hasSize(holders);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"--rate 0,--rate must be", "--keys -1,--keys must be", "--rate 9223372036854775807,--rate must be",
+            "--rate 100 --shards 2,not both"})
+    void aDemandThatMakesNoSenseWritesNothing(String options, String message) {
+        assertThat(init(dir, options + " 127.0.0.1:7400").err()).contains(message);
+        assertThat(dir).isEmptyDirectory();
+    }
 
     @Test
     void usesTlsBeyondLoopbackAndKeepsEverySecretPrivate() throws IOException {
