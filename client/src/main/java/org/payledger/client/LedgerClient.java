@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Account;
 import org.payledger.client.model.AccountUpdate;
@@ -58,6 +59,8 @@ import tools.jackson.databind.JsonNode;
  */
 public final class LedgerClient {
     private static final int PAGE_SIZE = 1_000;
+    /** A page takes three round trips, so one reader leaves the nodes mostly idle. */
+    private static final int BALANCE_PARTITIONS = 4;
     private static final int API_KEY_BYTES = 24;
 
     private record Range(BigInteger openingBalance, BigInteger closingBalance, Instant asOf) {}
@@ -278,9 +281,10 @@ public final class LedgerClient {
         return as(Snapshot.class).apply(call("POST", "/v1/snapshots", new byte[0], "as_of", "totals"));
     }
 
-    /** Every account's balance at a past time. */
+    /** Every account's balance at a past time, in no particular order. Its iterator reads several partitions at once. */
     public Pages<Balance> balances(Instant asOf) {
-        return list(Query.of("/v1/balances").with("as_of", asOf), Balance.class);
+        return list(Query.of("/v1/balances").with("as_of", asOf), Balance.class).dividedInto(IntStream
+                .range(0, BALANCE_PARTITIONS).mapToObj(share -> balances(asOf, share, BALANCE_PARTITIONS)).toList());
     }
 
     /** For each kind and currency, after {@code from} and up to and including {@code to}. */

@@ -29,11 +29,39 @@ class ReadsTest {
         try (FakeNode node = new FakeNode(
                 (asked, exchange) -> send(exchange, 200, "{\"data\":" + pages.next() + "}"))) {
             BigInteger large = new BigInteger("18446744073709551617");
-            assertThat(client(node).balances(Instant.EPOCH).stream().map(Balance::balance)).containsExactly(large,
+            assertThat(client(node).balances(Instant.EPOCH, 0, 1).stream().map(Balance::balance)).containsExactly(large,
                     large);
             assertThat(node.asked.get(1).target())
-                    .isEqualTo("/v1/balances?as_of=1970-01-01T00:00:00.000000Z&limit=1000&cursor=a%2Bb");
+                    .isEqualTo("/v1/balances?as_of=1970-01-01T00:00:00.000000Z&partition=0&partitions=1&limit=1000&cursor=a%2Bb");
         }
+    }
+
+    @Test
+    void aLongListingOfBalancesGivesEachRowOfEachPartitionOnce() throws IOException {
+        try (FakeNode node = new FakeNode((asked, exchange) -> send(exchange, 200, balancesFor(asked.target())))) {
+            assertThat(client(node).balances(Instant.EPOCH).stream().map(Balance::id)).containsExactlyInAnyOrder(
+                    "0-first", "0-last", "1-first", "1-last", "2-first", "2-last", "3-first", "3-last");
+        }
+    }
+
+    @Test
+    void aListingOfBalancesFailsIfTheLedgerLostTransactionsBetweenItsPartitions() throws IOException {
+        try (FakeNode node = new FakeNode((asked, exchange) -> {
+            if (asked.target().endsWith("cursor=whole")) send(exchange, 400, problem(400, "invalid_request"));
+            else
+                send(exchange, 200, balancesFor(asked.target()));
+        })) {
+            assertThatThrownBy(() -> client(node).balances(Instant.EPOCH).stream().toList())
+                    .isInstanceOf(LedgerException.class).hasMessageContaining("invalid_request");
+        }
+    }
+
+    /** The whole listing and each partition have two pages of one row. */
+    private static String balancesFor(String target) {
+        String share = target.contains("partition=") ? target.replaceAll(".*&partition=(\\d+).*", "$1") : "whole";
+        boolean last = target.contains("cursor=");
+        return "{\"data\":[{\"id\":\"%s-%s\",\"currency\":\"USD\",\"balance\":1}],\"next_cursor\":%s}".formatted(share,
+                last ? "last" : "first", last ? "null" : '"' + share + '"');
     }
 
     @Test
