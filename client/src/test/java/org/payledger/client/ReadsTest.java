@@ -32,7 +32,8 @@ class ReadsTest {
             assertThat(client(node).balances(Instant.EPOCH, 0, 1).stream().map(Balance::balance)).containsExactly(large,
                     large);
             assertThat(node.asked.get(1).target())
-                    .isEqualTo("/v1/balances?as_of=1970-01-01T00:00:00.000000Z&partition=0&partitions=1&limit=1000&cursor=a%2Bb");
+                    .isEqualTo(
+                            "/v1/balances?as_of=1970-01-01T00:00:00.000000Z&partition=0&partitions=1&limit=1000&cursor=a%2Bb");
         }
     }
 

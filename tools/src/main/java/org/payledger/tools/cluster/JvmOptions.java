@@ -22,14 +22,10 @@ public final class JvmOptions {
             -Dio.netty.leakDetection.level=disabled
             """;
     private static final int MANY_CORES = 8;
-    private static final String FEW = """
-            # Nearly everything dies young, so a small young generation has short pauses.
-            -XX:NewRatio=7
-            -XX:MaxTenuringThreshold=4
-            # Inlining only small methods halves the time for which a new node is slow, and costs a little top speed.
-            -XX:FreqInlineSize=120
-            -XX:InlineSmallCode=1000
-            """;
+    private static final int USUAL_NEW_RATIO = 7;
+    /** The launcher's limit, which the nodes that {@code up} starts do not pass through. */
+    private static final int MOST_YOUNG_MB = 160;
+
     private JvmOptions() {}
 
     /** For the nodes of a new cluster, which share this machine if they are on loopback. */
@@ -41,7 +37,7 @@ public final class JvmOptions {
 
     /** The rest of the memory is for the stores, socket buffers and the page cache. */
     public static String forOwnMachine() {
-        return COMMON + FEW + """
+        return COMMON + few(USUAL_NEW_RATIO) + """
                 -XX:InitialRAMPercentage=25
                 -XX:MaxRAMPercentage=25
                 """;
@@ -52,12 +48,25 @@ public final class JvmOptions {
         long memoryMb = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
         long heapMb = Math.clamp(memoryMb / 3 / (nodes + 1), 256, 8192);
         int cores = Math.ceilDiv(CORES, nodes);
-        return COMMON + (cores < MANY_CORES ? FEW : many(heapMb))
+        return COMMON + (cores < MANY_CORES ? few(Math.max(USUAL_NEW_RATIO, heapMb / MOST_YOUNG_MB)) : many(heapMb))
                 + String.format(Locale.ROOT, """
                         -XX:ActiveProcessorCount=%d
                         -Xms%dm
                         -Xmx%dm
                         """, cores, heapMb, heapMb);
+    }
+
+    private static String few(long newRatio) {
+        return String.format(Locale.ROOT,
+                """
+                        # Nearly everything dies young, so a small young generation has short pauses.
+                        -XX:NewRatio=%d
+                        -XX:MaxTenuringThreshold=4
+                        # Inlining only small methods halves the time for which a new node is slow, and costs a little top speed.
+                        -XX:FreqInlineSize=120
+                        -XX:InlineSmallCode=1000
+                        """,
+                newRatio);
     }
 
     private static String many(long heapMb) {

@@ -147,7 +147,8 @@ public final class LocalCluster implements AutoCloseable {
         List<String> command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow",
-                        "@" + directory(node).jvmOptions()));
+                        // As in the launcher: no file is written while every thread is stopped.
+                        "-Xlog:async", "-XX:+PerfDisableSharedMem", "@" + directory(node).jvmOptions()));
         String extra = Objects.requireNonNullElse(System.getenv("PAYLEDGER_JAVA_OPTS"), "").strip();
         if (!extra.isEmpty()) command.addAll(List.of(extra.split("\\s+")));
         command.addAll(
