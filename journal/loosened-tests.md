@@ -310,3 +310,5 @@ The reviewer then wrote `Stranding` and the narrower erasing in `Rescue`, which 
 
 `QuorumRulesTest.aReadDoesNotRideOnAnEntryThatWasSentBeforeIt` delivered all of a leader's messages, since a read then waited for the entry in flight before its round was sent. A round now leaves at once,
 so the test delivers only what was sent before the read. It demands the same. `ViewReadsTest` checks that no view is left, where it counted calls of a hook that is gone.
+
+`ReshapingTest.aReplicaThatCouldNotBeDeletedHoldsUpNoOrder` looked for a replica's closing every 20 ms, and so could kill the other nodes too late to make the deletion fail. It now looks after every event. No check changed.

@@ -63,7 +63,9 @@ final class ReshapingTest {
             script.addACell();
             cluster.demand("the move", () -> List.of(3, 4, 5).containsAll(cluster.map().holdersOf(0)));
             int former = Stream.of(0, 1, 2).filter(id -> cluster.status(id, 0).isPresent()).findAny().orElseThrow();
-            cluster.demand("the closing", () -> cluster.status(former, 0).isEmpty());
+            // The comparison follows within a few milliseconds, so this looks after every event.
+            assertThat(cluster.scheduler.runUntil(() -> cluster.status(former, 0).isEmpty(), Duration.ofMinutes(2)))
+                    .isTrue();
             int survivor = cluster.leadersOf(0).getFirst();
             script.kill(3, 4, 5);
             cluster.demand("the failure",
