@@ -1,8 +1,5 @@
 package org.payledger.server.audit;
 
-import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Encoder;
 import org.payledger.ledger.shard.accounts.AccountRow;
@@ -18,24 +15,15 @@ import org.payledger.ledger.store.Table;
 final class ReadBack {
     private static final int PREFETCHED = 64;
 
-    /** Where an account's latest note starts. */
-    private static final class Latest {
-        int start;
-
-        Latest(int start) {
-            this.start = start;
-        }
-    }
-
     private final StoreReader end;
     private final Findings findings;
     private final RowNotes note;
     private final RowNotes ahead;
     private final RowNotes earlier;
     private final StoredAccount names;
-    /** By key, the accounts whose first noted row is not the view's. Most have only one note, and are not kept. */
-    private final Map<ByteBuffer, Latest> unseen = new HashMap<>();
-    private final ByteBuffer noteKey;
+    /** The accounts whose first noted row is not the view's. Most have only one note, and are not kept. */
+    private final LatestNotes unseen;
+    private final Keys window = new Keys();
     private final Slice held = new Slice();
     private byte[] key = {};
 
@@ -46,11 +34,10 @@ final class ReadBack {
         ahead = new RowNotes(notes);
         earlier = new RowNotes(notes);
         names = new StoredAccount(findings);
-        noteKey = ByteBuffer.wrap(note.bytes);
+        unseen = new LatestNotes(notes);
     }
 
     void check() {
-        Keys window = new Keys();
         do {
             window.clear();
             while (window.count() < PREFETCHED && ahead.next())
@@ -59,20 +46,28 @@ final class ReadBack {
             for (int i = 0; i < window.count() && note.next(); i++)
                 follow();
         } while (window.count() == PREFETCHED);
-        for (Latest latest : unseen.values()) {
-            if (!isHeld(earlier.moveTo(latest.start))) compare(earlier, end.get(Table.ACCOUNTS, earlier.key()));
-        }
+        int[] last = unseen.starts();
+        for (int from = 0; from < last.length; from += PREFETCHED)
+            checkLast(last, from, Math.min(from + PREFETCHED, last.length));
     }
 
     private void follow() {
-        Latest latest = unseen.get(noteKey.limit(note.keyAt + note.keyLength).position(note.keyAt));
-        if (latest == null) {
-            if (!isHeld(note)) unseen.put(noteKey.slice(), new Latest(note.start));
-            return;
-        }
-        if (!earlier.moveTo(latest.start).newRowIs(note.bytes, note.oldAt, note.oldLength))
+        int latest = unseen.replace(note);
+        if (latest == LatestNotes.NONE) {
+            if (!isHeld(note)) unseen.add(note);
+        } else if (!earlier.moveTo(latest).newRowIs(note.bytes, note.oldAt, note.oldLength)) {
             compare(earlier, note.oldRow());
-        latest.start = note.start;
+        }
+    }
+
+    private void checkLast(int[] starts, int from, int to) {
+        window.clear();
+        for (int i = from; i < to; i++)
+            window.add(ahead.moveTo(starts[i]).bytes, ahead.keyAt, ahead.keyLength);
+        end.prefetch(Table.ACCOUNTS, window);
+        for (int i = from; i < to; i++) {
+            if (!isHeld(earlier.moveTo(starts[i]))) compare(earlier, end.get(Table.ACCOUNTS, earlier.key()));
+        }
     }
 
     private boolean isHeld(RowNotes noted) {

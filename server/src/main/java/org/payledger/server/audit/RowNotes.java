@@ -54,6 +54,10 @@ final class RowNotes {
         return Arrays.copyOfRange(bytes, newAt, newAt + newLength);
     }
 
+    boolean hasKeyOf(RowNotes other) {
+        return Arrays.equals(bytes, keyAt, keyAt + keyLength, other.bytes, other.keyAt, other.keyAt + other.keyLength);
+    }
+
     boolean newRowIs(byte[] row, int offset, int length) {
         return Arrays.equals(bytes, newAt, newAt + newLength, row, offset, offset + length);
     }
