@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.store.Table;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.StoreUsage;
 import org.payledger.storage.StoreView;
@@ -42,6 +43,10 @@ final class Forest {
     private final Tree[] trees = new Tree[Shape.ALL.size()];
     private final Memtable[] active = new Memtable[trees.length];
     private final Probe[] written = new Probe[trees.length];
+    /** For the trees that are written without being read first. */
+    private final @Nullable StagedWrites[] staged = new StagedWrites[trees.length];
+    /** The size of each active memtable's entries when it was last weighed. */
+    private final long[] weighedBytes = new long[trees.length];
     private long activeBytes;
     private long maxActiveBytes;
     private long residentBytes;
@@ -86,6 +91,7 @@ final class Forest {
                 active[i] = whole != null ? whole : newMemtable(false, 0);
                 tree.resident = active[i].resident;
                 written[i] = new Probe(tree.placing);
+                if (shape.isWrittenUnread()) staged[i] = new StagedWrites(tree.placing);
                 readers[i] = TreeReader.following(active[i], tree, blocks::find, space);
                 undone.add(readers[i]::close);
                 undone.add(active[i]::release);
@@ -127,12 +133,35 @@ final class Forest {
 
     void put(int tree, byte[] key, int keyLength, byte[] value, int valueOffset, int valueLength) {
         reader.requireOpen();
-        Memtable memtable = active[tree];
-        long before = memtable.entries.bytes();
         untendedBytes += keyLength + valueLength;
-        memtable.put(written[tree].set(key, 0, keyLength), value, valueOffset, valueLength);
+        StagedWrites waiting = staged[tree];
+        Memtable memtable = active[tree];
+        if (waiting == null || !waiting.offer(key, keyLength, value, valueOffset, valueLength)) {
+            drain(tree);
+            memtable.put(written[tree].set(key, 0, keyLength), value, valueOffset, valueLength);
+        }
         // A memtable is weighed only once for each few kilobytes that it grows by.
-        if (!memtable.resident && (before ^ memtable.entries.bytes()) >>> 12 != 0) keepWithinBudget(tree);
+        if (memtable.resident || (weighedBytes[tree] ^ memtable.entries.bytes()) >>> 12 == 0) return;
+        weighedBytes[tree] = memtable.entries.bytes();
+        keepWithinBudget(tree);
+    }
+
+    /** The reader, once it can see everything that was written to a table. */
+    LsmView readerOf(Table table) {
+        reader.requireOpen();
+        drain(table.ordinal());
+        return reader;
+    }
+
+    /** It freezes nothing, since a scan of another table may be under way. */
+    private void drain(int tree) {
+        StagedWrites waiting = staged[tree];
+        if (waiting != null) waiting.drainTo(active[tree], space);
+    }
+
+    private void drainAll() {
+        for (int tree = 0; tree < trees.length; tree++)
+            drain(tree);
     }
 
     private void keepWithinBudget(int grown) {
@@ -246,6 +275,7 @@ final class Forest {
 
     /** Has everything that was written to a tree so far flushed. */
     private void freeze(int tree) {
+        drain(tree);
         Memtable table = active[tree];
         if (!table.resident) {
             activeBytes = Math.max(0, activeBytes - table.bytes());
@@ -277,6 +307,7 @@ final class Forest {
         boolean cached = !full.resident && bytes <= storage.maxCacheBytes(trees[tree].shape);
         trees[tree].freeze(changes);
         active[tree] = next;
+        weighedBytes[tree] = 0;
         trees[tree].resident = next.resident;
         reader.replace(tree, reader.trees[tree].followingOn(changes, next));
         upkeep.ordered.add(new Flush(trees[tree], changes, UndoLog.LATEST,
@@ -365,6 +396,7 @@ final class Forest {
     /** Flushes everything written so far, and then hands over its manifest in the background. */
     CompletableFuture<Void> capture(long logIndex, Capture.ManifestUser user) {
         reader.requireOpen();
+        drainAll();
         // Resident tables go first, since what changes in them until their flush must be undone for it.
         for (boolean resident : new boolean[]{true, false}) {
             for (int tree = 0; tree < trees.length; tree++) {
@@ -379,6 +411,7 @@ final class Forest {
 
     StoreView view(BlockCache.Access cache) {
         reader.requireOpen();
+        drainAll();
         long mark = undo.openMark();
         TreeReader[] readers = new TreeReader[trees.length];
         Prefetch own = new Prefetch();

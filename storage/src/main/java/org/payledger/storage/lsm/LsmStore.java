@@ -45,22 +45,22 @@ final class LsmStore implements DurableStore {
 
     @Override
     public byte @Nullable [] get(Table table, byte[] key) {
-        return forest.reader.get(table, key);
+        return forest.readerOf(table).get(table, key);
     }
 
     @Override
     public void scan(Table table, byte[] from, RowVisitor visitor) {
-        forest.reader.scan(table, from, visitor);
+        forest.readerOf(table).scan(table, from, visitor);
     }
 
     @Override
     public boolean find(Table table, byte[] key, int keyLength, Slice value) {
-        return forest.reader.find(table, key, keyLength, value);
+        return forest.readerOf(table).find(table, key, keyLength, value);
     }
 
     @Override
     public boolean prefetch(Table table, Keys keys) {
-        return forest.reader.prefetch(table, keys);
+        return forest.readerOf(table).prefetch(table, keys);
     }
 
     @Override

@@ -72,6 +72,11 @@ record Shape(String name, Use use, boolean expires) {
         return name.equals(Table.PAYMENT_PARTS.name());
     }
 
+    /** Whether most rows are written under a key that has not just been looked for. */
+    boolean isWrittenUnread() {
+        return use == Use.PERIODIC || use == Use.RECENT || use == Use.RANGES;
+    }
+
     boolean hasSummary() {
         return use == Use.RANDOM || use == Use.PERIODIC;
     }
