@@ -30,10 +30,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class Auditor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
-    private static final Duration ROUND = Duration.ofSeconds(1);
+    private static final Duration ROUND = RoundPace.LONGEST;
     private static final Duration COMPARISON = Duration.ofSeconds(5);
-    /** Of each round, for all of the node's replicas: 2% of one core. */
-    private static final Duration SCRUB_BUDGET = Duration.ofMillis(20);
+    /** The scrubs of all the node's replicas get one part in so many of each rest: 2% of one core. */
+    private static final int SCRUB_SHARE = 50;
     /** Of each comparison, for all of them: at most 2% of one core. */
     private static final Duration ROWS_BUDGET = Duration.ofMillis(100);
 
@@ -48,6 +48,7 @@ public final class Auditor implements AutoCloseable {
     private final LoggedFindings logged = new LoggedFindings();
     private final ScheduledExecutorService rounds = thread("audit-");
     private final ScheduledExecutorService comparisons = thread("audit-peers-");
+    private final RoundPace pace = new RoundPace();
     private final Meters meters;
 
     public Auditor(Site site, Network network, MeterRegistry registry) {
@@ -59,7 +60,7 @@ public final class Auditor implements AutoCloseable {
                 .description("How far the audit of this node's replicas is behind").register(registry);
         Gauge.builder("payledger.audit.findings", () -> status().findings().size())
                 .description("What the audit has found wrong on this node").register(registry);
-        rounds.scheduleWithFixedDelay(this::round, ROUND.toMillis(), ROUND.toMillis(), TimeUnit.MILLISECONDS);
+        rest();
         comparisons.scheduleWithFixedDelay(this::compare, COMPARISON.toMillis(), COMPARISON.toMillis(),
                 TimeUnit.MILLISECONDS);
         comparisons.scheduleWithFixedDelay(this::compareCopies, 0, ROUND.toMillis(), TimeUnit.MILLISECONDS);
@@ -87,13 +88,19 @@ public final class Auditor implements AutoCloseable {
     public void close() {
         desk.close();
         comparisons.shutdown();
-        rounds.execute(() -> watches.values().forEach(Watch::close));
-        rounds.shutdown();
+        rounds.execute(() -> {
+            watches.values().forEach(Watch::close);
+            rounds.shutdownNow();
+        });
     }
 
     private Watch watch(int shard) {
         return watches.computeIfAbsent(shard,
                 _ -> new Watch(site, new Findings(peers.self(), shard, new Ids(site.rules())), meters));
+    }
+
+    private void rest() {
+        var _ = rounds.schedule(this::round, pace.restNanos(), TimeUnit.NANOSECONDS);
     }
 
     private void round() {
@@ -108,7 +115,7 @@ public final class Auditor implements AutoCloseable {
             watch(shard).shareNotes(NOTES_BYTES, led);
             try {
                 long takenNanos = System.nanoTime();
-                watch(shard).round(site.view(shard).join(), takenNanos, SCRUB_BUDGET.toNanos() / shards.size());
+                watch(shard).round(site.view(shard).join(), takenNanos, pace.restNanos() / SCRUB_SHARE / shards.size());
             } catch (CompletionException | Unchecked notCaughtUp) {
                 watch(shard).interrupt();
             } catch (ViewTakenBack _) {
@@ -135,6 +142,8 @@ public final class Auditor implements AutoCloseable {
         for (Finding finding : logged.newAmong(status().findings()))
             LOG.atError().addKeyValue("shard", finding.shard()).log("Audit finding. {}", finding.sentence());
         desk.dropAbandoned();
+        pace.ended(watches.values().stream().mapToDouble(Watch::takeFullness).max().orElse(0));
+        rest();
     }
 
     private void forget(int shard) {

@@ -26,6 +26,8 @@ final class Watch implements AutoCloseable {
 
     private static final int MOST_NOTES_BYTES = 48 << 20;
 
+    /** A guess at the share of their space that dropped notes would have taken. */
+    private static final double OVERFLOWED = 2;
     /** What a scrub checks in full, and so may clear. */
     private static final Set<Finding.Kind> SCRUBBED = Set.of(Finding.Kind.UNBALANCED, Finding.Kind.BALANCE,
             Finding.Kind.CHAIN, Finding.Kind.UNREADABLE, Finding.Kind.STATE);
@@ -40,6 +42,7 @@ final class Watch implements AutoCloseable {
     /** Where the shard will write its next notes, while it takes them. */
     private @Nullable Encoder spare;
     private int notesBytes = MOST_NOTES_BYTES;
+    private double fullness;
     private @Nullable JournalReader tail;
 
     private @Nullable Pass scrub;
@@ -78,6 +81,13 @@ final class Watch implements AutoCloseable {
                 nodeBytes / Math.max(1, ledShards) / ReplacedRows.MEMORY_PER_BYTE);
     }
 
+    /** The share of their space that the last round's notes took. It forgets it. */
+    double takeFullness() {
+        double taken = fullness;
+        fullness = 0;
+        return taken;
+    }
+
     /**
      * Audits up to a view, and then scrubs it for a while if a scrub is due. It takes the view over.
      *
@@ -109,6 +119,7 @@ final class Watch implements AutoCloseable {
         ReplacedRows.Notes notes = site.takeReplacedRows(findings.shard(), view.lastPosition(), next, notesBytes)
                 .join();
         spare = goesOn ? notes.rows() : null;
+        fullness = notes.overflowed() ? OVERFLOWED : (double) notes.rows().size() / Math.max(1, notesBytes);
         if (notes.overflowed()) scrubDueNanos = System.nanoTime();
         // Such notes were begun for an earlier watch, and some of their records have been passed.
         if (notes.after() < reader.position()) {
