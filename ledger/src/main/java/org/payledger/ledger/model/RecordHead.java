@@ -18,10 +18,16 @@ public final class RecordHead {
     public boolean isShortSuccess;
     public boolean isReported;
     public boolean isHold;
+    /** Whether it is a payment in the short form. Only then are the next three read. */
+    public boolean isShortPayment;
+    public String currency = "";
+    public long amount;
+    public long fee;
     private boolean isSeal;
 
     public RecordHead read(Decoder in) {
         isPayment = in.skipIf(ShortRecords.PAYMENT);
+        isShortPayment = isPayment;
         hasAdditions = false;
         isReported = false;
         isHold = false;
@@ -29,7 +35,7 @@ public final class RecordHead {
         isShortSuccess = !isPayment && in.skipIf(ShortRecords.SUCCESS);
         if (isPayment || isShortSuccess) {
             time = in.readFixed();
-            keyPrefix = isPayment ? prefixOfShortPayment(in) : KeyHash.NO_PREFIX;
+            keyPrefix = isPayment ? readShortPayment(in) : KeyHash.NO_PREFIX;
             return this;
         }
         long first = in.readLong();
@@ -49,13 +55,14 @@ public final class RecordHead {
         return !isSeal && id.keyPrefix() == keyPrefix && id.stamp() == TransactionId.stampOf(time, keyPrefix);
     }
 
-    private static long prefixOfShortPayment(Decoder in) {
-        in.skip(in.readLength());
+    /** Returns its key's prefix. */
+    private long readShortPayment(Decoder in) {
+        currency = in.readString();
         // The labels' names and values, and then the customer and the merchant.
         for (int texts = 2 * in.readLength() + 2; texts > 0; texts--)
             in.skip(in.readLength());
-        in.readLong();
-        in.readLong();
+        amount = in.readLong();
+        fee = in.readLong();
         return in.readFixed();
     }
 }

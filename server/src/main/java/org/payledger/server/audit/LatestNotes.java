@@ -66,7 +66,8 @@ final class LatestNotes {
     private static int hashOf(RowNotes note) {
         long hash = SEED;
         for (int at = 0; at < note.keyLength; at += Long.BYTES)
-            hash = Hashes.mix(hash ^ Hashes.quick(note.bytes, note.keyAt + at, Math.min(Long.BYTES, note.keyLength - at)));
+            hash = Hashes
+                    .mix(hash ^ Hashes.quick(note.bytes, note.keyAt + at, Math.min(Long.BYTES, note.keyLength - at)));
         return (int) hash;
     }
 

@@ -29,7 +29,7 @@ final class JournalPage {
         return (int) ((position - 1) % RECORDS);
     }
 
-    /** Reads one page's records. Reading them in order costs no search. */
+    /** Reads one page's records. Reading them in order, or one again, costs no search. */
     static final class Reader {
         private ByteBuffer page = ByteBuffer.wrap(Bytes.NONE);
         private byte[] copy = Bytes.NONE;
@@ -37,6 +37,7 @@ final class JournalPage {
         private int nextIndex;
         private int nextLength;
         private int nextRecord;
+        private int copiedLength;
 
         boolean holds(long position) {
             return number == numberOf(position);
@@ -55,6 +56,11 @@ final class JournalPage {
 
         void record(long position, Slice record) {
             int index = indexOf(position);
+            if (index != nextIndex - 1) copy(index);
+            record.set(copy, 0, copiedLength);
+        }
+
+        private void copy(int index) {
             if (index < nextIndex) rewind();
             int at = nextLength;
             int start = nextRecord;
@@ -68,12 +74,12 @@ final class JournalPage {
                     length |= (next & 0x7F) << shift;
                 }
             }
+            if (copy.length < length) copy = Bytes.atLeast(copy, length);
+            page.get(start, copy, 0, length);
+            copiedLength = length;
             nextIndex = index + 1;
             nextLength = at;
             nextRecord = start + length;
-            if (copy.length < length) copy = Bytes.atLeast(copy, length);
-            page.get(start, copy, 0, length);
-            record.set(copy, 0, length);
         }
 
         private void rewind() {

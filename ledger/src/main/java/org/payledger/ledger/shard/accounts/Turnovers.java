@@ -81,7 +81,8 @@ public final class Turnovers {
             if (head.time > until) break;
             time = head.time;
             position++;
-            if (!head.isShortSuccess) add(journal.read(position), sums, position <= unindexed ? charges : null);
+            if (head.isShortPayment) addShortPayment(head, sums);
+            else if (!head.isShortSuccess) add(journal.read(position), sums, position <= unindexed ? charges : null);
             cutShort = position - from.position() == RECORDS_PER_PAGE || effort.isSpent()
                     || charges.size() == Query.Summing.MOST_CHARGES;
         }
@@ -104,6 +105,18 @@ public final class Turnovers {
         return Reply.OK;
     }
 
+    /** Nearly every record is one, and decoding it whole would double the cost. */
+    private static void addShortPayment(RecordHead payment, Map<Group, Exacts> sums) {
+        add(AccountKind.CUSTOMER, payment.currency, -payment.amount, sums);
+        add(AccountKind.MERCHANT, payment.currency, payment.amount - payment.fee, sums);
+        add(AccountKind.FEES, payment.currency, payment.fee, sums);
+    }
+
+    private static void add(AccountKind kind, String currency, long amount, Map<Group, Exacts> sums) {
+        if (amount == 0) return;
+        sums.computeIfAbsent(new Group(kind, currency), _ -> new Exacts(2)).add(amount < 0 ? 0 : 1, Math.abs(amount));
+    }
+
     private void add(Recorded recorded, Map<Group, Exacts> sums,
             @Nullable List<Command.KeepTurnover.OldCharge> charges) {
         List<Entry> entries = recorded.entries();
@@ -113,8 +126,7 @@ public final class Turnovers {
             AccountKind kind = recorded.cause() instanceof Cause.Payment payment
                     ? payment.kindAt(i)
                     : book.get(entry.account()).kind;
-            sums.computeIfAbsent(new Group(kind, entry.currency()), _ -> new Exacts(2)).add(entry.amount() < 0 ? 0 : 1,
-                    Math.abs(entry.amount()));
+            add(kind, entry.currency(), entry.amount(), sums);
         }
         book.forget();
         if (charges != null && recorded.cause() instanceof Cause.Reported(Cause.Earlier payment, Notice notice, _)
