@@ -1,14 +1,20 @@
 package org.payledger.server.archive;
 
-import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.zip.CRC32C;
-import org.payledger.codec.Codec;
-import org.payledger.codec.Encoder;
 import org.payledger.codec.Fixed;
 import org.payledger.consensus.LogEntry;
 import org.payledger.server.objects.BadObject;
@@ -24,9 +30,7 @@ public final class Chunk {
      * @param checksum of the compressed entries
      */
     public record Head(String cluster, int shard, long first, long last, @Fixed long lastHash, Standing end,
-            int plainBytes, @Fixed long checksum) {}
-
-    private record Entries(List<LogEntry> all) {}
+            @Fixed long checksum) {}
 
     /** The greatest index that a name can hold. */
     static final long BEYOND_ALL = 999_999_999_999_999_999L;
@@ -35,7 +39,8 @@ public final class Chunk {
     /** See "Compressing the log" in journal/archive.md. */
     private static final int LEVEL = 1;
     private static final Sealed<Head> HEAD = new Sealed<>(0x504c414c, Head.class);
-    private static final Codec<Entries> ENTRIES = Codec.of(Entries.class);
+    /** The collector that small machines get cannot run during a call of the compressor, so each call must be short. */
+    private static final int SLICE_BYTES = 32 << 10;
 
     final Head head;
     final byte[] bytes;
@@ -53,16 +58,25 @@ public final class Chunk {
         return name.matches("[0-9]{18}");
     }
 
-    static Chunk of(String cluster, int shard, long first, List<LogEntry> entries, Standing end) {
-        var plain = new Encoder(entries.stream().mapToInt(entry -> entry.data().length + 32).sum() + 8);
-        ENTRIES.write(plain, new Entries(entries));
-        byte[] body = new byte[Math.toIntExact(Zstd.compressBound(plain.size()))];
-        int size = (int) Zstd.compressByteArray(body, 0, body.length, plain.array(), 0, plain.size(), LEVEL);
+    static Chunk of(String cluster, int shard, long first, List<LogEntry> entries, Standing end) throws IOException {
+        var compressed = new ByteArrayOutputStream(entries.stream().mapToInt(entry -> entry.data().length).sum() / 2 + 256);
+        try (var out = new DataOutputStream(
+                new BufferedOutputStream(new ZstdOutputStreamNoFinalizer(compressed, LEVEL), SLICE_BYTES))) {
+            for (LogEntry entry : entries) {
+                out.writeLong(entry.term());
+                out.writeLong(entry.hash());
+                out.writeByte(entry.kind());
+                out.writeInt(entry.data().length);
+                for (int at = 0; at < entry.data().length; at += SLICE_BYTES)
+                    out.write(entry.data(), at, Math.min(SLICE_BYTES, entry.data().length - at));
+            }
+        }
+        byte[] body = compressed.toByteArray();
         var head = new Head(cluster, shard, first, first + entries.size() - 1, entries.getLast().hash(), end,
-                plain.size(), checksum(body, 0, size));
+                checksum(body, 0, body.length));
         byte[] sealed = HEAD.seal(head);
-        return new Chunk(head, ByteBuffer.allocate(Integer.BYTES + sealed.length + size).putInt(sealed.length)
-                .put(sealed).put(body, 0, size).array());
+        return new Chunk(head, ByteBuffer.allocate(Integer.BYTES + sealed.length + body.length).putInt(sealed.length)
+                .put(sealed).put(body).array());
     }
 
     /** Where the entries begin, according to a chunk's first bytes. It may be anything if they are damaged. */
@@ -79,13 +93,17 @@ public final class Chunk {
                 bytes);
     }
 
-    List<LogEntry> entries(ObjectStore store, String name) throws BadObject {
+    List<LogEntry> entries(ObjectStore store, String name) throws IOException {
         int start = (int) bodyStart(bytes);
         if (checksum(bytes, start, bytes.length - start) != head.checksum())
             throw BadObject.damaged(store, name, "the checksum does not match");
-        byte[] plain = new byte[head.plainBytes()];
-        Zstd.decompressByteArray(plain, 0, plain.length, bytes, start, bytes.length - start);
-        return ENTRIES.decode(plain).all();
+        List<LogEntry> entries = new ArrayList<>();
+        try (var in = new DataInputStream(new BufferedInputStream(
+                new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(bytes, start, bytes.length - start)), SLICE_BYTES))) {
+            for (long index = head.first(); index <= head.last(); index++)
+                entries.add(new LogEntry(in.readLong(), in.readLong(), in.readByte(), in.readNBytes(in.readInt())));
+        }
+        return entries;
     }
 
     private static long checksum(byte[] bytes, int from, int length) {
