@@ -312,3 +312,13 @@ The reviewer then wrote `Stranding` and the narrower erasing in `Rescue`, which 
 so the test delivers only what was sent before the read. It demands the same. `ViewReadsTest` checks that no view is left, where it counted calls of a hook that is gone.
 
 `ReshapingTest.aReplicaThatCouldNotBeDeletedHoldsUpNoOrder` looked for a replica's closing every 20 ms, and so could kill the other nodes too late to make the deletion fail. It now looks after every event. No check changed.
+## With the archive
+
+Nobody but their author has checked these.
+
+| Change | Why |
+|---|---|
+| `RescueKeyTest` turns the archive off first | Its survivor must have missed a revocation, and `force-quorum` now gives it that from the archive. No assertion changed |
+| `BackupTest` no longer expects `s3://bucket/x` to be refused | It is now a location. The other remote forms are still refused |
+| `ArchitectureTest` lets `archive` and `shipping` see inside a shard | They replay and export one. Both are now under the rule against threads and clocks |
+| In seeds of losses that have an archive, half of the orders first take its copy | Those lose less. The seeds without one, and the other orders, are as before |

@@ -59,7 +59,8 @@ public final class Chunk {
     }
 
     static Chunk of(String cluster, int shard, long first, List<LogEntry> entries, Standing end) throws IOException {
-        var compressed = new ByteArrayOutputStream(entries.stream().mapToInt(entry -> entry.data().length).sum() / 2 + 256);
+        var compressed = new ByteArrayOutputStream(
+                entries.stream().mapToInt(entry -> entry.data().length).sum() / 2 + 256);
         try (var out = new DataOutputStream(
                 new BufferedOutputStream(new ZstdOutputStreamNoFinalizer(compressed, LEVEL), SLICE_BYTES))) {
             for (LogEntry entry : entries) {
@@ -99,7 +100,8 @@ public final class Chunk {
             throw BadObject.damaged(store, name, "the checksum does not match");
         List<LogEntry> entries = new ArrayList<>();
         try (var in = new DataInputStream(new BufferedInputStream(
-                new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(bytes, start, bytes.length - start)), SLICE_BYTES))) {
+                new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(bytes, start, bytes.length - start)),
+                SLICE_BYTES))) {
             for (long index = head.first(); index <= head.last(); index++)
                 entries.add(new LogEntry(in.readLong(), in.readLong(), in.readByte(), in.readNBytes(in.readInt())));
         }
