@@ -69,6 +69,7 @@ its test. Those that are still open say so.
 | [Parked notices](parked-notices.md) | One shard decides about each |
 | [Stripe](stripe.md) | Follow the money that Stripe says it moved |
 | [Stripe's objects](objects-describe-themselves.md) | Each is described only by itself, and events are told apart by id |
+| [Old keys leave memory](sealed-keys.md) | Indexes are paged, and one page of a summary answers for all sealed runs |
 | [Reused keys](reused-keys.md) | A key that has been used before names no payment, and what the search costs |
 | [Lost ids](lost-ids.md) | An id that a restore lost finds its replacement through its key |
 | [Snapshot totals](snapshot-totals.md) | Recounting stored balances while they change |

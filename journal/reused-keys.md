@@ -48,5 +48,6 @@ A search takes 27 to 37 µs for each period, and size matters little. Notices by
 That is far more than a few reads from memory should take. A profile shows why: a block of 8 KiB holds hundreds of these short rows, and is scanned from its start.
 That is done once to fetch it and once more to apply the notice. In a node the second is on the shard's own thread, so by arithmetic a shard that is a year old takes about 5,000 first notices by key a second.
 Keeping the first scan's answer, or searching within a block, would lift that. Neither was tried.
+The uses of past periods have since been [sealed](sealed-keys.md#measured), which replaced the scans by one read.
 
 The rule also took 168 lines, and a row for each key that a notice names, which expires with the key. Whoever reuses keys must name payments by id.

@@ -3,7 +3,7 @@
 # one shard and a heap of 1 GB. The full node's files are dropped from the page cache all the time. It needs Linux, four
 # cores, jq, 50 bytes of disk under the current directory for each key, and `./mvnw -Dquick -DskipTests package`.
 #
-#   [CORES='0 1 2 3'] [PORT=7400] [RATE=3100] [STEP_SECONDS=45] [BENCH=--client] [LOG=FILE] tools/drills/old-keys.sh 400000000
+#   [CORES='0 1 2 3'] [PORT=7400] [RATE=3100] [ROUNDS=3] [STEP_SECONDS=45] [BENCH=--client] [LOG=FILE] tools/drills/old-keys.sh 400000000
 set -euo pipefail
 
 root=$(cd "$(dirname "$0")/../.." && pwd)
@@ -106,10 +106,11 @@ serving_since=$SECONDS
 evict &
 
 echo "# Warming up"
-for name in empty full; do load $name 10 30; done
+for name in empty full; do load $name 10 $((${ROUNDS:-3} > 0 ? 30 : 1)); done
 echo "# Steady"
 : >"$work/cached"
-for round in 0 1 2; do
+sleep 1
+for ((round = 0; round < ${ROUNDS:-3}; round++)); do
   for name in empty full; do
     retry $name $round &
     retrying=$!
@@ -122,6 +123,10 @@ report
 echo "# A seal and an expiry"
 stop full
 edit_keys ripen $((rate * 100)) $((SECONDS - serving_since + 70))
+# The store would otherwise keep the dates that its own manifest has.
+files=$(printf "%s\n" "$work"/full/node-0/data/consensus/group-0/checkpoints/*/files | sort -V | tail -1)
+ln -f "$files"/*.run "$store" 2>/dev/null || true
+cp "$files"/*.manifest "$store/manifest"
 start full
 load full 10 30
 before=$(summary) disk=$(megabytes disk)
