@@ -5,6 +5,7 @@ from typing import Any
 
 from ._call import Call, Request
 from ._connection import Endpoint
+from ._gateways import Gateways
 from ._link import TICKS_IN_SECOND, Link
 from ._links import Links
 from ._outcome import Outcome, Problem, Unknown
@@ -13,6 +14,10 @@ from ._routing import SLOTS
 
 # One process cannot fill packets for more nodes.
 _MOST_NODES_IN_USE = 8
+# The gateways are used from this many calls a second for each, unless this many are unanswered for each.
+_RATE_FOR_GATEWAY = 500
+_LOAD_FOR_GATEWAY = 768
+_STEADY_SECONDS = 5
 _MOST_REJECTIONS = 3
 _FIRST_BACKOFF_SECONDS = 0.02
 _LONGEST_BACKOFF_SECONDS = 1
@@ -36,6 +41,12 @@ class Dispatcher:
         self._retries: dict[Call, None] = {}
         self._ticker: asyncio.Task[None] | None = None
         self._idle_ticks = 0
+        self._gateways = Gateways()
+        self._to_gateways: dict[str, Link] = {}
+        self._calls = 0
+        self._counted_since = monotonic()
+        self._busy_until = 0.0
+        self._behind_until = 0.0
         self._review()
 
     async def call(self, request: Request, timeout: float) -> Outcome[Any]:
@@ -49,6 +60,7 @@ class Dispatcher:
         call = Call(request, timeout, loop.create_future())
         group = self._pending.add(call, loop)
         self._idle_ticks = 0
+        self._calls += 1
         try:
             self._send(call)
             return await call.outcome
@@ -64,6 +76,13 @@ class Dispatcher:
     def settled(self) -> None:
         if self._saved_resends < _MOST_SAVED_RESENDS:
             self._saved_resends += 1
+
+    def heard(self, on: Link, routes: object) -> None:
+        known = self._gateways
+        self._gateways = known.after(on.url, on in self._links.current, routes)
+        if self._gateways is not known:
+            self._links.keep_gateways(self._gateways.urls, on.endpoint)
+            self._to_gateways = {}
 
     def failed(self, call: Call, on: Link, why: Problem) -> None:
         call.note(why)
@@ -106,6 +125,9 @@ class Dispatcher:
 
     def _choose(self, call: Call) -> Link:
         target = call.request.target
+        gateway = self._to_gateways.get(self._gateways.by_target.get(target, ""))
+        if gateway and _is_fit(gateway, call):
+            return gateway
         for slots, shard, leader in self._leaders:
             if (target in slots or target == shard) and _is_fit(leader, call):
                 return leader
@@ -122,6 +144,22 @@ class Dispatcher:
         most_lead = 4 * sum(1 for link in self._in_use if link.leads) >= 3 * len(self._in_use)
         self._leaders = [(slots, SLOTS + shard, link)
                          for link in self._in_use if most_lead for slots, shard in link.leads]
+
+    def _review_gateways(self) -> None:
+        now, links = monotonic(), self._links.gateways
+        if now - self._counted_since >= 1:
+            if links and self._calls >= _RATE_FOR_GATEWAY * len(links) * (now - self._counted_since):
+                self._busy_until = now + _STEADY_SECONDS
+            self._calls, self._counted_since = 0, now
+        if links and self._pending.count > _LOAD_FOR_GATEWAY * len(links):
+            self._behind_until = now + _STEADY_SECONDS
+        self._to_gateways = {}
+        if self._behind_until <= now < self._busy_until:
+            for url, link in links.items():
+                if self._gateways.is_own(link.routes):
+                    self._to_gateways[url] = link
+                else:
+                    link.probe()
 
     async def _run(self) -> None:
         try:
@@ -141,6 +179,7 @@ class Dispatcher:
     def _tick(self) -> None:
         self._links.tick()
         self._review()
+        self._review_gateways()
         self._saved_resends = min(_MOST_SAVED_RESENDS, self._saved_resends + _RESENDS_EARNED_IN_TICK)
         for call in list(self._retries):
             if not self._spend_resend():

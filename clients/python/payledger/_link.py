@@ -26,6 +26,9 @@ class LinkOwner(Protocol):
     def settled(self) -> None:
         """Hears that the ledger has settled a call."""
 
+    def heard(self, on: "Link", routes: object) -> None:
+        """Takes an answer to `GET /v1/routes`."""
+
     def failed(self, call: Call, on: "Link", why: Problem) -> None:
         """Takes a call whose attempt has not settled it."""
 
@@ -41,6 +44,7 @@ class Link:
         self.endpoint = endpoint
         self.url = endpoint.url
         self.leads: list[SlotRange] = []
+        self.routes: object = None
         # When its `Retry-After` ends.
         self.rest_until = 0.0
         self._owner = owner
@@ -81,10 +85,15 @@ class Link:
             self._quiet_ticks = 0
         for stream in list(self._streams):
             stream.tick(self._attempt_ticks)
-        probe = not self.is_well and not self.load and monotonic() >= self.rest_until
-        if probe and len(self._streams) < _MOST_STREAMS and self._take_turn_to_ask_routes():
-            self._open(lasting=False).send([], ask_routes=True)
+        if not self.is_well:
+            self.probe()
         self._flush_soon()
+
+    def probe(self) -> None:
+        """Asks a node that has no calls for its routes, at most once a second."""
+        if (not self.load and monotonic() >= self.rest_until and len(self._streams) < _MOST_STREAMS
+                and self._take_turn_to_ask_routes()):
+            self._open(lasting=False).send([], ask_routes=True)
 
     def surrender(self, may_copy: Callable[[], bool]) -> list[Call]:
         """Gives up calls for other nodes to try: those that are unsent, and the others while `may_copy` agrees."""
@@ -133,6 +142,8 @@ class Link:
         if leads is None:
             return
         self.leads = leads
+        self.routes = routes
+        self._owner.heard(self, routes)
         self._recover()
         if not self._unanswered:
             self._quiet_ticks = 0
@@ -141,6 +152,9 @@ class Link:
         self._streams.remove(stream)
         if stream.attempts:
             self._down = True
+        if stream.attempts or stream.lasting:
+            # What answers there next may be another cluster.
+            self.routes = None
         if retry_after:
             self.rest_until = monotonic() + retry_after
         if stream.lasting:

@@ -11,10 +11,11 @@ _LOOK_UP_TICKS = 5 * TICKS_IN_SECOND
 
 
 class Links:
-    """Keeps a link for each URL, or for each address of a URL whose name has several."""
+    """Keeps a link for each URL, or for each address of a URL whose name has several, and for each gateway."""
 
     def __init__(self, endpoints: list[Endpoint], connect: Callable[[Endpoint], Link]) -> None:
         self.current: list[Link] = []
+        self.gateways: dict[str, Link] = {}
         # Their names no longer lead to them, but they have calls to finish.
         self._leaving: list[Link] = []
         self._endpoints = endpoints
@@ -25,7 +26,12 @@ class Links:
 
     @property
     def all(self) -> list[Link]:
-        return self.current + self._leaving
+        return [*self.current, *self.gateways.values(), *self._leaving]
+
+    def keep_gateways(self, urls: tuple[str, ...], like: Endpoint) -> None:
+        old = self.gateways
+        self.gateways = {url: old.get(url) or self._connect(like._replace(url=url, address=None)) for url in urls}
+        self._leaving += [link for url, link in old.items() if url not in urls]
 
     def tick(self) -> None:
         for link in self._leaving:

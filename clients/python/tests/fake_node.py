@@ -24,6 +24,7 @@ class FakeNode:
         self.keys: list[str] = []
         self.packets = 0
         self.slots: list[dict[str, int]] = []
+        self.routes: dict[str, Any] = {}
         # None leaves the call unanswered.
         self.script: Callable[[str], Answer | None] = applied
         # An answer to each whole request. It asks for a rest of a minute.
@@ -50,7 +51,7 @@ class FakeNode:
                 writer.write("".join(self._answer(json.loads(line)) for line in lines).encode())
 
     def _answer(self, call: dict[str, Any]) -> str:
-        answer: Answer | None = {"status": 200, "body": {"slots": self.slots}}
+        answer: Answer | None = {"status": 200, "body": {"slots": self.slots, **self.routes}}
         if "key" in call:
             self.keys.append(call["key"])
             answer = self.script(call["key"])

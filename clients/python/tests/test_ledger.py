@@ -47,6 +47,20 @@ class LedgerTest(unittest.IsolatedAsyncioTestCase):
                 await self.pay_all(ledger, 200)
         self.assertEqual(len(low.keys + high.keys), 200)
 
+    async def test_a_busy_client_comes_to_use_the_gateway_of_its_own_cluster_and_no_others(self) -> None:
+        foreign = FakeNode()
+        self.addCleanup((await foreign.start()).close)
+        gateways = [{"url": self.other.url, "slots": [{"from": 0, "to": 8192, "shard": 0}]},
+                    {"url": foreign.url, "slots": [{"from": 8192, "to": 16384, "shard": 1}]}]
+        for node, cluster in (self.node, "ours"), (self.other, "ours"), (foreign, "theirs"):
+            node.routes = {"cluster": cluster, "version": 1, "url": node.url, "gateways": gateways}
+        ledger = self.client(self.node)
+        async with asyncio.timeout(60):
+            while [{key_target(key) // 8192 for key in node.keys} for node in (self.other, self.node)] != [{0}, {1}]:
+                self.node.keys, self.other.keys = [], []
+                await self.pay_all(ledger, 500)
+        self.assertEqual(foreign.keys, [])
+
     async def test_a_call_that_its_node_passes_over_is_sent_again_and_delays_no_others(self) -> None:
         ledger = self.client(self.node, attempt_timeout=0.5)
         for _ in range(5):

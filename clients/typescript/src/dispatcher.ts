@@ -1,5 +1,6 @@
 import { Call, type Request } from './call.js';
 import type { Endpoint } from './connection.js';
+import { Gateways } from './gateways.js';
 import { Link, type LinkOwner, TICK_MS } from './link.js';
 import { Links } from './links.js';
 import { isRejection, noAnswer, type Outcome, type Problem } from './outcome.js';
@@ -7,6 +8,10 @@ import { covers } from './routing.js';
 
 /** One process cannot fill packets for more nodes. */
 const MOST_NODES_IN_USE = 8;
+/** The gateways are used from this many calls a second for each, unless this many are unanswered for each. */
+const RATE_FOR_GATEWAY = 500;
+const LOAD_FOR_GATEWAY = 768;
+const STEADY_MS = 5000;
 const MOST_REJECTIONS = 3;
 const FIRST_BACKOFF_MS = 20;
 const LONGEST_BACKOFF_MS = 1000;
@@ -29,6 +34,12 @@ export class Dispatcher implements LinkOwner {
   readonly #retries = new Set<Call>();
   #ticker: NodeJS.Timeout | undefined;
   #idleTicks = 0;
+  #gateways = new Gateways();
+  readonly #toGateways = new Map<string | undefined, Link>();
+  #calls = 0;
+  #countedSinceMs = performance.now();
+  #busyUntilMs = 0;
+  #behindUntilMs = 0;
 
   constructor(endpoints: Endpoint[], attemptTimeoutMs: number, maxPending: number) {
     this.#maxPending = maxPending;
@@ -46,6 +57,7 @@ export class Dispatcher implements LinkOwner {
         return;
       }
       this.#pending++;
+      this.#calls++;
       this.#idleTicks = 0;
       this.#ticker ??= setInterval(() => this.#tick(), TICK_MS).unref();
       const call: Call<T> = new Call(request, timeoutMs, (outcome) => {
@@ -59,6 +71,14 @@ export class Dispatcher implements LinkOwner {
 
   settled(): void {
     if (this.#savedResends < MOST_SAVED_RESENDS) this.#savedResends++;
+  }
+
+  heard(on: Link, routes: unknown): void {
+    const known = this.#gateways;
+    this.#gateways = known.after(on.url, this.#links.current.includes(on), routes);
+    if (this.#gateways === known) return;
+    this.#links.keepGateways(this.#gateways.urls);
+    this.#toGateways.clear();
   }
 
   failed(call: Call, on: Link, why: Problem): void {
@@ -100,6 +120,12 @@ export class Dispatcher implements LinkOwner {
   }
 
   #send(call: Call): void {
+    const gateway =
+      this.#toGateways.size > 0 && this.#toGateways.get(this.#gateways.byTarget.get(call.request.target()));
+    (gateway && drawback(gateway, call) === 0 ? gateway : this.#choose(call)).add(call);
+  }
+
+  #choose(call: Call): Link {
     const target = this.#toLeaders ? call.request.target() : undefined;
     let best: Link | undefined;
     for (const link of this.#inUse) {
@@ -114,7 +140,7 @@ export class Dispatcher implements LinkOwner {
         cost: drawback(link, call) + (link.restUntilMs > performance.now() ? 4 : 0) + Math.random(),
       }))
       .reduce((one, other) => (one.cost < other.cost ? one : other)).link;
-    best.add(call);
+    return best;
   }
 
   #review(): void {
@@ -122,9 +148,29 @@ export class Dispatcher implements LinkOwner {
     this.#toLeaders = 4 * this.#inUse.filter((link) => link.leads.length > 0).length >= 3 * this.#inUse.length;
   }
 
+  #reviewGateways(): void {
+    const nowMs = performance.now();
+    const links = this.#links.gateways;
+    const seconds = (nowMs - this.#countedSinceMs) / 1000;
+    if (seconds >= 1) {
+      if (links.size > 0 && this.#calls >= RATE_FOR_GATEWAY * links.size * seconds)
+        this.#busyUntilMs = nowMs + STEADY_MS;
+      this.#calls = 0;
+      this.#countedSinceMs = nowMs;
+    }
+    if (links.size > 0 && this.#pending > LOAD_FOR_GATEWAY * links.size) this.#behindUntilMs = nowMs + STEADY_MS;
+    this.#toGateways.clear();
+    if (nowMs < this.#behindUntilMs || nowMs >= this.#busyUntilMs) return;
+    for (const [url, link] of links) {
+      if (this.#gateways.isOwn(link.routes)) this.#toGateways.set(url, link);
+      else link.probe();
+    }
+  }
+
   #tick(): void {
     this.#links.tick();
     this.#review();
+    this.#reviewGateways();
     this.#savedResends = Math.min(MOST_SAVED_RESENDS, this.#savedResends + RESENDS_EARNED_IN_TICK);
     for (const call of this.#retries) {
       if (!this.#spendResend()) break;

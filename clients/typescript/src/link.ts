@@ -19,6 +19,7 @@ const MOST_COPIES = 2;
 
 export interface LinkOwner {
   settled(): void;
+  heard(link: Link, routes: unknown): void;
   failed(call: Call, link: Link, why: Problem): void;
 }
 
@@ -28,6 +29,7 @@ export interface LinkOwner {
  */
 export class Link implements StreamOwner {
   leads: SlotRange[] = [];
+  routes: unknown;
   /** When its `Retry-After` ends. */
   restUntilMs = 0;
   readonly #endpoint: Endpoint;
@@ -109,8 +111,13 @@ export class Link implements StreamOwner {
     if (this.#unanswered > 0) this.#quietTicks++;
     else if (this.isWell) this.#quietTicks = 0;
     for (const stream of [...this.#streams]) stream.tick(this.#attemptTicks);
-    const probe = !this.isWell && this.load === 0 && performance.now() >= this.restUntilMs;
-    if (probe && this.#streams.size < MOST_STREAMS && this.#takeTurnToAskRoutes()) this.#open(false).send([], true);
+    if (!this.isWell) this.probe();
+  }
+
+  /** Asks a node that has no calls for its routes, at most once a second. */
+  probe(): void {
+    const free = this.load === 0 && performance.now() >= this.restUntilMs && this.#streams.size < MOST_STREAMS;
+    if (free && this.#takeTurnToAskRoutes()) this.#open(false).send([], true);
   }
 
   /** Gives up calls for other nodes to try: those that are unsent, and the others while `mayCopy` agrees. */
@@ -156,6 +163,8 @@ export class Link implements StreamOwner {
     const leads = readRoutes(routes);
     if (!leads) return;
     this.leads = leads;
+    this.routes = routes;
+    this.#owner.heard(this, routes);
     this.#recover();
     if (this.#unanswered === 0) this.#quietTicks = 0;
   }
@@ -163,6 +172,8 @@ export class Link implements StreamOwner {
   closed(stream: Stream, retryAfterMs: number): void {
     this.#streams.delete(stream);
     if (stream.attempts.size > 0) this.#down = true;
+    // What answers there next may be another cluster.
+    if (stream.attempts.size > 0 || stream.lasting) this.routes = undefined;
     if (retryAfterMs > 0) this.restUntilMs = performance.now() + retryAfterMs;
     if (stream.lasting) {
       this.#lasting = undefined;

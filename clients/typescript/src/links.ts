@@ -4,9 +4,10 @@ import { type Link, TICK_MS } from './link.js';
 
 const LOOK_UP_TICKS = 5000 / TICK_MS;
 
-/** Keeps a link for each URL, or for each address of a URL whose name has several. */
+/** Keeps a link for each URL, or for each address of a URL whose name has several, and for each gateway. */
 export class Links {
   current: Link[];
+  gateways = new Map<string, Link>();
   /** Their names no longer lead to them, but they have calls to finish. */
   #leaving: Link[] = [];
   readonly #endpoints: Endpoint[];
@@ -21,7 +22,14 @@ export class Links {
   }
 
   get all(): Link[] {
-    return [...this.current, ...this.#leaving];
+    return [...this.current, ...this.gateways.values(), ...this.#leaving];
+  }
+
+  keepGateways(urls: string[]): void {
+    const old = this.gateways;
+    const connect = (url: string) => this.#connect({ ...(this.#endpoints[0] as Endpoint), url });
+    this.gateways = new Map(urls.map((url) => [url, old.get(url) ?? connect(url)]));
+    this.#leaving.push(...[...old.values()].filter((link) => !this.gateways.has(link.url)));
   }
 
   tick(): void {

@@ -14,6 +14,7 @@ export class FakeNode {
   keys: string[] = [];
   packets = 0;
   slots: SlotRange[] = [];
+  routes: object = {};
   /** Undefined leaves the call unanswered. */
   script: (key: string) => object | undefined = applied;
   /** An answer to each whole request. */
@@ -33,7 +34,8 @@ export class FakeNode {
       lines.on('line', (line) => {
         const { id, key, path } = JSON.parse(line);
         if (key) node.keys.push(key);
-        const answer = path === '/v1/routes' ? { status: 200, body: { slots: node.slots } } : node.script(key);
+        const routes = { slots: node.slots, ...node.routes };
+        const answer = path === '/v1/routes' ? { status: 200, body: routes } : node.script(key);
         if (answer) response.write(`${JSON.stringify({ id, ...answer })}\n`);
         else unanswered = true;
       });

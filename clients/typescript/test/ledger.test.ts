@@ -35,6 +35,23 @@ test('each call comes to go to the leader of its slot', { timeout: 60_000 }, asy
   assert.equal(low.keys.length + high.keys.length, 200);
 });
 
+test('a busy client comes to use the gateway of its own cluster, and no others', { timeout: 60_000 }, async (t) => {
+  const [given, own, foreign] = [await FakeNode.start(t), await FakeNode.start(t), await FakeNode.start(t)];
+  const gateways = [
+    { url: own.url, slots: [{ from: 0, to: 8192, shard: 0 }] },
+    { url: foreign.url, slots: [{ from: 8192, to: 16_384, shard: 1 }] },
+  ];
+  for (const node of [given, own, foreign])
+    node.routes = { cluster: node === foreign ? 'theirs' : 'ours', version: 1, url: node.url, gateways };
+  const ledger = new Ledger({ urls: [given.url], ...PATIENT });
+  do {
+    given.keys = [];
+    own.keys = [];
+    await payAll(ledger, 500);
+  } while (own.keys.some((key) => keyTarget(key) >= 8192) || given.keys.some((key) => keyTarget(key) < 8192));
+  assert.deepEqual(foreign.keys, []);
+});
+
 test('a call that its node passes over is sent again, and delays no others', async (t) => {
   const node = await FakeNode.start(t);
   const ledger = new Ledger({ urls: [node.url], apiKey: 'secret', attemptTimeoutMs: 500 });

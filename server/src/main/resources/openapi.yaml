@@ -878,7 +878,7 @@ paths:
   /v1/routes:
     get:
       operationId: getRoutes
-      summary: Read which slots the node that answers is leading or following
+      summary: Read the gateways, and which slots the node that answers is leading or following
       description: A hint by which a client can save a hop. Any node answers any request.
       responses:
         '200':
@@ -893,6 +893,18 @@ paths:
                   shards: {type: integer}
                   slots: {type: array, items: {$ref: '#/components/schemas/SlotRange'}, description: Those that it leads.}
                   followed: {type: array, items: {$ref: '#/components/schemas/SlotRange'}, description: Those that it follows. Empty if it leads any.}
+                  cluster: {type: string, description: The cluster's id.}
+                  version: {type: integer, format: int64, description: Of two lists of gateways the higher version is the later.}
+                  url: {type: string, description: The URL of the node that answers.}
+                  gateways:
+                    type: array
+                    description: Where a busy client should send each slot's calls. Empty if too few nodes lead nothing.
+                    items:
+                      type: object
+                      required: [url, slots]
+                      properties:
+                        url: {type: string}
+                        slots: {type: array, items: {$ref: '#/components/schemas/SlotRange'}}
         default: {$ref: '#/components/responses/Problem'}
   /v1/cluster:
     get:

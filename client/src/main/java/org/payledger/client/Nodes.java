@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -45,6 +46,8 @@ final class Nodes {
     private final Map<URI, State> states = new HashMap<>();
     private final Surroundings surroundings;
     private final long silenceNanos;
+    /** Those and the gateways, which get only streams. */
+    private List<URI> probed;
     private boolean warm;
     private int next;
     /** The node that last said yes, or -1. */
@@ -64,6 +67,7 @@ final class Nodes {
             state(url).restUntilNanos = surroundings.nanoTime();
         }
         this.urls = urls.stream().distinct().toList();
+        probed = this.urls;
         silenceNanos = silence.toNanos();
         next = surroundings.random().nextInt(this.urls.size());
     }
@@ -103,6 +107,15 @@ final class Nodes {
 
     List<URI> urls() {
         return urls;
+    }
+
+    /** Keeps track of the health of these nodes too. */
+    synchronized void watchGateways(List<URI> gateways) {
+        for (URI url : gateways) {
+            if (states.putIfAbsent(url, new State()) == null) state(url).restUntilNanos = surroundings.nanoTime();
+        }
+        probed = new ArrayList<>(urls);
+        probed.addAll(gateways);
     }
 
     synchronized boolean isWell(URI url) {
@@ -173,7 +186,7 @@ final class Nodes {
     /** Begins an attempt on a failed node that is due to be asked for its health, if there is one. */
     synchronized Optional<URI> beginProbe() {
         long now = surroundings.nanoTime();
-        for (URI url : urls) {
+        for (URI url : probed) {
             State state = state(url);
             if (state.failed && state.attempts == 0 && now - state.probeAfterNanos > 0 && !isResting(state)) {
                 state.attempts++;

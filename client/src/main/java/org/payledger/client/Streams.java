@@ -4,21 +4,21 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
-import org.payledger.client.Destinations.Aim;
 import tools.jackson.databind.JsonNode;
 
 /**
  * Keeps as many streams open as the calls can fill packets for, and gives each call to one. That is three for a quiet
  * client, and one for each node for a busy one. A client that has been idle for a while has none.
  *
- * <p>Where most nodes lead no shard, they have the time to read calls, and the leaders have none. A busy client
- * then looks for those <em>followers</em>, keeps streams to them alone, and sends a call to one of its own shard if it can.
+ * <p>A client that can fill packets for all the cluster's {@link Gateways} keeps a stream to each, and sends a call to its own.
  * It stops if they fall behind, so that all nodes share the work.
  */
 final class Streams {
@@ -33,11 +33,12 @@ final class Streams {
     private static final int LOAD_FOR_NODE = 512;
     /** One thread of a node reads a stream, so at this rate a node gets another. */
     private static final int RATE_FOR_THREAD = 40_000;
-    /** Calls a second that earn a stream to one more follower, which is eight to a packet. */
-    private static final int RATE_FOR_FOLLOWER = 1_000;
-    /** How long a client goes on using all nodes after the reason has passed, and waits to ask a node again. */
+    /** Calls a second for each gateway at which they are used, which is four to a packet. */
+    private static final int RATE_FOR_GATEWAY = 500;
+    /** Unanswered calls for each gateway beyond which they have fallen behind. */
+    private static final int LOAD_FOR_GATEWAY = 768;
+    /** How long a client goes on using the gateways, or all nodes, after the reason has passed. */
     private static final long STEADY_NANOS = TimeUnit.SECONDS.toNanos(5);
-    private static final int MOST_SCOUTS = 4;
     private static final int TICKS_IN_RATE = 16;
     private static final double DEMAND_KEPT_IN_TICK = 0.995;
     private static final int SILENCES_TO_OPEN = 4;
@@ -57,15 +58,9 @@ final class Streams {
         boolean doubted;
         long restNanos = FIRST_REST_NANOS;
         long restUntilNanos = System.nanoTime();
-        /** When its node may next be asked whether it is a follower. */
-        long scoutAfterNanos = restUntilNanos;
 
         Lane(URI node) {
             this.node = node;
-        }
-
-        boolean follows() {
-            return stream != null && Aim.FOLLOWER.isMetBy(stream.routes());
         }
     }
 
@@ -73,6 +68,7 @@ final class Streams {
     private final String authorization;
     private final int urls;
     private final List<Lane> lanes = new ArrayList<>();
+    private final Map<URI, Lane> gatewayLanes = new LinkedHashMap<>();
     private final List<Runnable> whenOpen = new ArrayList<>();
     private final LongAdder calls = new LongAdder();
     private final AtomicBoolean ticking = new AtomicBoolean();
@@ -86,9 +82,8 @@ final class Streams {
     private double rate;
     /** The streams that the calls have earned. It rises at once, and falls over some seconds. */
     private double demand;
-    private int shards;
-    /** Likewise the streams to followers, which count once they are more than a quiet client has. */
-    private double followerDemand;
+    private Gateways gateways = Gateways.NONE;
+    private long busyUntilNanos = tickNanos;
     private long allNodesUntilNanos = tickNanos;
 
     Streams(Transport transport, List<URI> nodes, String authorization) {
@@ -169,6 +164,9 @@ final class Streams {
         for (Lane lane : lanes) {
             if (lane.stream != null) streams.add(lane.stream);
         }
+        for (Lane lane : gatewayLanes.values()) {
+            if (lane.stream != null) streams.add(lane.stream);
+        }
         return streams;
     }
 
@@ -185,12 +183,12 @@ final class Streams {
         for (Stream stream : streams) {
             if (!stream.isSilent()) load += stream.load();
             nodes = Math.max(nodes, stream.routes().path("nodes").intValue(0));
-            shards = stream.routes().path("shards").intValue(shards);
+            learnFrom(stream);
         }
-        int followers = nodes - shards;
-        boolean mayChoose = nodes == urls && shards > 0 && followers > shards && rate < RATE_FOR_THREAD * followers;
-        followerDemand = mayChoose ? Math.max(rate / RATE_FOR_FOLLOWER, DEMAND_KEPT_IN_TICK * followerDemand) : 0;
-        if (load > LOAD_FOR_NODE * nodes) allNodesUntilNanos = nowNanos + STEADY_NANOS;
+        int count = gateways.urls().size();
+        if (count > 0 && rate >= RATE_FOR_GATEWAY * count) busyUntilNanos = nowNanos + STEADY_NANOS;
+        if (count > 0 && (load > LOAD_FOR_GATEWAY * count || rate > RATE_FOR_THREAD * count))
+            allNodesUntilNanos = nowNanos + STEADY_NANOS;
         if (made > 0 || load > 0) calledNanos = nowNanos;
         double earned = Math.max(Math.min(nodes, Math.max(rate / RATE_FOR_NODE, (double) load / LOAD_FOR_NODE)),
                 nodes * Math.floor(rate / nodes / RATE_FOR_THREAD));
@@ -200,46 +198,64 @@ final class Streams {
         return demand > 0;
     }
 
-    /** Opens and retires streams. A silent one does not count, so that another takes its place, up to twice as many. */
+    private void learnFrom(Stream stream) {
+        Gateways known = gateways;
+        gateways = known.after(stream.node, transport.nodes().urls().contains(stream.node), stream.routes());
+        if (gateways.equals(known)) return;
+        transport.nodes().watchGateways(gateways.urls());
+        gateways.urls().forEach(url -> gatewayLanes.computeIfAbsent(url, Lane::new));
+    }
+
+    /** Opens and retires streams, and works out which call goes to which. */
     private synchronized void arrange() {
-        int wanted = (int) Math.min(MOST, Math.ceil(demand));
+        long nowNanos = System.nanoTime();
+        Gateways inUse = nowNanos - busyUntilNanos < 0 && nowNanos - allNodesUntilNanos >= 0 ? gateways : Gateways.NONE;
+        List<Stream> toGateways = arrangeGateways(inUse);
+        // Gateways that cannot be reached leave their work to the given nodes.
+        boolean relieved = 2 * toGateways.size() > inUse.urls().size();
+        List<Stream> open = arrangeGiven((int) Math.min(relieved ? FEWEST : MOST, Math.ceil(demand)));
+        List<JsonNode> led = open.stream().map(stream -> stream.routes().path("slots")).toList();
+        boolean mostLead = 4 * led.stream().filter(slots -> !slots.isEmpty()).count() >= 3L * open.size();
+        if (!mostLead || !toGateways.isEmpty()) led = List.of();
+        open.addAll(toGateways);
+        boolean first = destinations.streams().isEmpty() && !open.isEmpty();
+        if (toGateways.isEmpty()) inUse = Gateways.NONE;
+        if (!destinations.isFor(open, led, inUse)) destinations = new Destinations(open, led, inUse);
+        if (first) whenOpen.forEach(transport::execute);
+    }
+
+    /** Returns the streams to gateways that have answered as this cluster's. */
+    private List<Stream> arrangeGateways(Gateways inUse) {
+        List<Stream> open = new ArrayList<>();
+        for (Lane lane : gatewayLanes.values()) {
+            boolean keep = inUse.urls().contains(lane.node);
+            Stream stream = tend(lane, keep);
+            if (!keep || stream == null || !stream.hasOpened()) continue;
+            // A stream without calls does not ask again, and its first answer may have been a 429.
+            if (inUse.isOwn(stream.routes())) open.add(stream);
+            else if (stream.quietNanos() > FIRST_REST_NANOS) stream.retire();
+        }
+        gatewayLanes.values().removeIf(lane -> lane.stream == null && !gateways.urls().contains(lane.node));
+        return open;
+    }
+
+    /** Returns the open streams to given URLs. A silent one does not count, so that another takes its place, up to twice as many. */
+    private List<Stream> arrangeGiven(int wanted) {
         int well = 0;
         int kept = 0;
         List<Stream> open = new ArrayList<>();
         // A second stream to a node is no stand-in for one to a node that is down.
         int reach = Math.max(wanted, urls);
-        long nowNanos = System.nanoTime();
-        int followersWanted = (int) Math.min(Math.min(MOST, urls - shards), Math.ceil(followerDemand));
-        int followers = 0;
-        boolean toFollowers = followerDemand > FEWEST && nowNanos - allNodesUntilNanos >= 0;
-        boolean seeking = toFollowers && destinations.followers() < followersWanted;
-        int scouts = 0;
         for (int i = 0; i < lanes.size(); i++) {
             Lane lane = lanes.get(i);
-            boolean keep = (toFollowers && lane.follows() && followers < followersWanted)
-                    || ((seeking || !toFollowers) && i < reach && well < wanted && kept < 2 * wanted);
-            boolean scout = seeking && !keep && i < urls && maySendScout(lane, scouts, nowNanos);
-            Stream stream = tend(lane, keep || scout);
-            if (scout && stream != null && stream.quietNanos() < transport.silence().toNanos()) scouts++;
+            boolean keep = i < reach && well < wanted && kept < 2 * wanted;
+            Stream stream = tend(lane, keep);
             if (stream == null || !keep || (lane.doubted && !stream.hasOpened())) continue;
             kept++;
             if (!stream.isSilent()) well++;
-            if (!stream.isSilent() && lane.follows()) followers++;
             if (stream.hasOpened()) open.add(stream);
         }
-        boolean first = destinations.streams().isEmpty() && !open.isEmpty();
-        List<JsonNode> routes = open.stream().map(Stream::routes).toList();
-        boolean mostLead = 4 * routes.stream().filter(Aim.LEADER::isMetBy).count() >= 3L * open.size();
-        Aim aim = toFollowers ? Aim.FOLLOWER : mostLead ? Aim.LEADER : Aim.ANY_NODE;
-        if (!destinations.isFor(open, routes, aim)) destinations = new Destinations(open, routes, aim);
-        if (first) whenOpen.forEach(transport::execute);
-    }
-
-    /** A scout is a stream that only finds out whether its node is a follower. One that is under way is let finish. */
-    private static boolean maySendScout(Lane lane, int scouts, long nowNanos) {
-        if (lane.stream == null) return scouts < MOST_SCOUTS && nowNanos - lane.scoutAfterNanos >= 0;
-        lane.scoutAfterNanos = nowNanos + STEADY_NANOS;
-        return !lane.stream.hasOpened() || lane.follows();
+        return open;
     }
 
     private @Nullable Stream tend(Lane lane, boolean keep) {

@@ -6,7 +6,9 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Where a call goes first in the ledger, as one number: a slot, or after the slots a shard. The hashes are the
@@ -46,6 +48,17 @@ final class Targets {
 
     static int shard(int number) {
         return number < 0 || number >= COUNT - SLOTS ? ANY : SLOTS + number;
+    }
+
+    /** Passes on the slots and shards of the ranges in an answer to {@code GET /v1/routes}. */
+    static void forEachIn(JsonNode ranges, IntConsumer action) {
+        for (JsonNode range : ranges) {
+            int end = Math.min(SLOTS, range.path("to").intValue(0));
+            for (int slot = Math.max(0, range.path("from").intValue(0)); slot < end; slot++)
+                action.accept(slot);
+            int shard = shard(range.path("shard").intValue(-1));
+            if (shard != ANY) action.accept(shard);
+        }
     }
 
     static long mix(long value) {

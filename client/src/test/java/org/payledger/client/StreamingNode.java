@@ -23,8 +23,8 @@ final class StreamingNode implements AutoCloseable {
     volatile Function<JsonNode, @Nullable String> script = line -> FakeNode.applied(line.path("key").asString());
     /** Gives the result for each key of a batch. */
     volatile Function<String, String> batches = FakeNode::applied;
-    volatile String size = "\"nodes\":3,\"shards\":3";
-    volatile String followed = "[]";
+    /** Further fields of its routes. */
+    volatile String routes = "\"nodes\":3,\"shards\":3";
     volatile String slots = "[]";
     /** How many streams have been opened to it. */
     final AtomicInteger streams = new AtomicInteger();
@@ -62,7 +62,7 @@ final class StreamingNode implements AutoCloseable {
 
     private @Nullable String answer(JsonNode line) {
         if (line.path("path").asString().equals("/v1/routes")) {
-            return "{\"status\":200,\"body\":{" + size + ",\"followed\":" + followed + ",\"slots\":" + slots + "}}";
+            return "{\"status\":200,\"body\":{" + routes + ",\"slots\":" + slots + "}}";
         }
         lines.add(line);
         return script.apply(line);

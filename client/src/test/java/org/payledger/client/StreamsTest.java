@@ -8,7 +8,6 @@ import static org.payledger.client.FakeNode.failed;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -118,38 +118,50 @@ class StreamsTest {
     }
 
     @Test
-    void aBusyClientSendsEachCallToAFollowerOfItsShardAlsoAfterAnElection() throws IOException {
-        List<StreamingNode> all = new ArrayList<>();
-        try {
-            for (int i = 0; i < 6; i++) {
-                var node = new StreamingNode();
-                node.size = "\"nodes\":6,\"shards\":2";
-                String range = "[{\"from\":%d,\"to\":%d,\"shard\":%d}]".formatted(i / 3 * 8192, (i / 3 + 1) * 8192,
-                        i / 3);
-                node.slots = i % 3 == 0 ? range : "[]";
-                node.followed = i % 3 == 0 ? "[]" : range;
-                all.add(node);
-            }
-            LedgerClient busy = LedgerClient.builder(all.stream().map(StreamingNode::url).toList(), "secret").build();
-            transferUntilOnlyFollowersAreCalled(busy, all);
-            all.get(1).slots = all.get(0).followed = all.get(0).slots;
-            all.get(0).slots = all.get(1).followed = "[]";
-            transferUntilOnlyFollowersAreCalled(busy, all);
-        } finally {
-            all.forEach(StreamingNode::close);
+    void aBusyClientSendsEachCallToItsGatewayThoughItWasNotGivenItAndFollowsAChange() {
+        LedgerClient busy = LedgerClient.builder(List.of(nodes.get(0).url()), "secret").build();
+        nameGateways(1, 1, 2);
+        transferUntil(busy, () -> nodes.get(0).lines.isEmpty() && getsOnly(1, 0) && getsOnly(2, 1));
+        nameGateways(2, 2, 0);
+        transferUntil(busy, () -> nodes.get(1).lines.isEmpty() && getsOnly(2, 0) && getsOnly(0, 1));
+        nodes.get(2).close();
+        transferUntil(busy, () -> nodes.get(2).lines.isEmpty());
+    }
+
+    @Test
+    void aGatewaysAddressThatAnswersForAnotherClusterGetsNoCall() {
+        LedgerClient busy = LedgerClient.builder(List.of(nodes.get(0).url()), "secret").build();
+        nameGateways(1, 1, 2);
+        nodes.get(2).routes = nodes.get(2).routes.replace("ours", "theirs");
+        for (int round = 0; round < 5; round++) {
+            transferUntil(busy, () -> {
+                assertThat(nodes.get(2).lines).isEmpty();
+                return !nodes.get(1).lines.isEmpty() && nodes.get(2).streams.get() > 0;
+            });
         }
     }
 
-    /** Shard S is on nodes 3S to 3S + 2. The test's timeout ends this if it never comes to pass. */
-    private static void transferUntilOnlyFollowersAreCalled(LedgerClient busy, List<StreamingNode> all) {
+    /** Two nodes get a half of the slots each. */
+    private void nameGateways(int version, int low, int high) {
+        nodes.forEach(node -> node.routes = """
+                "cluster":"ours","version":%d,"url":"%s","gateways":[
+                {"url":"%s","slots":[{"from":0,"to":8192,"shard":0}]},
+                {"url":"%s","slots":[{"from":8192,"to":16384,"shard":1}]}]"""
+                .formatted(version, node.url(), nodes.get(low).url(), nodes.get(high).url()));
+    }
+
+    private boolean getsOnly(int node, int half) {
+        return nodes.get(node).lines.stream().allMatch(line -> Targets.key(key(line)) / 8192 == half);
+    }
+
+    /** The test's timeout ends this if it never comes to pass. */
+    private void transferUntil(LedgerClient busy, BooleanSupplier done) {
         do {
-            all.forEach(node -> node.lines.clear());
-            IntStream.range(0, 3_000).mapToObj(i -> busy.transfer("k" + i, TRANSFER)).toList()
+            nodes.forEach(node -> node.lines.clear());
+            IntStream.range(0, 1_000).mapToObj(i -> busy.transfer("k" + i, TRANSFER)).toList()
                     .forEach(outcome -> outcome.join().orThrow());
             assertThat(Thread.interrupted()).isFalse();
-        } while (!IntStream.range(0, all.size())
-                .allMatch(i -> all.get(i).lines.isEmpty() == all.get(i).followed.equals("[]")
-                        && all.get(i).lines.stream().allMatch(line -> Targets.key(key(line)) / 8192 == i / 3)));
+        } while (!done.getAsBoolean());
     }
 
     @Test

@@ -35,6 +35,22 @@ class VectorsTest {
     }
 
     @Test
+    void theJavaClientLearnsThePublishedGateways() {
+        Gateways known = Gateways.NONE;
+        for (JsonNode row : VECTORS.required("gateways")) {
+            known = known.after(URI.create(row.required("from").asString()), row.required("given").booleanValue(),
+                    row.required("routes"));
+            for (JsonNode call : row.required("calls")) {
+                int place = known.of(call.has("key")
+                        ? Targets.key(call.required("key").asString())
+                        : Targets.id(call.required("id").asString()));
+                assertThat(place == Gateways.NO_GATEWAY ? null : known.urls().get(place).toString())
+                        .as(row.required("rule").asString()).isEqualTo(call.required("to").stringValue(null));
+            }
+        }
+    }
+
+    @Test
     void theJavaClientGivesErrorsThePublishedMeanings() {
         for (JsonNode row : VECTORS.required("errors")) {
             var reply = new Reply(URI.create("http://localhost"), row.required("status").intValue(),

@@ -3,6 +3,7 @@ package org.payledger.server.cluster;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -127,6 +128,14 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         if (shard >= placements.size()) return -1;
         Placement placement = placements.get(shard);
         return placement.goal().stream().limit(1).filter(placement.members()::contains).findAny().orElse(-1);
+    }
+
+    /** Each shard's {@link Gateways}. Nodes that were added only to take callers are chosen first. */
+    public List<List<Integer>> gateways() {
+        return Gateways.choose(
+                members.stream().filter(member -> member.state() == State.ACTIVE)
+                        .sorted(Comparator.comparing(Member::takesReplicas)).map(Member::id).toList(),
+                placements.stream().map(Placement::goal).toList());
     }
 
     public List<Integer> shardsOn(int node) {

@@ -1,6 +1,9 @@
 package org.payledger.server.cluster;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.host.Hosts;
@@ -10,13 +13,19 @@ import org.payledger.server.http.Response;
 import org.payledger.server.http.Routes;
 
 /**
- * Tells a client which slots this node leads, or else follows, so that it can save hops. Each node speaks only of itself, so the answer
- * also serves a client that reaches it under another name or through a load balancer.
+ * Tells a client where to send its calls so that they save hops. What a node says that it leads or follows also serves a client that
+ * reaches it under another name or through a load balancer. The gateways serve one that reaches the nodes by their own URLs.
  */
 public record LeaderRoutes(ClusterContext node, Hosts hosts) {
     private record Slots(int from, int to, int shard) {}
 
-    private record Led(int nodes, int shards, List<Slots> slots, List<Slots> followed) {}
+    private record Gateway(String url, List<Slots> slots) {}
+
+    private record Led(int nodes, int shards, List<Slots> slots, List<Slots> followed, String cluster, long version,
+            String url, List<Gateway> gateways) {}
+
+    /** No client keeps streams to more. */
+    private static final int MOST_GATEWAYS = 128;
 
     public void addTo(Routes routes) {
         routes.get("/v1/routes", Permission.READ, request -> {
@@ -30,7 +39,24 @@ public record LeaderRoutes(ClusterContext node, Hosts hosts) {
         SlotMap slots = map.slots();
         List<Slots> led = slotsIn(Phase.LEADING, slots);
         return new Led(map.present().size(), slots.shards(), led,
-                led.isEmpty() ? slotsIn(Phase.FOLLOWING, slots) : List.of());
+                led.isEmpty() ? slotsIn(Phase.FOLLOWING, slots) : List.of(), map.cluster(), map.version(),
+                map.member(node.self()).url(), slots.shards() > MOST_GATEWAYS ? List.of() : gateways(map));
+    }
+
+    /** A shard's gateways get equal parts of each of its ranges. */
+    private static List<Gateway> gateways(ClusterMap map) {
+        List<List<Integer>> chosen = map.gateways();
+        Map<Integer, List<Slots>> shares = new LinkedHashMap<>();
+        for (SlotMap.Range range : map.slots().ranges()) {
+            List<Integer> own = chosen.isEmpty() ? List.of() : chosen.get(range.shard());
+            int size = map.slots().endOfRange(range.from()) - range.from();
+            for (int i = 0; i < own.size(); i++) {
+                shares.computeIfAbsent(own.get(i), _ -> new ArrayList<>()).add(new Slots(
+                        range.from() + size * i / own.size(), range.from() + size * (i + 1) / own.size(), range.shard()));
+            }
+        }
+        return shares.entrySet().stream().map(share -> new Gateway(map.member(share.getKey()).url(), share.getValue()))
+                .toList();
     }
 
     private List<Slots> slotsIn(Phase phase, SlotMap slots) {
