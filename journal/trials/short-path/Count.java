@@ -2,7 +2,6 @@ import java.time.Duration;
 import java.util.*;
 import java.util.stream.IntStream;
 import org.payledger.ledger.model.*;
-import org.payledger.ledger.protocol.*;
 import org.payledger.net.*;
 import org.payledger.server.cluster.*;
 import org.payledger.server.node.MapChart;

@@ -52,7 +52,8 @@ public record LeaderRoutes(ClusterContext node, Hosts hosts) {
             int size = map.slots().endOfRange(range.from()) - range.from();
             for (int i = 0; i < own.size(); i++) {
                 shares.computeIfAbsent(own.get(i), _ -> new ArrayList<>()).add(new Slots(
-                        range.from() + size * i / own.size(), range.from() + size * (i + 1) / own.size(), range.shard()));
+                        range.from() + size * i / own.size(), range.from() + size * (i + 1) / own.size(),
+                        range.shard()));
             }
         }
         return shares.entrySet().stream().map(share -> new Gateway(map.member(share.getKey()).url(), share.getValue()))

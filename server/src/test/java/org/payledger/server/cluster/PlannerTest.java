@@ -110,7 +110,8 @@ class PlannerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3,1,2,0", "3,3,0,0", "5,3,0,0", "12,4,8,0", "24,8,8,0", "27,8,8,3", "96,8,8,8", "96,32,32,0", "96,1,8,8"})
+    @CsvSource({"3,1,2,0", "3,3,0,0", "5,3,0,0", "12,4,8,0", "24,8,8,0", "27,8,8,3", "96,8,8,8", "96,32,32,0",
+            "96,1,8,8"})
     void eachShardHasItsOwnGatewaysWhichHoldNothingOrElseFollowIt(int nodes, int shards, int gateways, int idle) {
         ClusterMap map = founded(nodes, 0, shards, 3);
         List<Integer> chosen = map.gateways().stream().flatMap(List::stream).toList();
