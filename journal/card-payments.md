@@ -35,6 +35,22 @@ That keeps the format of a move as it was, and a key's result is still found thr
 Gross sums by kind and currency could be kept by each posting. That puts more work in every payment, and gives no sums for a past time or for what was written before the upgrade.
 Instead the janitor sums the journal in pages of 8,192 records and logs the totals. A request reads the last totals before its time and the records since. The first pass also indexes old charges.
 
+## How it was checked
+
+The model judged 120 seeds of bare shards and 90 of whole nodes with card stories, half of those with lost quorums. Four bugs were planted, and each ran on 40 bare seeds.
+
+| Planted bug | Seeds that failed | Otherwise caught by |
+|---|---|---|
+| Pending money gives rights | 20 | |
+| `up_to` moves less without a gather | 6 | |
+| A debit away from the home does not ask for the status | 0 | `BlockingTest` |
+| The refusal bound counts a failed card as a credit and a debit | 0 | `PendingMoneyTest` |
+
+`MarketplaceTest` ran once with `-Dmarketplace.sales=1000000`, on four cores of a busy machine, where the sales took 279 s. It had 150,139 carts, 99,738 captures, 19,896 refunds after payouts, 47,896 disputes' fees and 1,839 payouts.
+The processor did all its mischief, and a node was down for ten of the thirty days. The processor's account equalled its report, no merchant's confirmed money was ever negative, the trial balance closed, and the feed gave every balance.
+
+The test of generated clients found that a stock Java client sends `splits: []` with every payment, so that now counts as absent beside `fee`.
+
 ## What was left
 
 A Stripe charge's events are still gathered in a file of the adapter's, which reports a summary to the payment. The plan was to move that state into the payment's rows first.

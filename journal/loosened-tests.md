@@ -322,3 +322,8 @@ Nobody but their author has checked these.
 | `BackupTest` no longer expects `s3://bucket/x` to be refused | It is now a location. The other remote forms are still refused |
 | `ArchitectureTest` lets `archive` and `shipping` see inside a shard | They replay and export one. Both are now under the rule against threads and clocks |
 | In seeds of losses that have an archive, half of the orders first take its copy | Those lose less. The seeds without one, and the other orders, are as before |
+
+## 0.6.0: card payments
+
+`ApiTest` leaves out `pending` and `status` when it compares a read of an account with its creation, and counts two more records in the feed, which are the accounts' creations. `SizesTest` leaves those records out of what it measures.
+`NextRelease` calls its imaginary field `memo`, since transfers now have a `reference`. The hashes of six records in `checks.txt` changed, since each gained a field. No limit changed.
