@@ -61,7 +61,8 @@ The p99 varied by more than 5% between equal runs, so only the CPU figure shows 
 - Six bugs were planted together, and each failed the scripted test that is meant for it: keeping no log, ignoring a backup, pruning by one clock, ignoring the identities, ordering by forcings, and moving the archivist with the lead.
 - 60 seeds of all faults and 100 of losses passed with an archive in each. 124 restored from it, 5 named a damaged object, and 35 forced its copy. That is few, and the check of forcings has not been seen to fail.
 - A cluster of 0.5.0 was upgraded node by node. It refused an archive until it was finalized, and was then restored from one and verified. 0.5.0 restored a backup that was taken midway.
-- The first run of `chaos` with the archive's faults gave up on a growth after 120 s. It shared two cores with a second cluster and a build, and the slots were still moving.
+- The first run of `chaos` with the archive's faults gave up on a growth after 120 s. It shared two cores with a second cluster and a build, and the slots were still moving. Its longest wait was 249 s, and every answer was right.
+  A second run had the two cores to itself, a quarter of the rate and only the four faults of the archive, and kept every promise. The first load has not been repeated on a quiet machine.
 
 ## Left
 
