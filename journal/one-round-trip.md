@@ -44,3 +44,37 @@ We added the bench to the early commits of the prototype's [exhaustive model](be
 | Without those two: 3 terms and 7 entries, 4 and 6, any number of old disks, and a replacement | No harm in 18 to 129 million states each |
 
 `EarlyCommitTest` has the stories. Taking out the follower's check, or the leader's, also fails `AdversaryTest` within 400 seeds.
+
+## Results
+
+In the simulation, with replicas 80 ms apart and a write and a read of the same account every 3 ms, each takes 1.0 to 1.15 round trips at the leader (`RoundTripsTest`). A payment has one or two steps, and a
+round trip more for each whose leader is another node than the one that was called. Real machines that far apart were not measured.
+
+The mix ran through the client on three shards, on the benchmark machine, alternating with the commit before. **Its host took 5 to 14 of the 32 cores, and less with each run,** which favours the later of each pair.
+
+| Pair | Cores' seconds taken by the host, before and after | Median at 25,000/s, ms | Payments a second, of 150,000 offered |
+|---|---|---|---|
+| 1 | 900; 782 | 124; 47 | 41,000; 77,000 |
+| 2 | 538; 425 | 22; 19 | 85,000; 116,000 |
+| 3 | 449; 274 | 29; 13 | 93,000; 148,000 |
+
+The fairest comparison is the second run of the new code with the third of the old, which lost about as much: 1.25 times the rate, and a median of 19 ms for 29. The new code's rates average over the switches below.
+
+Each part was then switched off for a second at a time in a warm cluster, six times over, at 8,000/s on four shared cores. Cells are the median in ms, and the nodes' CPU for a payment in µs.
+
+| | One shard | Three shards |
+|---|---|---|
+| As built | 3.6; 228 | 14.5; 312 |
+| Without early commits | 3.4; 218 | 17.2; 316 |
+| Without sending and writing first | 4.0; 213 | 12.6; 294 |
+| Asking both followers about each entry | 3.4; 241 | 15.8; 309 |
+| **With a spare follower** | **3.0; 208** | **12.6; 303** |
+
+**On one machine, neither early commits nor sending first showed a gain by itself** that is larger than the noise. What early commits certainly save is a round trip, which costs little there. Reads in one round had no switch.
+A spare follower had the lowest median in both columns, and a lower one than as built in all three runs on the benchmark machine, as it had in the prototype on three shards. So every leader now has one, and not only those with two cores.
+Since the question goes to one follower anyway, a second that answers at once no longer gives a second chance.
+
+## What is left
+
+At 6,000/s on three shards, replication is about a quarter of a node's CPU: sockets 9%, the log 6%, the witness 2%, and the reflection that writes a message's added fields 2%. An entry still takes four packets.
+A follower that stalls after it has been asked holds its entries for 25 ms, until the other is asked. Five replicas still take two round trips.

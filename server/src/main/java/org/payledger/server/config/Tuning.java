@@ -49,11 +49,6 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer indexMem
         return Duration.ofNanos(1000L * requireNonNullElse(packetMicros, PACKET_MICROS));
     }
 
-    /** With few cores, a packet to a follower costs a leader more than a second chance at a quick answer gains. */
-    public boolean thrifty() {
-        return CORES <= 2;
-    }
-
     public Duration electionTimeout() {
         return Duration.ofMillis(requireNonNullElse(electionTimeoutMs, 200));
     }

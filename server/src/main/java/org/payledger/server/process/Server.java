@@ -199,7 +199,7 @@ public final class Server implements AutoCloseable {
         }
         var consensus = new ConsensusOptions(directory.consensus(), directory.witness(config), tuning.electionTimeout(),
                 ConsensusOptions.BENCH_AFTER,
-                tuning.checkpointLogBytes(), tuning.thrifty(), ThisMachine.bootId(), ThisMachine.startedAtNanos());
+                tuning.checkpointLogBytes(), /* thrifty= */ true, ThisMachine.bootId(), ThisMachine.startedAtNanos());
         return new Node.Environment(loops.loops(), network, directory, maps, chart, consensus,
                 Storage.create(tuning.storeMemoryBytes(), tuning.indexMemoryBytes(), new SecureRandom()),
                 tuning.rebuildAfter(), registry,
