@@ -77,4 +77,4 @@ Since the question goes to one follower anyway, a second that answers at once no
 ## What is left
 
 At 6,000/s on three shards, replication is about a quarter of a node's CPU: sockets 9%, the log 6%, the witness 2%, and the reflection that writes a message's added fields 2%. An entry still takes four packets.
-A follower that stalls after it has been asked holds its entries for 25 ms, until the other is asked. Five replicas still take two round trips.
+A follower that stalls holds the reads that it was asked for 25 ms. For an entry, the spare is asked as soon as it has overtaken that follower. Five replicas still take two round trips.

@@ -22,7 +22,8 @@ public final class Leader implements Role {
     private static final int REPLAY_TIMEOUTS = 5;
     private static final int VERSION_OF_EARLY_COMMITS = 6;
     private static final int PACE_TICKS = 5;
-    private static final Comparator<Progress> PROMPT_FIRST = Comparator.comparing((Progress follower) -> follower.spare)
+    private static final Comparator<Progress> PROMPT_FIRST = Comparator.comparing((Progress follower) -> !follower.isActive())
+            .thenComparing(follower -> follower.spare)
             .thenComparingLong(follower -> -follower.match).thenComparingLong(follower -> -follower.round);
 
     private final Raft raft;
@@ -108,9 +109,13 @@ public final class Leader implements Role {
         return roundTripNanos;
     }
 
-    /** The followers, with the spares and those that are behind last. */
+    /** The followers, with those last that are not active voters, are spares or are behind. */
     public List<Integer> promptFollowers() {
-        return followers.values().stream().sorted(PROMPT_FIRST).map(follower -> follower.node).toList();
+        List<Progress> sorted = new ArrayList<>(followers.values());
+        sorted.sort(PROMPT_FIRST);
+        List<Integer> nodes = new ArrayList<>(sorted.size());
+        sorted.forEach(follower -> nodes.add(follower.node));
+        return nodes;
     }
 
     /** Has a follower told at once as each entry that is now in the log is committed, even if it is a spare. */

@@ -73,6 +73,10 @@ final class Progress {
         next = resumedAfter + 1;
     }
 
+    boolean isActive() {
+        return log.members().isActive(node);
+    }
+
     boolean isSure() {
         return voice != null && voice.trust() == Trust.SURE;
     }

@@ -102,7 +102,10 @@ public final class ReplyVerifier {
     public Asking about(long index) {
         while (!ofEntries.isEmpty() && ofEntries.getFirst().question.index() <= index) {
             Asking early = ofEntries.removeFirst();
-            if (early.question.index() == index && early.isOfUse()) return early;
+            if (early.question.index() != index || !early.isOfUse()) continue;
+            // A spare has overtaken the follower that was asked, which may be stalled.
+            if (!early.prompt.equals(promptest(early.voters))) early.askUpTo(early.order.size());
+            return early;
         }
         return ask(index, List.of());
     }
@@ -168,6 +171,12 @@ public final class ReplyVerifier {
             copies.remove(node);
     }
 
+    /** The followers that get entries at once, in no order. */
+    private Set<Integer> promptest(List<Integer> voters) {
+        List<Integer> prompt = replica.promptFollowers();
+        return Set.copyOf(prompt.subList(0, Math.min(prompt.size(), voters.size() / 2)));
+    }
+
     /** The other voters, with those first that will probably settle a poll soonest. */
     private List<Integer> ranked(List<Integer> voters) {
         long now = loop.nanoTime();
@@ -195,6 +204,7 @@ public final class ReplyVerifier {
         private final Opinion.Question question;
         private final List<Integer> voters;
         private final List<Integer> order;
+        private final Set<Integer> prompt;
         private final Poll poll;
         private Poll.@Nullable Vote own;
         private Consumer<Verdict> then = _ -> {};
@@ -208,6 +218,7 @@ public final class ReplyVerifier {
             this.question = question;
             voters = replica.status().members();
             order = ranked(voters);
+            prompt = question.isOfEntry() ? promptest(voters) : Set.of();
             poll = new Poll(voters.size(), order);
             askedAt = new long[order.size()];
             askUpTo(voters.size() / 2);

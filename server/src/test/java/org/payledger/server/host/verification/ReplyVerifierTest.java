@@ -33,11 +33,12 @@ final class ReplyVerifierTest {
 
     private final Simulation simulation = new Simulation(1);
     private final Loop loop = simulation.machine(0).start(1).loops().first();
+    private List<Integer> prompt = List.of(1, 2);
     private final Replica<?> leader = (Replica<?>) Proxy.newProxyInstance(Replica.class.getClassLoader(),
             new Class<?>[]{Replica.class}, (_, method, _) -> switch (method.getName()) {
                 case "status" -> new ReplicaStatus(ReplicaStatus.Phase.LEADING, 0, List.of(0, 1, 2), 1, 0, null);
                 case "origin" -> Origin.own(0);
-                case "promptFollowers" -> List.of(1, 2);
+                case "promptFollowers" -> prompt;
                 default -> true;
             });
     private final ReplyVerifier polls = new ReplyVerifier(0, 0, loop, leader,
@@ -66,6 +67,20 @@ final class ReplyVerifierTest {
         long start = loop.nanoTime();
         confirm();
         assertThat(Duration.ofNanos(loop.nanoTime() - start)).as("simulated time").isLessThan(Duration.ofMillis(100));
+    }
+
+    @Test
+    void aSpareThatHasOvertakenTheFollowerWhichWasAskedIsAskedAsSoonAsTheEntryIsApplied() {
+        silent = 1;
+        simulation.await(loop, Duration.ofSeconds(1), () -> {
+            polls.logged(1);
+            polls.logged(2);
+            polls.about(1);
+            assertThat(asked).containsExactly(1, 1);
+            prompt = List.of(2, 1);
+            return CompletableFuture.completedFuture(polls.about(2));
+        });
+        assertThat(asked).containsExactly(1, 1, 2);
     }
 
     /** Returns who was asked. */
