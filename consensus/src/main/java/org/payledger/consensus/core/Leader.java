@@ -22,7 +22,8 @@ public final class Leader implements Role {
     private static final int REPLAY_TIMEOUTS = 5;
     private static final int VERSION_OF_EARLY_COMMITS = 6;
     private static final int PACE_TICKS = 5;
-    private static final Comparator<Progress> PROMPT_FIRST = Comparator.comparing((Progress follower) -> !follower.isActive())
+    private static final Comparator<Progress> PROMPT_FIRST = Comparator
+            .comparing((Progress follower) -> !follower.isActive())
             .thenComparing(follower -> follower.spare)
             .thenComparingLong(follower -> -follower.match).thenComparingLong(follower -> -follower.round);
 

@@ -67,7 +67,8 @@ final class ShardReconciler {
             return DONE;
         }
         if (!trusted && !fitVoters().isEmpty()) return resign();
-        List<Integer> better = fitVoters().stream().filter(other -> node.gossip().isHindered(node.self(), other))
+        List<Integer> better = fitVoters().stream()
+                .filter(other -> mayKeepLead(other) && node.gossip().isHindered(node.self(), other))
                 .toList();
         if (!better.isEmpty()) return handOverToOneOf(better);
         if (node.maps().isRecovering()) return DONE;
@@ -92,6 +93,11 @@ final class ShardReconciler {
         return heirs.isEmpty()
                 ? DONE
                 : replica.transferLeadership(heirs.get(shard / replica.status().members().size() % heirs.size()));
+    }
+
+    /** A node that is to give up its replica must hand over, however slow its heir is. So must a founder that is not meant to lead. */
+    private boolean mayKeepLead(int voter) {
+        return node.map().placements().get(shard).goal().contains(voter) && !node.map().isFounding(shard);
     }
 
     private boolean isHindered(int other) {
@@ -128,7 +134,7 @@ final class ShardReconciler {
         }
         // A node that is being drained does not wait for its heir to keep pace.
         if (node.map().member(node.self()).state() != Member.State.ACTIVE) return DONE;
-        if (isHindered(heir)) probation.restart();
+        if (isHindered(heir) && mayKeepLead(node.self())) probation.restart();
         return node.gossip().askAppliedIndex(heir, shard)
                 .thenAccept(index -> probation.compare(index, replica.status().appliedIndex()));
     }

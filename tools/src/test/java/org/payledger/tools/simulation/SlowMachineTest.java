@@ -10,7 +10,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.simulator.SimulatedProcess;
 import org.payledger.simulator.Simulation;
-import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Pay;
 import org.payledger.tools.chaos.history.Operation.ReadPage;
@@ -88,6 +87,18 @@ final class SlowMachineTest {
     }
 
     @Test
+    void aClusterGrowsOntoNodesWhoseDisksAreFarSlower() {
+        try (var script = new Script(1, Plan.calm(3, 3, 4))) {
+            for (int id = 3; id < 6; id++)
+                script.cluster.machine(id).setDiskDelay(Duration.ofMillis(100));
+            script.addACell();
+            script.awaitWell();
+            assertThat(script.cluster.map().placements())
+                    .anyMatch(placement -> placement.members().equals(List.of(3, 4, 5)));
+        }
+    }
+
+    @Test
     void oneLongPauseIsNotTakenForASlowMachine() {
         try (var script = new Script(1)) {
             script.runFor(5);
@@ -102,7 +113,6 @@ final class SlowMachineTest {
 
     /** A seed gives all its readers two minutes of simulated time, and a page takes several confirmed reads in turn. */
     @Test
-    @KnownIssue(symptom = "pages in two minutes.* actual: [1-9]\\d+ to be greater")
     void aLongStatementIsReadOneRowAtATimeOnMachinesThatStumble() {
         var simulation = new Simulation(1);
         try (var diary = new Diary(simulation.scheduler(), _ -> {})) {
