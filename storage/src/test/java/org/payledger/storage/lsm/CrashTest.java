@@ -72,8 +72,7 @@ class CrashTest {
             assertThat(possible).contains(store.checkpointIndex());
             Model model = modelAt(store.checkpointIndex()).copy();
             model.assertHeldBy(store);
-            assertThat(runBytes()).as("bytes left on disk").isEqualTo(
-                    store.usage().diskBytes() - store.summaries().stream().mapToLong(file -> file.fileBytes).sum());
+            assertThat(storedBytes()).as("bytes left on disk").isEqualTo(store.usage().diskBytes());
             if (finished > 0) assertWhole(finished);
             assertWholeIfItHasAManifest(lastIndex);
             for (int round = random.nextInt(4); round >= 0; round--) {
@@ -158,11 +157,12 @@ class CrashTest {
             return Objects.requireNonNull(models.get(index));
         }
 
-        private long runBytes() {
+        private long storedBytes() {
             long bytes = 0;
             for (Path file : list(node.path(HOME))) {
                 try {
-                    if (file.toString().endsWith(RunInfo.SUFFIX)) bytes += Files.size(file);
+                    if (file.toString().endsWith(RunInfo.SUFFIX) || file.toString().endsWith(SummaryFile.SUFFIX))
+                        bytes += Files.size(file);
                 } catch (IOException e) {
                     throw new AssertionError(e);
                 }

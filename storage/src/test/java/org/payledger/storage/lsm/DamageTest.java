@@ -106,6 +106,22 @@ class DamageTest {
     }
 
     @Test
+    void aFlippedBitInASummaryChangesNoRow() throws IOException {
+        for (int trial = 0; trial < 40; trial++) {
+            List<Path> needed = neededFiles();
+            List<Path> summaries = Disk.list(home()).stream().filter(file -> !needed.contains(file)).toList();
+            assertThat(summaries).isNotEmpty();
+            Path file = summaries.get(random.nextInt(summaries.size()));
+            byte[] intact = Files.readAllBytes(file);
+            byte[] flipped = intact.clone();
+            flipped[random.nextInt(flipped.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+            Files.write(file, flipped);
+            readEverything();
+            Files.write(file, intact);
+        }
+    }
+
+    @Test
     void aFileThatIsShortLongZeroedOrMissingIsThrown() throws IOException {
         for (Path file : neededFiles()) {
             byte[] intact = Files.readAllBytes(file);

@@ -84,7 +84,7 @@ final class Journal {
         once(transaction.id(), transaction);
         return switch (transaction.type()) {
             case "opening" -> requested(transaction, opening(transaction));
-            case "account" -> new Commit(transaction, null, Window.ANY_TIME);
+            case "account" -> creation(transaction);
             case "account_update" -> {
                 once("update " + transaction.reference(), transaction);
                 yield requested(transaction, outcomes.ofKey(Objects.requireNonNull(transaction.reference()), 0));
@@ -168,6 +168,12 @@ final class Journal {
         if (payment == null || sent == null) return new Commit(transaction, null, Window.ANY_TIME);
         // An early fact is acknowledged before its payment is, and takes effect only with it.
         return new Commit(transaction, null, new Window(sent.start(), Math.max(sent.end(), payment.made().end())));
+    }
+
+    private Commit creation(Transaction transaction) {
+        findings.expect(ONCE, transaction.entries().isEmpty() && transaction.pending().isEmpty(),
+                () -> "the creation of an account moved money: " + transaction);
+        return new Commit(transaction, null, Window.ANY_TIME);
     }
 
     private Commit holdEnd(Transaction transaction) {

@@ -96,6 +96,12 @@ class CheckerTest {
     }
 
     @Test
+    void theCreationOfAnAccountMustMoveNoMoney() {
+        holds(new Story().post(1, "txn_9", "account", List.of()));
+        breaks(ONCE, new Story().post(1, "txn_9", "account", entries("ann -1, shop 1")));
+    }
+
+    @Test
     void aTransactionMustSumToZero() {
         holds(new Story().post(0, "txn_9", "shortfall", entries("owed:shop -5, shop 5")));
         breaks(ZERO_SUM, new Story().post(0, "txn_9", "shortfall", entries("owed:shop -5, shop 6")));
