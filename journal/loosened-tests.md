@@ -283,7 +283,7 @@ with the journals of the others read too. That operator is not in the simulation
 
 ## Sealed keys
 
-Nobody else has checked these yet.
+[The third check](#060-the-third-independent-check) has the verdicts.
 
 | Change | Why |
 |---|---|
@@ -298,13 +298,11 @@ A reviewer that wrote none of them, a model, read these changes. It replayed no 
 | Change | Verdict |
 |---|---|
 | `Rescue` remembers the copies that lack a forced quorum (6e22ead1) | As strict. The first order on each copy is still given, and its refusal must still be true. The wait is unchanged, and every copy is tried again once no node is stopped. It gives fewer repeated orders on such a copy while only some lost nodes are back |
-| `Stranding` also reads the closed exceptions (03ba3b46) | Its reason is sound, since closing an exception frees no slot. **But it was looser by a race.** It judged as soon as either list had named a shard, so a rightful closed exception could hide a wrongful open one. The reviewer made it wait for both lists, which nobody else has checked |
+| `Stranding` also reads the closed exceptions (03ba3b46) | Its reason is sound, since closing an exception frees no slot. **But it was looser by a race.** It judged as soon as either list had named a shard, so a rightful closed exception could hide a wrongful open one. The reviewer made it wait for both lists |
 | `ConsoleTest` reads a statement newest first (e0518387) | Stricter. It demands the same exact final balance, now in the first row, and also the exact amount in the 51st |
 | `ConsoleTest` and `CommandsTest` change their currencies (e0518387, f3cba8b3, e6fcd24e) | As strict. Only the currencies' codes changed. The tests share a ledger, and `CommandsTest` picks rows by their currency |
 
 Tests were also renamed so that each name makes sense alone, and four long test files were split by topic. No assertion changed.
-
-The reviewer then wrote `Stranding` and the narrower erasing in `Rescue`, which nobody else has checked. `Stranding` is a new excuse: it ends a seed in which the old operator would have erased a replica and gone on to read the books.
 
 ## 0.6.0: reads in one round
 
@@ -312,9 +310,10 @@ The reviewer then wrote `Stranding` and the narrower erasing in `Rescue`, which 
 so the test delivers only what was sent before the read. It demands the same. `ViewReadsTest` checks that no view is left, where it counted calls of a hook that is gone.
 
 `ReshapingTest.aReplicaThatCouldNotBeDeletedHoldsUpNoOrder` looked for a replica's closing every 20 ms, and so could kill the other nodes too late to make the deletion fail. It now looks after every event. No check changed.
+
 ## With the archive
 
-Nobody but their author has checked these.
+[The third check](#060-the-third-independent-check) has the verdicts.
 
 | Change | Why |
 |---|---|
@@ -322,6 +321,31 @@ Nobody but their author has checked these.
 | `BackupTest` no longer expects `s3://bucket/x` to be refused | It is now a location. The other remote forms are still refused |
 | `ArchitectureTest` lets `archive` and `shipping` see inside a shard | They replay and export one. Both are now under the rule against threads and clocks |
 | In seeds of losses that have an archive, half of the orders first take its copy | Those lose less. The seeds without one, and the other orders, are as before |
+
+## 0.6.0: the third independent check
+
+A reviewer that wrote none of them, a model, read the changes to existing tests and to the model from cd42cc54 to d28b40b6. It ran only the tests that it made stricter, and planted no bug in the product.
+
+| Change | Verdict |
+|---|---|
+| `CrashTest` leaves summaries out of its count of bytes | **Looser than its reason.** A summary that a crash had left behind would have passed. It counts them now, and passes |
+| The store's `DamageTest` passes over summaries | The reason is sound, but that test then demanded nothing of its own summaries, which hold uses of keys. It now flips their bits and demands every row |
+| The tests of the refusal for memory are gone | As strict. So is the refusal, and `PagingTest` demands the bound that it kept. The refusal for an older member is still tested |
+| The model accepts records of type `account` | **Looser, and not listed.** It asked for no request and took any entries. It now demands that they move no money. It still does not demand one such record for each account |
+| The model knows of `processor:` accounts, `allow_owed`, `up_to` and splits | Not listed, and as strict for every older kind of request. For a payment with splits it accepts a refund's refusal if any order of the facts could explain it |
+| `ApiTest`, `SizesTest`, `NextRelease`, `checks.txt` | As strict. `ApiTest` leaves out only the exact values `0` and `active` |
+| `RescueKeyTest` turns the archive off | As strict, since it keeps the history that it was written for. We found no test of that history with an archive that lacks the revocation |
+| `BackupTest` takes `s3://`; `ArchitectureTest` lets the archive see inside a shard | Both follow the feature, and the other refusals and rules stand or are wider |
+| Orders first take the archive's copy | It excuses nothing, since the same judge follows. A third of the seeds have an archive, so about a sixth of the orders lose less than they did |
+| `QuorumRulesTest`, `ViewReadsTest`, and `Bench` reads at the leader's `readIndex` | As strict. A read is still compared with all that was committed before it began |
+| `AdversaryTest` and `Storm` bench voters | Stricter. The adversary skips only changes that would leave most voters benched |
+| `AdmissionTest`'s flood | It is a weaker demand than the expected failure made, since an ended connection counts as an answer. [The known issues](../docs/known-issues.md#requests-that-wait) say so. Its other demands are new |
+| `chaos overload` waits 3 s for an answer, where it waited 2 | Not listed. A refusal is due after two seconds, so the old wait counted right ones as unanswered. It fails only for wrong answers, and now prints the longest wait. Its counts of unanswered requests cannot be compared with older ones |
+| `Stranding.isListed` waits for both lists | Stricter. It excuses nothing if a list does not come |
+| `ReshapingTest` looks after every event | As strict. It reaches its moment more surely, and still fails if the closing never comes |
+| `StreamsTest` follows named gateways, and `ReadsTest` asks for one partition | Not listed, and as strict. Each follows a changed feature, and new tests cover a dead gateway, another cluster's, and all partitions |
+
+The archive, benching and small memory for indexes change how a seed plays, so a whole-node seed that once found a bug may no longer reach it. Only seeds from 1,000,000,000 on have card payments.
 
 ## 0.6.0: card payments
 
