@@ -351,3 +351,9 @@ The archive, benching and small memory for indexes change how a seed plays, so a
 
 `ApiTest` leaves out `pending` and `status` when it compares a read of an account with its creation, and counts two more records in the feed, which are the accounts' creations. `SizesTest` leaves those records out of what it measures.
 `NextRelease` calls its imaginary field `memo`, since transfers now have a `reference`. The hashes of six records in `checks.txt` changed, since each gained a field. No limit changed.
+
+## Tests that named the old shape of the grid
+
+With [gateways as relays](short-path.md), node 2 is no longer between nodes 50 and 0. So `RoutingTest`'s paused node is now 50, on the way from node 48, with the same
+limits and the same assertion that it is on the way. Its check of the box's sides became one of the grid's columns. `StreamsTest`'s test that a client finds followers
+went with that code. One that a client follows the named gateways through a change and a death took its place.

@@ -3,85 +3,97 @@ package org.payledger.net;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 
 /**
- * Stands the nodes in a box of up to three dimensions. A node's <b>neighbours</b> are those in line with it, and it
- * reaches any other through them, one dimension a hop. On a small machine a packet costs far more than what it carries,
- * so a node that talks to a dozen neighbours in full packets outruns one that talks to a hundred peers. A small cluster
- * is a single line, where every node is a neighbour. Immutable.
+ * Says which way a call goes. On a small machine a packet costs far more than what it carries, so only the <b>relays</b>, which
+ * have enough calls to fill packets, call other nodes directly. Any other node hangs from a <b>parent</b>, and hands its calls to that.
+ *
+ * <p>Many relays stand in rows and columns, and each node belongs to the column of the relay that it hangs from. A relay calls the
+ * nodes of its own column directly, and any other through the relay of its row in that node's column. Immutable.
  */
 public final class Grid {
     /** Sends everything directly. */
-    public static final Grid NONE = new Grid(List.of(), 1);
+    public static final Grid NONE = new Grid(List.of(), Map.of());
 
-    private static final int MOST_DIMENSIONS = 3;
-    /** A hop waits for a turn, which lengthens with the neighbours. The wire adds as much as this many more. */
-    private static final int HOP_IN_NEIGHBOURS = 10;
+    /** A hop waits for a turn, which lengthens with a node's links. The wire adds as much as this many more. */
+    private static final int HOP_IN_LINKS = 10;
+    /** Nodes whose maps differ could pass a message round for ever. */
+    private static final int MOST_HOPS = 7;
+    /** How many relays a node tries when those above it are not well. */
+    private static final int STAND_INS = 4;
     private static final int NOWHERE = -1;
 
-    private final int[] nodeAt;
+    private final int[] relays;
+    private final int[] parentOf;
+    /** For each node, the place of the relay that it is or hangs from. */
     private final int[] placeOf;
-    private final int[] sides;
-    private final int[] strides;
+    private final int columns;
 
-    /**
-     * Lays out nodes in the order given.
-     *
-     * @param cellSize how many consecutive nodes replicate together; they make the first side, so that the packets that
-     *        they exchange anyway carry calls too
-     */
-    public Grid(List<Integer> nodes, int cellSize) {
-        nodeAt = nodes.stream().mapToInt(Integer::intValue).toArray();
-        placeOf = new int[Arrays.stream(nodeAt).max().orElse(NOWHERE) + 1];
+    /** @param parents for each node that is no relay, a relay or a node that is nearer to one */
+    public Grid(List<Integer> relays, Map<Integer, Integer> parents) {
+        this.relays = relays.stream().mapToInt(Integer::intValue).toArray();
+        int size = 1 + Math.max(Arrays.stream(this.relays).max().orElse(NOWHERE),
+                parents.keySet().stream().mapToInt(Integer::intValue).max().orElse(NOWHERE));
+        parentOf = new int[size];
+        placeOf = new int[size];
+        Arrays.fill(parentOf, NOWHERE);
         Arrays.fill(placeOf, NOWHERE);
-        for (int place = 0; place < nodeAt.length; place++)
-            placeOf[nodeAt[place]] = place;
-        sides = quickestSides(Math.max(1, nodeAt.length), cellSize);
-        strides = new int[sides.length];
-        for (int i = 0; i < sides.length; i++)
-            strides[i] = i == 0 ? 1 : strides[i - 1] * sides[i - 1];
+        parents.forEach((node, parent) -> parentOf[node] = parent);
+        for (int place = 0; place < this.relays.length; place++)
+            placeOf[this.relays[place]] = place;
+        for (int node = 0; node < size; node++) {
+            for (int above = parentOf[node]; above != NOWHERE; above = parentOf[above])
+                placeOf[node] = placeOf[above];
+        }
+        columns = quickestColumns(this.relays.length);
     }
 
-    /** The length of each side. */
-    public List<Integer> sides() {
-        return Arrays.stream(sides).boxed().toList();
+    public int columns() {
+        return columns;
     }
 
-    /**
-     * The node to which a request goes next. It crosses its cell's dimension last. A neighbour that is not well is
-     * passed by taking the dimensions in another order, or else by a step to the side.
-     */
+    /** The node to which a request goes next. One that is not well is passed by another relay, or else directly. */
     int nextHop(int self, Message message, IntPredicate well) {
-        int hops = message.via().length;
-        int from = placeOf(self);
-        int to = placeOf(message.to());
-        // Nodes whose maps differ could pass a message round for ever.
-        if (from == NOWHERE || to == NOWHERE || hops > 2 * sides.length) return message.to();
-        int blocked = NOWHERE;
-        for (int dimension = sides.length - 1; dimension >= 0; dimension--) {
-            int next = moved(from, dimension, coordinate(to, dimension));
-            if (next == from || next >= nodeAt.length) continue;
-            if (well.test(nodeAt[next])) return nodeAt[next];
-            blocked = dimension;
+        int to = message.to();
+        if (placeOf(self) == NOWHERE || placeOf(to) == NOWHERE || message.via().length >= MOST_HOPS) return to;
+        if (!isRelay(self)) return upwards(self, to, well);
+        int column = columnOf(to);
+        if (column == columnOf(self) && (well.test(to) || hasSteppedAside(self, message))) return to;
+        int rows = Math.ceilDiv(relays.length - column, columns);
+        for (int step = 0; step < rows; step++) {
+            int relay = relays[(placeOf[self] / columns + step) % rows * columns + column];
+            if (relay != self && well.test(relay)) return relay;
         }
-        if (blocked == NOWHERE || hops >= sides.length) return message.to();
-        for (int step = 1; step < sides[blocked]; step++) {
-            int aside = moved(from, blocked, (coordinate(to, blocked) + step) % sides[blocked]);
-            if (aside != from && aside < nodeAt.length && well.test(nodeAt[aside])) return nodeAt[aside];
-        }
-        return message.to();
+        return to;
     }
 
-    /** The nodes that may pass calls on through a node. There are none in a single line. */
+    private int upwards(int self, int to, IntPredicate well) {
+        for (int above = parentOf[self]; above != NOWHERE; above = parentOf[above]) {
+            if (well.test(above)) return above;
+        }
+        for (int step = 1; step <= STAND_INS; step++) {
+            int relay = relays[(placeOf[self] + step) % relays.length];
+            if (well.test(relay)) return relay;
+        }
+        return to;
+    }
+
+    /** Whether another relay of this column has already found the callee unwell. */
+    private boolean hasSteppedAside(int self, Message message) {
+        int[] via = message.via();
+        if (via.length == 0) return false;
+        int last = via.length == 1 ? message.from() : via[via.length - 2];
+        return isRelay(last) && columnOf(last) == columnOf(self);
+    }
+
+    /** The nodes that usually pass calls on through a node. */
     List<Integer> usersOf(int node) {
         List<Integer> users = new ArrayList<>();
-        int place = placeOf(node);
-        for (int dimension = 0; place != NOWHERE && sides.length > 1 && dimension < sides.length; dimension++) {
-            for (int coordinate = 0; coordinate < sides[dimension]; coordinate++) {
-                int other = moved(place, dimension, coordinate);
-                if (other != place && other < nodeAt.length) users.add(nodeAt[other]);
-            }
+        for (int other = 0; other < placeOf.length; other++) {
+            boolean inRow = isRelay(node) && isRelay(other) && placeOf[other] / columns == placeOf[node] / columns;
+            if (other != node && (inRow || parentOf[other] == node)) users.add(other);
         }
         return users;
     }
@@ -90,32 +102,24 @@ public final class Grid {
         return node >= 0 && node < placeOf.length ? placeOf[node] : NOWHERE;
     }
 
-    private int coordinate(int place, int dimension) {
-        return place / strides[dimension] % sides[dimension];
+    private boolean isRelay(int node) {
+        return placeOf(node) != NOWHERE && parentOf[node] == NOWHERE;
     }
 
-    private int moved(int place, int dimension, int coordinate) {
-        return place + (coordinate - coordinate(place, dimension)) * strides[dimension];
+    private int columnOf(int node) {
+        return placeOf[node] % columns;
     }
 
-    private static int[] quickestSides(int nodes, int cellSize) {
-        int[] best = {nodes};
-        for (int dimensions = 2; dimensions <= MOST_DIMENSIONS; dimensions++) {
-            int[] sides = new int[dimensions];
-            sides[0] = cellSize;
-            int left = Math.ceilDiv(nodes, cellSize);
-            for (int i = 1; i < dimensions; i++) {
-                sides[i] = (int) Math.max(1, Math.round(Math.pow(left, 1.0 / (dimensions - i))));
-                left = Math.ceilDiv(left, sides[i]);
-            }
-            if (delay(sides) < delay(best)) best = sides;
+    private static int quickestColumns(int relays) {
+        int best = 1;
+        for (int columns = 2; columns * columns <= relays; columns++) {
+            if (delay(relays, columns) < delay(relays, best)) best = columns;
         }
         return best;
     }
 
     /** A message's mean delay, in units that only compare shapes. */
-    private static double delay(int[] sides) {
-        double hops = Arrays.stream(sides).mapToDouble(side -> 1 - 1.0 / side).sum();
-        return hops * (Arrays.stream(sides).sum() - sides.length + HOP_IN_NEIGHBOURS);
+    private static double delay(int relays, int columns) {
+        return (2 - 1.0 / columns) * (Math.ceilDiv(relays, columns) + columns - 1 + HOP_IN_LINKS);
     }
 }

@@ -1,13 +1,11 @@
 package org.payledger.server.node;
 
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
+import org.payledger.server.cluster.Placement;
 import org.payledger.server.routing.Layout;
 import org.payledger.server.routing.Routing;
 
@@ -64,17 +62,10 @@ public final class MapChart implements Routing.Chart {
         return latest;
     }
 
-    /** Nodes that only take callers stand last, so that each cell keeps a line of the grid to itself. */
-    private static int cellOf(Member node) {
-        return node.takesReplicas() ? node.cell() : Integer.MAX_VALUE;
-    }
-
     private static Drawn draw(ClusterMap map) {
-        Set<Integer> leaders = IntStream.range(0, map.placements().size()).mapToObj(map::preferredLeaderOf)
-                .collect(Collectors.toSet());
         return new Drawn(map.version(),
                 new Layout(map.members().stream().filter(node -> node.state() == Member.State.ACTIVE)
-                        .map(node -> new Layout.Node(node.id(), node.zone(), cellOf(node), leaders.contains(node.id())))
-                        .toList(), map.replicas()));
+                        .map(node -> new Layout.Node(node.id(), node.zone(), node.cell())).toList(),
+                        map.placements().stream().map(Placement::goal).toList(), map.gateways()));
     }
 }

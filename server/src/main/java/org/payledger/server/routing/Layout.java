@@ -2,14 +2,24 @@ package org.payledger.server.routing;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.payledger.net.Grid;
 
 /** Where each active node stands in the grid, and whose turn it is to sweep. */
 public final class Layout {
-    /** An active node, and whether the map gives it a shard to lead. */
-    public record Node(int id, String zone, int cell, boolean leads) {}
+    /** An active node. */
+    public record Node(int id, String zone, int cell) {}
 
+    /** Up to this many nodes can all afford to call each other directly. */
+    private static final int FEW_NODES = 18;
+    /** How many nodes that hold nothing hang from one parent. */
+    private static final int CHILDREN = 8;
     /** Each node that sweeps costs every leader a frame a sweep, so only as many do at once as the work needs. */
     private static final int LEADERS_FOR_SWEEPER = 128;
     /** Clocks only choose the node. If they differ by a part of a turn, two nodes sweep for that long. */
@@ -20,15 +30,48 @@ public final class Layout {
     private final List<Integer> candidates;
     private final int sweepers;
 
-    public Layout(List<Node> active, int replicas) {
-        // With each cell in the order of its zones, a hop to another cell stays within a zone.
-        List<Node> nodes = active.stream().sorted(Comparator.comparingInt(Node::cell).thenComparing(Node::zone))
-                .toList();
-        grid = new Grid(nodes.stream().map(Node::id).toList(), replicas);
-        List<Node> followers = nodes.stream().filter(node -> !node.leads()).toList();
-        // Leaders are the first to run out of time.
-        candidates = (followers.size() < CHOICES ? nodes : followers).stream().map(Node::id).toList();
-        sweepers = Math.max(1, Math.ceilDiv(nodes.size() - followers.size(), LEADERS_FOR_SWEEPER));
+    /**
+     * @param goals the nodes that should hold each shard, with its leader first
+     * @param gateways each shard's, or nothing
+     */
+    public Layout(List<Node> active, List<List<Integer>> goals, List<List<Integer>> gateways) {
+        List<Integer> nodes = active.stream().sorted(Comparator.comparingInt(Node::cell).thenComparing(Node::zone))
+                .map(Node::id).toList();
+        grid = nodes.size() <= FEW_NODES ? new Grid(nodes, Map.of()) : draw(nodes, goals, gateways);
+        Set<Integer> leaders = goals.stream().flatMap(goal -> goal.stream().limit(1)).collect(Collectors.toSet());
+        Set<Integer> busy = Stream.concat(goals.stream(), gateways.stream()).flatMap(List::stream)
+                .collect(Collectors.toSet());
+        // Leaders are the first to run out of time, and each idle node that swept would add a link to every relay.
+        List<Integer> followers = nodes.stream().filter(node -> busy.contains(node) && !leaders.contains(node)).toList();
+        candidates = followers.size() < CHOICES ? nodes : followers;
+        sweepers = Math.max(1, Math.ceilDiv(leaders.size(), LEADERS_FOR_SWEEPER));
+    }
+
+    /**
+     * The gateways relay, or if there are none the leaders. A shard's other nodes hang from its relay, and the nodes that hold nothing make
+     * a tree below all of them.
+     */
+    private static Grid draw(List<Integer> nodes, List<List<Integer>> goals, List<List<Integer>> gateways) {
+        Set<Integer> active = Set.copyOf(nodes);
+        List<List<Integer>> own = gateways.isEmpty()
+                ? goals.stream().map(goal -> goal.stream().filter(active::contains).limit(1).toList()).toList()
+                : gateways;
+        List<Integer> relays = own.stream().flatMap(List::stream).distinct().toList();
+        if (relays.isEmpty()) return Grid.NONE;
+        Set<Integer> placed = new HashSet<>(relays);
+        Map<Integer, Integer> parents = new HashMap<>();
+        for (int shard = 0; shard < goals.size(); shard++) {
+            for (int node : goals.get(shard)) {
+                if (!own.get(shard).isEmpty() && placed.add(node)) parents.put(node, own.get(shard).getFirst());
+            }
+        }
+        List<Integer> tree = Stream.concat(relays.stream(), nodes.stream().filter(node -> !placed.contains(node))).toList();
+        // Each level fills evenly, since a parent's next child comes only after all its level's nodes have one more.
+        for (int level = 0, width = relays.size(); level + width < tree.size(); level += width, width *= CHILDREN) {
+            for (int child = 0; child < Math.min(width * CHILDREN, tree.size() - level - width); child++)
+                parents.put(tree.get(level + width + child), tree.get(level + child % width));
+        }
+        return new Grid(relays, parents);
     }
 
     public Grid grid() {

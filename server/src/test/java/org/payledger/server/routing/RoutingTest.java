@@ -105,11 +105,11 @@ final class RoutingTest {
 
     @Test
     void aFrameThatAPausedNodeHeldBackIsNotAppliedAfterItsCopy() {
-        assertThat(await(send(50, 0), ofSeconds(1))).containsExactly(0);
-        processes.get(2).pause();
-        assertThat(await(send(50, 0), ofSeconds(1))).containsExactly(0);
-        assertThat(simulation.scheduler().nowNanos()).as("node 2 is on the way").isGreaterThan(ofMillis(250).toNanos());
-        processes.get(2).resume();
+        assertThat(await(send(48, 0), ofSeconds(1))).containsExactly(0);
+        processes.get(50).pause();
+        assertThat(await(send(48, 0), ofSeconds(1))).containsExactly(0);
+        assertThat(simulation.scheduler().nowNanos()).as("node 50 is on the way").isGreaterThan(ofMillis(250).toNanos());
+        processes.get(50).resume();
         simulation.scheduler().runFor(ofSeconds(1));
         assertThat(submitted).isEqualTo(2);
     }
@@ -226,7 +226,7 @@ final class RoutingTest {
         long writes = IntStream.range(0, NODES).mapToLong(simulation.network()::writesOf).sum();
         assertThat(writes).as("a frame and its reply would be two writes if they went directly")
                 .isLessThan(50L * 300 * 4);
-        assertThat(layout.grid().sides()).containsExactly(3, 6, 6);
+        assertThat(layout.grid().columns()).isEqualTo(4);
     }
 
     @Test
@@ -250,8 +250,11 @@ final class RoutingTest {
     }
 
     private static Layout zoned(int nodes) {
-        return new Layout(IntStream.range(0, nodes)
-                .mapToObj(node -> new Layout.Node(node, "zone-" + node % 3, node / 3, leads(node))).toList(), 3);
+        List<List<Integer>> goals = IntStream.range(0, nodes / 3).mapToObj(
+                shard -> IntStream.range(0, 3).mapToObj(place -> 3 * shard + (shard + place) % 3).toList()).toList();
+        return new Layout(
+                IntStream.range(0, nodes).mapToObj(node -> new Layout.Node(node, "zone-" + node % 3, node / 3)).toList(),
+                goals, goals.stream().map(goal -> goal.subList(1, 2)).toList());
     }
 
     private static boolean leads(int node) {
