@@ -42,7 +42,8 @@ public final class Layout {
         Set<Integer> busy = Stream.concat(goals.stream(), gateways.stream()).flatMap(List::stream)
                 .collect(Collectors.toSet());
         // Leaders are the first to run out of time, and each idle node that swept would add a link to every relay.
-        List<Integer> followers = nodes.stream().filter(node -> busy.contains(node) && !leaders.contains(node)).toList();
+        List<Integer> followers = nodes.stream().filter(node -> busy.contains(node) && !leaders.contains(node))
+                .toList();
         candidates = followers.size() < CHOICES ? nodes : followers;
         sweepers = Math.max(1, Math.ceilDiv(leaders.size(), LEADERS_FOR_SWEEPER));
     }
@@ -65,7 +66,8 @@ public final class Layout {
                 if (!own.get(shard).isEmpty() && placed.add(node)) parents.put(node, own.get(shard).getFirst());
             }
         }
-        List<Integer> tree = Stream.concat(relays.stream(), nodes.stream().filter(node -> !placed.contains(node))).toList();
+        List<Integer> tree = Stream.concat(relays.stream(), nodes.stream().filter(node -> !placed.contains(node)))
+                .toList();
         // Each level fills evenly, since a parent's next child comes only after all its level's nodes have one more.
         for (int level = 0, width = relays.size(); level + width < tree.size(); level += width, width *= CHILDREN) {
             for (int child = 0; child < Math.min(width * CHILDREN, tree.size() - level - width); child++)

@@ -59,7 +59,8 @@ final class LayoutTest {
         // An answer leaves its leader with the whole way back, and is then passed on with less.
         assertThat(answers.stream().collect(Collectors.toMap(Message::id, answer -> answer,
                 (first, _) -> first)).values()).hasSize(8 * (NODES - 32))
-                .allMatch(answer -> answer.via().length > 0 && GATEWAYS.contains(answer.via()[answer.via().length - 1]));
+                .allMatch(
+                        answer -> answer.via().length > 0 && GATEWAYS.contains(answer.via()[answer.via().length - 1]));
     }
 
     @ParameterizedTest
@@ -85,7 +86,8 @@ final class LayoutTest {
 
     private void callLeaders(List<Integer> callers, Duration limit) {
         List<CompletableFuture<byte[]>> calls = callers.stream().flatMap(caller -> LEADERS.stream()
-                .map(leader -> processes.get(caller).network().call(leader, Service.SHARD, Lane.ROUTED, new byte[1], 3_000)))
+                .map(leader -> processes.get(caller).network().call(leader, Service.SHARD, Lane.ROUTED, new byte[1],
+                        3_000)))
                 .toList();
         simulation.scheduler().runFor(limit);
         assertThat(calls).allMatch(call -> call.isDone() && !call.isCompletedExceptionally());

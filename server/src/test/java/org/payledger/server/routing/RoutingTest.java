@@ -108,7 +108,8 @@ final class RoutingTest {
         assertThat(await(send(48, 0), ofSeconds(1))).containsExactly(0);
         processes.get(50).pause();
         assertThat(await(send(48, 0), ofSeconds(1))).containsExactly(0);
-        assertThat(simulation.scheduler().nowNanos()).as("node 50 is on the way").isGreaterThan(ofMillis(250).toNanos());
+        assertThat(simulation.scheduler().nowNanos()).as("node 50 is on the way")
+                .isGreaterThan(ofMillis(250).toNanos());
         processes.get(50).resume();
         simulation.scheduler().runFor(ofSeconds(1));
         assertThat(submitted).isEqualTo(2);
@@ -253,7 +254,8 @@ final class RoutingTest {
         List<List<Integer>> goals = IntStream.range(0, nodes / 3).mapToObj(
                 shard -> IntStream.range(0, 3).mapToObj(place -> 3 * shard + (shard + place) % 3).toList()).toList();
         return new Layout(
-                IntStream.range(0, nodes).mapToObj(node -> new Layout.Node(node, "zone-" + node % 3, node / 3)).toList(),
+                IntStream.range(0, nodes).mapToObj(node -> new Layout.Node(node, "zone-" + node % 3, node / 3))
+                        .toList(),
                 goals, goals.stream().map(goal -> goal.subList(1, 2)).toList());
     }
 
