@@ -73,8 +73,8 @@ final class LoadOptions {
     @Option(names = "--in-flight", paramLabel = "N", description = "The most payments outstanding. Default: 100000; flat out, 48 batches, 2000 singly, or 12000 with --client.")
     private @Nullable Integer inFlight;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Default: two for every five cores.")
-    private int threads = Math.ceilDiv(2 * Runtime.getRuntime().availableProcessors(), 5);
+    @Option(names = "--threads", paramLabel = "N", description = "Default: two for every five cores, or one with --client, which has threads of its own.")
+    private @Nullable Integer threads;
 
     @Option(names = "--connections", paramLabel = "N", description = "The most in all, shared evenly by the nodes. Default: 12288")
     private int connections = 12_288;
@@ -92,7 +92,7 @@ final class LoadOptions {
         within("--customers", customers, 1, MOST_ACCOUNTS);
         within("--merchants", merchants, 1, MOST_ACCOUNTS / 50);
         within("--in-flight", inFlight(), 1, 10_000_000);
-        within("--threads", threads, 1, 1024);
+        within("--threads", wantedThreads(), 1, 1024);
         within("--connections", connections, 1, 1_000_000);
         within("--pipeline", pipeline, 1, 1024);
         require(currency.matches("[A-Z]{3}"), "--currency must be an ISO 4217 code, such as USD");
@@ -127,7 +127,12 @@ final class LoadOptions {
 
     /** Each thread needs a customer of its own. */
     int threads() {
-        return Math.min(threads, customers);
+        return Math.min(wantedThreads(), customers);
+    }
+
+    private int wantedThreads() {
+        return Objects.requireNonNullElse(threads,
+                Math.ceilDiv((client ? 1 : 2) * Runtime.getRuntime().availableProcessors(), 5));
     }
 
     int connectionsPerThread(int nodes) {
