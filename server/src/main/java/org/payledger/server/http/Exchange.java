@@ -267,6 +267,7 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     }
 
     void handle() {
+        connection.loop.countRequest();
         CompletableFuture<Response> answer;
         try {
             answer = endpoint.route().handler().handle(this);

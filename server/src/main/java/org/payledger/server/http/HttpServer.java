@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
@@ -50,7 +51,7 @@ public final class HttpServer implements AutoCloseable {
     private final Map<Loop, TlsSocket.Shared> sharedByTls = new ConcurrentHashMap<>();
     private final Acceptor acceptor;
     private final List<Future<?>> sweepers = new ArrayList<>();
-    private int lastLoop;
+    private final Placement placement;
 
     /** Binds the address, or throws the reason why it could not. */
     public HttpServer(Listener listener, Routes routes, Function<EventLoop, Gateway> gateways,
@@ -65,6 +66,7 @@ public final class HttpServer implements AutoCloseable {
             loops.add(new Loop(worker, gateways.apply(worker), new Guard(authenticator), memoryBytes,
                     limits.roomBytes()));
         }
+        placement = new Placement(loops.stream().<IntSupplier>map(loop -> loop::requestsStarted).toList());
         acceptor = new Acceptor(Acceptor.bind(listener.address()), workers.getLast(), limits.connections(),
                 this::handOver);
         Gauge.builder("payledger.http.connections", acceptor, Acceptor::open).description("Open client connections")
@@ -72,6 +74,8 @@ public final class HttpServer implements AutoCloseable {
         Gauge.builder("payledger.http.in.flight", loops, HttpServer::inFlightBytes).baseUnit("bytes")
                 .description("Memory charged to requests and to answers that have not left").register(registry);
         acceptor.listen();
+        sweepers.add(workers.getLast().scheduleWithFixedDelay(placement::review, Placement.REVIEW_MILLIS,
+                Placement.REVIEW_MILLIS, TimeUnit.MILLISECONDS));
         long periodNanos = limits.headTimeout().toNanos() / 10;
         for (Loop loop : loops) {
             sweepers.add(loop.eventLoop().scheduleWithFixedDelay(() -> closeStalled(loop), periodNanos, periodNanos,
@@ -96,8 +100,7 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private void handOver(SocketChannel channel) {
-        lastLoop = (lastLoop + 1) % loops.size();
-        Loop loop = loops.get(lastLoop);
+        Loop loop = loops.get(placement.nextLoop());
         loop.eventLoop().execute(() -> accept(channel, loop));
     }
 

@@ -48,6 +48,7 @@ final class Loop {
     private long nowNanos = turnedNanos;
     private long readySinceNanos;
     private int parsedAtOnce;
+    private int requestsStarted;
 
     Loop(IoEventLoop eventLoop, Gateway gateway, Guard guard, long memoryBytes, int roomBytes) {
         this.guard = guard;
@@ -113,6 +114,15 @@ final class Loop {
             if (lanes[earlier].hasWaiters()) return false;
         }
         return !lane.hasPages() && admission(lane).hasRoom();
+    }
+
+    void countRequest() {
+        requestsStarted++;
+    }
+
+    /** May be stale when read from another thread. */
+    int requestsStarted() {
+        return requestsStarted;
     }
 
     /** May be stale when read from another thread. */
