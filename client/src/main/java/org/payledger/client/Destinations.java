@@ -1,6 +1,8 @@
 package org.payledger.client;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -12,6 +14,8 @@ final class Destinations {
     private final List<JsonNode> led;
     private final Gateways gateways;
     private final @Nullable Stream[] byTarget;
+    /** By shard, the streams to its leader. Two fifths of the usual calls name only a shard, which is too much for one. */
+    private final List<List<Stream>> toLeader = new ArrayList<>();
 
     /**
      * @param led the ranges of slots that each stream's node leads, or nothing if calls are not to go to leaders
@@ -34,12 +38,20 @@ final class Destinations {
             if (place >= 0) toGateway[place] = stream;
         }
         for (int target = 0; target < byTarget.length; target++) {
-            if (gateways.of(target) != Gateways.NO_GATEWAY) byTarget[target] = toGateway[gateways.of(target)];
+            if (gateways.of(target) == Gateways.NO_GATEWAY) continue;
+            byTarget[target] = toGateway[gateways.of(target)];
+            if (!leadersOf(target).isEmpty()) leadersOf(target).clear();
         }
     }
 
     /** Streams that name the same slots get about equal shares of them. */
     private void claim(int target, Stream stream, int[] claims) {
+        if (target >= Targets.SLOTS) {
+            while (toLeader.size() <= target - Targets.SLOTS)
+                toLeader.add(new ArrayList<>());
+            if (!leadersOf(target).contains(stream)) leadersOf(target).add(stream);
+            return;
+        }
         claims[target]++;
         if (Long.remainderUnsigned(Targets.mix(target * 131L + claims[target]), claims[target]) == 0) {
             byTarget[target] = stream;
@@ -56,7 +68,18 @@ final class Destinations {
 
     @Nullable
     Stream of(Errand errand) {
-        int target = byTarget.length == 0 ? Targets.ANY : errand.target();
-        return target == Targets.ANY ? null : byTarget[target];
+        return byTarget.length == 0 ? null : of(errand.target());
+    }
+
+    @Nullable
+    Stream of(int target) {
+        if (target == Targets.ANY) return null;
+        List<Stream> leaders = leadersOf(target);
+        return leaders.isEmpty() ? byTarget[target] : leaders.get(ThreadLocalRandom.current().nextInt(leaders.size()));
+    }
+
+    private List<Stream> leadersOf(int target) {
+        int shard = target - Targets.SLOTS;
+        return shard >= 0 && shard < toLeader.size() ? toLeader.get(shard) : List.of();
     }
 }
