@@ -22,6 +22,8 @@ public final class JvmOptions {
             -Dio.netty.leakDetection.level=disabled
             """;
     private static final int MANY_CORES = 8;
+    /** A node that has these, with its share of the callers, can keep one replica's loop busy. */
+    private static final int CORES_THAT_FILL_A_REPLICA = 5;
     private static final int USUAL_NEW_RATIO = 7;
     /** The launcher's limit, which the nodes that {@code up} starts do not pass through. */
     private static final int MOST_YOUNG_MB = 160;
@@ -77,8 +79,16 @@ public final class JvmOptions {
                 """, Math.min(heapMb / 3, 512));
     }
 
-    /** Every node leads as many shards. More would thin the batches, and fewer would leave cores idle. */
     static int shardsForSharedMachine(int nodes) {
-        return nodes * Math.clamp(CORES / (8L * nodes), 1, 4);
+        return shardsForSharedMachine(nodes, CORES);
+    }
+
+    /**
+     * One shard is the quickest and cheapest until its loop is full, and a small machine is full before that. Otherwise
+     * every node leads as many. See {@code journal/few-logs.md}.
+     */
+    static int shardsForSharedMachine(int nodes, int cores) {
+        if (nodes <= 3 && cores < CORES_THAT_FILL_A_REPLICA * nodes) return 1;
+        return nodes * Math.clamp(cores / (8L * nodes), 1, 4);
     }
 }

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 public final class LedgerOptions {
     public static final String REPLICAS = "Copies of each shard: 3 or 5. Default: 3, or 1 on one node.";
 
-    @Option(names = "--shards", paramLabel = "N", description = "Default: for `init`, by --rate and --keys; for `up`, one or more a node. A shard uses one core of each of its nodes.")
+    @Option(names = "--shards", paramLabel = "N", description = "Default: for `init`, by --rate and --keys; for `up`, by the cores of this machine. A shard uses one core of each of its nodes.")
     private @Nullable Integer shards;
 
     @Option(names = "--replicas", paramLabel = "N", description = REPLICAS)

@@ -88,7 +88,8 @@ public final class UpCommand implements Callable<Integer> {
             if (!temporary) Runtime.getRuntime().addShutdownHook(cleanUp);
             PrintWriter out = spec.commandLine().getOut();
             out.printf("ready: %s%n", cluster.urls().stream().map(URI::toString).collect(Collectors.joining(" ")));
-            out.printf("%d shards, with %s. The API key is in %s. Ctrl-C stops the cluster.%n", map.placements().size(),
+            out.printf("%s, with %s. The API key is in %s. Ctrl-C stops the cluster.%n",
+                    map.placements().size() == 1 ? "1 shard" : map.placements().size() + " shards",
                     InitCommand.describeReplicas(map), directory.accessFile());
             out.println("Open the console: " + writeConsoleLink(cluster).toUri());
             if (traffic != null) out.println(traffic.describe());

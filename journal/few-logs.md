@@ -1,0 +1,104 @@
+# Few logs, and the cost of applying
+
+## Problem
+
+Each shard is one log, and one loop on each of its nodes applies it. With one shard a payment is one step and the entries are full, but
+that loop limits the rate. With several, two payments in three take two steps, and each log has its own packets and fsyncs. A prototype
+of 0.5.0 on twelve shared cores found that one shard halved the median (4.7-5.7 ms against 8.5-11.6), and halved the batched rate too.
+It also ran batches 1.23 times as fast without the audit, and 1.07 times without an index for the uses of keys.
+
+## How many shards
+
+These are three nodes and the generator on the 32-core benchmark machine, after [a step became one round trip](one-round-trip.md), with
+200,000 customers. **Each column is one run with steps of 2 to 4 s.** The nodes were cold, and the client's steps came first, so the compiler
+was still busy in them. They show what saturates, and not the rate that holds within 50 ms. Latencies are p50 and p99 in ms.
+
+| shards | 1 | 2 | 3 | 4 | 6 |
+|---|---|---|---|---|---|
+| Client, 25,000 | 4.1, 12 | 4.8, 12 | 6.2, 16 | 6.3, 12 | 6.7, 48 |
+| Client, rate taken of 210,000 | 143,000 | 199,000 | 185,000 | 203,000 | 206,000 |
+| There, latency | 569, 1,840 | 73, 264 | 95, 884 | 31, 1,044 | 40, 198 |
+| There, the nodes' CPU for a payment, µs | 52 | 65 | 78 | 80 | 84 |
+| There, the busiest replica's loop; the machine | 96%; 43% | 91%; 68% | 79%; 76% | 57%; 81% | 51%; 81% |
+| Client, rate taken of 280,000 | 140,000 | 212,000 | cut off | cut off | 257,000 |
+| Single, 25,000 | 2.9, 6.9 | 4.1, 9.9 | 4.9, 12 | 6.4, 15 | 6.1, 18 |
+| Single, 80,000 | 8.7, 110 | 16, 105 | 10, 32 | 51, 148 | 20, 108 |
+| Single, rate taken of 120,000 | 114,000 | 119,000 | 109,000 | 108,000 | 116,000 |
+| Batched, 48,000 in flight | 260,000 | 384,000 | 436,000 | 512,000 | 589,000 |
+| There, CPU for a payment, µs | 20 | 24 | 29 | 30 | 33 |
+| Core-seconds that the machine waited for its host | 1 | 6 | 41 | 62 | 5 |
+
+The two steps that were cut off met the script's limit of 45 s for a row, so those rows' final balances were not checked. All others matched.
+Median pauses of the collector were 5 to 19 ms, and the longest was 65.
+
+One shard stops at 140,000 of the mix, with 14 cores busy. So a machine with fewer cores is full before that shard is, and more shards only cost it.
+On six cores of a very busy machine, the client's mix gave these ranges in three alternating runs, with every balance checked:
+
+| | p50, ms | p99, ms | CPU, µs |
+|---|---|---|---|
+| One shard, 20,000 a second | 4.8-8.7 | 15-32 | 121-129 |
+| Three shards | 31-49 | 92-139 | 147-184 |
+| One shard, 35,000 a second | 11-23 | 30-86 | 67-76 |
+| Three shards | 25-117 | 70-304 | 86-94 |
+
+**`up` therefore makes one shard where up to three nodes have under five cores each.** That costs such a machine some of its batched rate: half, in the
+prototype. On 32 cores it stays at three. Six took the most and had the slowest median, and one cold run of each cannot settle which holds more
+within 50 ms. With six, the limit was the callers' loops: five of fifteen had almost no work, and three were over 70% busy.
+
+## One log that several loops apply
+
+This is designed and tried on one replica, and **not built**.
+
+A shard's state would be cut into **lanes** by slot, each with its own store, journal and loop, as a shard has now. They would share one log. An entry is
+applied in two phases with a barrier after each. First every lane claims its keys. Then every lane executes the payments of its payers, with the claims
+of the first phase. So a payment is one step whatever its key, and there is one fsync and one packet for all lanes. Lanes share no rows, so the
+outcome does not depend on their timing. Merchants keep a part in each lane, and rights move between lanes as they do between shards.
+
+[`trials/lanes`](trials/lanes/Lanes.java) does that with real shards and stores. It leaves out flushes, reads and the routing of calls to lanes, so it is a
+bound. These are wall nanoseconds for a payment and its success notice, as the range of three replays, with threads that sleep or spin at the barrier.
+
+| payments in an entry | machine | one lane | two | four | six |
+|---|---|---|---|---|---|
+| 100, sleeping | benchmark | 2,465-2,605 | 2,018-2,189 | 1,715-1,767 | 782-968 |
+| 100, spinning | benchmark | | 1,755-1,876 | 1,172-1,313 | 609-716 |
+| 1,000, sleeping | benchmark | 2,270-2,292 | 1,508-1,571 | not reached | not reached |
+| 100, sleeping | shared | 2,276-2,618 | | 1,057-1,105 | |
+| 1,000, sleeping | shared | 1,819-2,414 | | 744-782 | |
+
+Two lanes gain only 1.2 to 1.5, since a claim and an execution apart cost more than one command. Four gain 1.4 to 2.6, and six about 3. The jump from four
+to six is not explained. A real loop spends 7 µs on a payment of the mix and not 2.5, so reads, replies and the rarer commands must go to the lanes too.
+
+The table of shards bounds the prize: one shard's 52 µs against 78-84, plus the second command, and a median of 4.1 ms against 6.2-6.7. With the generator's
+40 µs, 32 cores would then carry about 320,000 of the mix, where six shards took 257,000. It does nothing for batches, which several shards spread as well.
+
+It was left because a replica's checkpoint, digest, opinion, forced quorum and archive all assume one store for one log. The cheapest order seems to be:
+host several `Shard`s behind one `StateMachine` with the gateway still taking two steps, which saves the packets and fsyncs and changes no rule of the ledger;
+and only then pass claims between the phases.
+
+**A pipeline around one core** was judged from the profile, and not built. Of a replica's time on batches, naming and prefetching rows is 14%, decoding 6%,
+hashing about 5%, and writing the rows of keys 19%. The rest reads and changes accounts and keys in order. If those four left the loop at no cost, one
+shard would gain 1.8 times on batches, and less on the mix. Six shards give 2.3 times today.
+
+## Cuts to applying and the audit
+
+The profile is flat. These are shares of all three nodes' CPU under batches, with three shards on six shared cores, from one profile before and up to three after.
+**None of them is large enough to show in the rate, and none was timed on the benchmark machine.**
+
+| change | before | after |
+|---|---|---|
+| Uses of keys, successes and marks reach their memtable 64 at a time, so their slots of the index are fetched together (`StagedWrites`) | 4.6% for the uses | 2.4-3.2% |
+| The audit keeps each account's latest note in one array, and prefetches its last look-ups (`LatestNotes`) | 4.6% | 3.5-4.2% |
+| The janitor's sums take a short payment's figures from its head, and a page's reader keeps its last record | 3.4% | 1.3% |
+
+What is left: finding and loading accounts 9%, storing them 5%, naming rows 6%, flushes 9% (a third of it compressing and writing, and a fifth sorting), the audit 7%, and the
+archive 2%. Each worker's copy of a shard also scans the registers as it is made, which is 0.7% of the mix.
+
+**The audit used to give up at high rates.** A shard's notes hold 190,000 payments, and a round came once a second. Beyond that rate they overflowed, and the
+balances were left to the scrub. Now the rest between rounds shrinks, to as little as 50 ms, until the notes fill a third of their space (`RoundPace`). So a
+shard that is this busy now pays for checks that it used to skip, and one shard's 260,000 above cannot be compared with earlier figures.
+
+## Wrong guesses
+
+- I expected the audit's map of buffers to be most of the read-back. Most of it is waiting for memory, which an array does too.
+- I took the time in adding an entry to a memtable for page faults. It went with the staged writes, so it was probably the miss in the index just before.
+- I gave the table one short step to warm up. The nodes of `up` do not rehearse, and needed over 20 s of load.
