@@ -207,6 +207,9 @@ final class Shipper {
                     List<LogEntry> entries = found.orElse(List.of());
                     // A shard that has no slots yet may never have had an entry of its own, and then needs no archive.
                     boolean isUnused = from.last == 0 && entries.stream().noneMatch(LogEntry::isData);
+                    // The first chunk needs such an entry for its time, so it may have to be larger.
+                    if (isUnused && !entries.isEmpty() && entries.size() < latest.log().index())
+                        return read(from, latest, 2 * chunkBytes);
                     if (!entries.isEmpty() && !isUnused) return upload(from, entries, latest);
                     if (latest.standing().timeMicros() == 0 || from.last == latest.log().index())
                         freshNanos = latest.takenNanos();

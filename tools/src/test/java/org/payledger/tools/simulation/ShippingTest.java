@@ -42,6 +42,17 @@ final class ShippingTest {
     }
 
     @Test
+    void anArchiveBeginsThoughItsFirstChunkCouldHoldOnlyAnElection() throws IOException {
+        try (var archive = new ArchiveScript(Plan.calm())) {
+            archive.bucket.chunkBytes = 1;
+            archive.cluster.ids().forEach(archive.script::kill);
+            archive.cluster.ids().forEach(archive.cluster::start);
+
+            assertThat(archive.balanceAt(archive.depositAndShip())).isEqualTo(1);
+        }
+    }
+
+    @Test
     void replicasKeepTheirLogThroughAnOutageOfSeveralCheckpoints() throws IOException {
         try (var archive = new ArchiveScript(Plan.calm())) {
             archive.depositAndShip();
