@@ -45,7 +45,12 @@ exactly the times when that was interrupted.
 | **A random timer's lateness, less the loop's own CPU time** | Chosen, with the quickest fsync of each second for the disk |
 
 The stalls must show in three of four half-seconds, so one long pause is not held against a node. A node is named, and hands over, only if a neighbour is four times better.
-Otherwise a cluster on slow disks, or on a few shared cores, would never have a clean status. `tools/drills/failover.sh slow` repeats the fault.
+Otherwise a cluster on slow disks, or on a few shared cores, would name them all. It is listed among the things to do, and not the problems, which rolling restarts wait for.
+
+Our first version also refused a slow heir when the leader had to give up its replica, so a growth onto slower disks never ended.
+
+At 1,500 payments a second on four busy cores, with callers on the other two nodes, the longest wait was 294 ms in the first two seconds and 51 ms from the fifth.
+At 5,000 a second with a third of the callers on the slow node itself, it was 3.4 s and then 0.9-1.5 s, since that node still passes its health check. `tools/drills/failover.sh slow` repeats the fault.
 
 ## Even placement
 

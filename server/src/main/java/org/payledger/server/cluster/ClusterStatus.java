@@ -76,13 +76,19 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
                 shards,
                 openExceptions, traffic, audit, ArchiveStatus.NONE, problems,
                 Stream.concat(Finalization.toDo(map, reports, statuses == null ? List.of() : statuses).stream(),
-                        unevenHealing(reports)).toList());
+                        Stream.concat(unevenHealing(reports), slowMachines(reports))).toList());
     }
 
     ClusterStatus withArchive(ArchiveStatus.Survey found) {
         return new ClusterStatus(version, clusterVersion, node, mapVersion, settled, nodes, shards, openExceptions,
                 traffic,
                 audit, found.status(), Stream.concat(problems.stream(), found.problems().stream()).toList(), toDo);
+    }
+
+    /** It is no problem, since a machine may stay slow for good, and nothing that waits for a clean status should wait for that. */
+    private static Stream<String> slowMachines(List<NodeReport> reports) {
+        return reports.stream().filter(report -> report.hindrance() != null)
+                .map(report -> "Look at node " + report.node() + ": " + report.hindrance() + ".");
     }
 
     /** It is no problem, since an operator who restarts the nodes with a new section waits for there to be none after each. */

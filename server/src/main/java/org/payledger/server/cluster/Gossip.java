@@ -218,10 +218,10 @@ public final class Gossip {
     }
 
     /** A sentence for an operator, if this node's machine is far worse than that of a neighbour. */
-    public List<String> problems() {
+    public @Nullable String describeHindrance() {
         return neighbours.stream().anyMatch(other -> isHindered(network.self(), other))
-                ? List.of(hindrance.get().describe())
-                : List.of();
+                ? hindrance.get().describe()
+                : null;
     }
 
     private @Nullable Hindrance hindranceOf(int node) {

@@ -172,11 +172,12 @@ public final class Node {
     /** Adds what this node knows of the cluster to what its process says of itself. */
     public NodeReport complete(NodeReport report) {
         return report.withCluster(
-                Stream.of(reconciler.problems(), rollCall.problems(), recovery.problems(), cluster.gossip().problems(),
+                Stream.of(reconciler.problems(), rollCall.problems(), recovery.problems(),
                         FullStop.problems(maps), archiver.problems())
                         .flatMap(List::stream)
                         .toList(),
-                reconciler.vouchedVersion(), rollCall.knownVersion(), archiver.report());
+                reconciler.vouchedVersion(), rollCall.knownVersion(), archiver.report(),
+                cluster.gossip().describeHindrance());
     }
 
     /** A new gateway, which only that loop may use. */

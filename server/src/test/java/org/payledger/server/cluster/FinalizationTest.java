@@ -62,6 +62,6 @@ class FinalizationTest {
 
     private static NodeReport report(int node, int newest) {
         return new NodeReport(node, "", new ClusterVersions(Math.min(NOW, newest), newest), true, 0, 0, 0, 0, List.of(),
-                new AuditStatus(0, List.of()), List.of(), null, null, null, null, null, null, null);
+                new AuditStatus(0, List.of()), List.of(), null, null, null, null, null, null, null, null);
     }
 }

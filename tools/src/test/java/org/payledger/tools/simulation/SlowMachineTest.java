@@ -148,7 +148,8 @@ final class SlowMachineTest {
     }
 
     private static List<String> problemsOf(Cluster cluster, int id) {
-        return requireNonNull(cluster.up(id)).node().cluster().gossip().problems();
+        String said = requireNonNull(cluster.up(id)).node().cluster().gossip().describeHindrance();
+        return said == null ? List.of() : List.of(said);
     }
 
     private static void setMicrosPerTurn(Cluster cluster, int node, long micros) {
