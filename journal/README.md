@@ -104,6 +104,7 @@ its test. Those that are still open say so.
 | [Histories that look the same](indistinguishable-histories.md) | Five wrong answers that no system can avoid, and the attempts to refute each |
 | [Loosened tests](loosened-tests.md) | Which excuses in the fault tests are gone, and why the others are sound |
 | [Removed fixes](removed-fixes.md) | Scripted tests find all 27 fixes to forced quorums when they are taken out, and the seeds 10 |
+| [Pace by load](pace-by-load.md) | A loop's turns keep apart by how much it wants a core |
 | [Power loss](power-loss.md) | Why a request waited 155 s after every node lost power |
 | [What the fixes of 0.5.0 cost](cost-of-0.5.0.md) | A payment's CPU and latency beside 0.4.0 |
 | [What the rules of version 6 cost](cost-of-0.6.0.md) | A payment's CPU and latency beside 0.5.0, below its peak and past it |

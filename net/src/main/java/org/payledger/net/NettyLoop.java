@@ -46,13 +46,15 @@ public final class NettyLoop implements Loop {
     private final Thread thread;
     private final Events events;
     private final WorkerPools pools;
-    private final PacketBudget budget;
+    private final Pace pace;
     private final Stages stages = new Stages();
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    /** Whether this turn makes frames or packets. One that does neither, as in a replay, would gain nothing by a rest. */
+    private boolean sends;
 
-    NettyLoop(String name, IoEventLoopGroup group, IoHandlerFactory sockets, WorkerPools pools, PacketBudget budget) {
+    NettyLoop(String name, IoEventLoopGroup group, IoHandlerFactory sockets, WorkerPools pools, Pace pace) {
         this.pools = pools;
-        this.budget = budget;
+        this.pace = pace;
         thread = new FastThreadLocalThread(this::run, name);
         events = new Events(group, sockets);
     }
@@ -78,6 +80,7 @@ public final class NettyLoop implements Loop {
     @Override
     public void defer(Stage stage, Runnable task) {
         if (!isCurrent()) throw new IllegalStateException(Thread.currentThread() + " is not " + thread);
+        sends |= stage == Stage.DISPATCH || stage == Stage.SEND;
         stages.add(stage, task);
     }
 
@@ -94,7 +97,6 @@ public final class NettyLoop implements Loop {
     @Override
     public <T> CompletableFuture<T> offload(Workers workers, Callable<T> work) {
         var result = new CompletableFuture<T>();
-        if (workers == Workers.URGENT && isCurrent()) budget.spendOnDisk(nanoTime());
         startWhenPossible(workers, () -> {
             try {
                 T value = work.call();
@@ -130,10 +132,6 @@ public final class NettyLoop implements Loop {
         thread.start();
     }
 
-    PacketBudget budget() {
-        return budget;
-    }
-
     /** A limit on threads does not end the process as a full heap does, and no caller could go on without its work. */
     private void startWhenPossible(Workers workers, Runnable work) {
         try {
@@ -149,15 +147,16 @@ public final class NettyLoop implements Loop {
         Runnable tasks = () -> events.runNonBlockingTasks(TASKS_NANOS);
         while (!events.isTerminated()) {
             rest();
-            budget.beginTurn();
             events.run(stages.isEmpty() ? UNTIL_WOKEN : NO_WAIT, TASKS_NANOS);
             if (!events.isShuttingDown()) stages.run(runner, tasks);
+            if (sends) pace.turned(nanoTime());
+            sends = false;
         }
     }
 
     /** Goes on with work that it already has. No packet wakes it, so all that arrives meanwhile shares the next turn. */
     private void rest() {
-        for (long left; (left = budget.restNanos(nanoTime())) > 0;) {
+        for (long left; (left = pace.restNanos(nanoTime())) > 0;) {
             if (events.runNonBlockingTasks(left) == 0) LockSupport.parkNanos(left);
         }
     }

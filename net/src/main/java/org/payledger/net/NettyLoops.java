@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.payledger.net.PacketBudget.Work;
+import org.payledger.net.Pace.Work;
 import org.payledger.runtime.Loops;
 
 /** Starts a node's loops and their workers, and stops them. */
@@ -22,16 +22,16 @@ public final class NettyLoops implements AutoCloseable {
     private final EventLoopGroup forReplicas;
     private final EventLoopGroup forCallers;
 
-    /** @param perWrite what each write to a peer takes from its loop's {@link PacketBudget} */
-    public NettyLoops(int count, Duration perWrite) {
-        this(count, perWrite, new WorkerPools());
+    /** @param perPacket the unit of each loop's {@link Pace} */
+    public NettyLoops(int count, Duration perPacket) {
+        this(count, perPacket, new WorkerPools());
     }
 
-    NettyLoops(int count, Duration perWrite, WorkerPools pools) {
+    NettyLoops(int count, Duration perPacket, WorkerPools pools) {
         this.pools = pools;
         int apart = Loops.onlyForCallers(count);
-        forReplicas = newGroup(count - apart, perWrite, apart == 0 ? Work.EVERYTHING : Work.REPLICAS);
-        forCallers = apart == 0 ? forReplicas : newGroup(apart, perWrite, Work.CALLERS);
+        forReplicas = newGroup(count - apart, perPacket, apart == 0 ? Work.EVERYTHING : Work.REPLICAS);
+        forCallers = apart == 0 ? forReplicas : newGroup(apart, perPacket, Work.CALLERS);
         all.forEach(NettyLoop::start);
     }
 
@@ -55,12 +55,12 @@ public final class NettyLoops implements AutoCloseable {
         pools.close();
     }
 
-    private EventLoopGroup newGroup(int count, Duration perWrite, Work work) {
+    private EventLoopGroup newGroup(int count, Duration perPacket, Work work) {
         return new MultiThreadIoEventLoopGroup(count, NioIoHandler.newFactory()) {
             @Override
             protected IoEventLoop newChild(Executor unused, IoHandlerFactory sockets, Object... arguments) {
                 all.add(new NettyLoop("loop-" + all.size(), this, sockets, pools,
-                        new PacketBudget(perWrite, work, System.nanoTime())));
+                        new Pace(perPacket, work, new ThreadDemand()::nanos, System.nanoTime())));
                 return all.getLast().eventLoop();
             }
         };

@@ -77,7 +77,6 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
         for (Message message : messages)
             message.writeTo(out);
         wroteNanos = loop.nanoTime();
-        loop.budget().spendOnPeer(loopback, wroteNanos);
         channel.writeAndFlush(out).addListener(_ -> released.run());
     }
 

@@ -44,7 +44,7 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer indexMem
         return Math.min(MOST_LOOPS, requireNonNullElse(loops, CORES));
     }
 
-    /** What each packet takes from its loop's budget of time. */
+    /** The unit by which loops and links are paced. */
     public Duration perPacket() {
         return Duration.ofNanos(1000L * requireNonNullElse(packetMicros, PACKET_MICROS));
     }

@@ -49,7 +49,7 @@ final class Arrivals {
         resumedNanos = nowNanos;
         long nanos = pausedBytes > 0 ? pausedNanos : nowNanos;
         pausedBytes = size < Socket.READ_BYTES ? 0 : Math.max(0, pausedBytes - size);
-        if (starved && pieces.isEmpty()) {
+        if (starved && heldBytes == 0) {
             parser.add(bytes);
             fedNanos = nanos;
             return;
@@ -62,8 +62,8 @@ final class Arrivals {
 
     /** Gives the parser the next piece, if there is one. */
     boolean feed(Unparsed parser) {
-        Piece next = pieces.poll();
-        if (next == null) return false;
+        if (heldBytes == 0) return false;
+        Piece next = pieces.remove();
         heldBytes -= PIECE_OVERHEAD_BYTES + next.bytes.length;
         parser.add(next.bytes, 0, next.bytes.length);
         fedNanos = next.nanos;

@@ -1,0 +1,69 @@
+package org.payledger.net;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/**
+ * Keeps a loop's turns apart by its load. Waking, polling and each packet cost the same however little a turn finds, so a
+ * busy loop lets work gather, and makes fewer and fuller packets. The gap grows with the fifth power of the share of the time for
+ * which the loop wants a core, so a quiet loop waits for nothing. Only its loop may use it.
+ */
+final class Pace {
+    private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(20);
+    private static final double SMOOTHING_NANOS = (double) MILLISECONDS.toNanos(50);
+    /** The turns that a loop may save up, so that long ones pay for the short ones between them. */
+    private static final int SAVED_TURNS = 2;
+
+    /** What a loop runs, and so how many packets' time its turns keep apart when it is full. */
+    enum Work {
+        EVERYTHING(8),
+        /** Its turns must be short, since a payment waits for many of them. */
+        REPLICAS(6),
+        /** Longer turns make larger frames, which spares the replicas' loops too. */
+        CALLERS(24);
+
+        private final int packets;
+
+        Work(int packets) {
+            this.packets = packets;
+        }
+    }
+
+    private final long longestGapNanos;
+    private final LongSupplier busyNanos;
+    private long sampledNanos;
+    private long sampledBusyNanos;
+    private double load;
+    private long gapNanos;
+    private long nextTurnNanos;
+
+    /** @param busyNanos for how long the calling thread has wanted a core */
+    Pace(Duration perPacket, Work work, LongSupplier busyNanos, long nowNanos) {
+        this.busyNanos = busyNanos;
+        longestGapNanos = work.packets * perPacket.toNanos();
+        sampledNanos = nowNanos;
+        nextTurnNanos = nowNanos;
+    }
+
+    /** Counts a turn that has made frames or packets, once it has ended. */
+    void turned(long nowNanos) {
+        if (nowNanos - sampledNanos >= SAMPLE_NANOS) sample(nowNanos);
+        nextTurnNanos = nowNanos + Math.max(restNanos(nowNanos), -SAVED_TURNS * gapNanos) + gapNanos;
+    }
+
+    /** Zero or less if the next turn may start now. */
+    long restNanos(long nowNanos) {
+        return nextTurnNanos - nowNanos;
+    }
+
+    private void sample(long nowNanos) {
+        long busy = busyNanos.getAsLong();
+        double elapsed = (double) (nowNanos - sampledNanos);
+        load += (Math.min(1, (busy - sampledBusyNanos) / elapsed) - load) * Math.min(1, elapsed / SMOOTHING_NANOS);
+        gapNanos = (long) (longestGapNanos * Math.pow(load, 5));
+        sampledNanos = nowNanos;
+        sampledBusyNanos = busy;
+    }
+}

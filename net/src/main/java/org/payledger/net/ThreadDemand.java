@@ -1,0 +1,29 @@
+package org.payledger.net;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** For how long a thread has wanted a core. On a full machine, much of that is spent waiting for one. */
+final class ThreadDemand {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    /** The nanoseconds that the reading thread has run, and that it has waited to. Only Linux tells the second. */
+    private static final Path SCHEDULING = Path.of("/proc/thread-self/schedstat");
+    private static final boolean HAS_WAITS = Files.isReadable(SCHEDULING);
+
+    private long waitedNanos;
+
+    /** Only one thread may call this. */
+    long nanos() {
+        try {
+            if (HAS_WAITS) waitedNanos = Long.parseLong(Files.readString(SCHEDULING, US_ASCII).split(" ", -1)[1]);
+        } catch (IOException _) {
+            // The process has no descriptor to spare. A later reading makes up for this one.
+        }
+        return THREADS.getCurrentThreadCpuTime() + waitedNanos;
+    }
+}

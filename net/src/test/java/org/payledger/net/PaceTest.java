@@ -1,0 +1,56 @@
+package org.payledger.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** A loop that pays 30 µs for each turn, and 10 µs for each of the requests that have come since the last. */
+class PaceTest {
+    private static final long SECOND = 1_000_000_000;
+
+    private long nowNanos;
+    private long busyNanos;
+    private final Pace pace = new Pace(Duration.ofNanos(500_000), Pace.Work.CALLERS, () -> busyNanos, 0);
+    private long restedNanos;
+    private int turns;
+
+    private void runForASecond(int requests) {
+        restedNanos = turns = 0;
+        long start = nowNanos;
+        for (long served = 0; served < requests; turns++) {
+            long rest = Math.max(0, pace.restNanos(nowNanos));
+            long nextRequestNanos = start + (served + 1) * SECOND / requests;
+            restedNanos += Math.max(0, nowNanos + rest - Math.max(nowNanos, nextRequestNanos));
+            nowNanos = Math.max(nowNanos + rest, nextRequestNanos);
+            long arrived = Math.max(served + 1, (nowNanos - start) * requests / SECOND);
+            long workNanos = 30_000 + 10_000 * (arrived - served);
+            served = arrived;
+            nowNanos += workNanos;
+            busyNanos += workNanos;
+            pace.turned(nowNanos);
+        }
+    }
+
+    @Test
+    void aQuietLoopMakesNoRequestWait() {
+        runForASecond(1000);
+        assertThat(restedNanos).isZero();
+    }
+
+    @Test
+    void aBusyLoopSpendsLittleOnItsTurns() {
+        runForASecond(60_000);
+        runForASecond(60_000);
+        assertThat(turns).isBetween(200, 2000);
+    }
+
+    @Test
+    void aFullLoopKeepsUpAndThenSoonWaitsForNothing() {
+        runForASecond(95_000);
+        assertThat(nowNanos).isLessThan(SECOND + SECOND / 50);
+        runForASecond(1000);
+        runForASecond(1000);
+        assertThat(restedNanos).isZero();
+    }
+}
