@@ -97,6 +97,9 @@ archive 2%. Each worker's copy of a shard also scans the registers as it is made
 balances were left to the scrub. Now the rest between rounds shrinks, to as little as 50 ms, until the notes fill a third of their space (`RoundPace`). So a
 shard that is this busy now pays for checks that it used to skip, and one shard's 260,000 above cannot be compared with earlier figures.
 
+One node with a heap of 512 MB, whose notes hold about 85,000 payments, showed that in one run each. The audit spent 0.26 µs on a record before, and 1.25 after, which
+is a leader's full cost. The rate was 220,000 and 161,000. The later build also had card payments and the new replication, and the machine was busy, so it is not known how much of that fall is the audit's.
+
 ## Wrong guesses
 
 - I expected the audit's map of buffers to be most of the read-back. Most of it is waiting for memory, which an array does too.
