@@ -39,6 +39,7 @@ final class Archives {
     private final boolean damages;
     private final List<Moment> moments = new ArrayList<>();
     private final Set<String> damaged = new TreeSet<>();
+    private final Set<String> deleted = new TreeSet<>();
     private boolean isSet;
     private boolean hasRelented;
 
@@ -109,10 +110,18 @@ final class Archives {
         } catch (RestorePlanner.NotRestorable e) {
             Aftermath.require(cluster.lostWrites, "a time in the archive's spans can be restored: " + e.getMessage());
         } catch (IOException | UncheckedIOException e) {
-            Aftermath.require(damaged.stream().anyMatch(String.valueOf(e.getMessage())::contains),
+            Aftermath.require(namesDamage(String.valueOf(e.getMessage())),
                     "a restore fails only on a damaged object, which it names: " + e);
             cluster.diary.reached.add(Rare.DAMAGED_OBJECT_NAMED);
         }
+    }
+
+    /** A leader may write a shorter chunk in place of one that was deleted. The rest of that one is then what is missing. */
+    private boolean namesDamage(String message) {
+        return damaged.stream().anyMatch(message::contains) || deleted.stream()
+                .filter(name -> name.contains("/log/") && bucket.store.objects.containsKey(name))
+                .anyMatch(name -> message.contains(name.substring(0, name.lastIndexOf('/') + 1))
+                        && message.contains("is missing"));
     }
 
     /** It is refused until an upgrade is finalized. */
@@ -159,9 +168,12 @@ final class Archives {
         String name = names.get(random.nextInt(names.size()));
         cluster.diary.note("FAULT: " + name + " is damaged");
         damaged.add(name);
-        if (random.nextBoolean()) bucket.store.objects.remove(name);
-        else
+        if (random.nextBoolean()) {
+            bucket.store.objects.remove(name);
+            deleted.add(name);
+        } else {
             bucket.store.flipBit(name, random);
+        }
     }
 
     private void checkStatus() {
