@@ -98,6 +98,7 @@ its test. Those that are still open say so.
 | [Requests where they lie](requests-in-place.md) | Heads and JSON are read in the bytes that arrived; epoll and BoringSSL gained nothing |
 | [Cheap callers](cheap-callers.md) | What the benchmark, the client and the commands cost |
 | [Pacing](pacing.md) | Links take turns for a node's packets, and a client sends to followers |
+| [Large clusters of 0.4.0](large-clusters-of-0.4.0.md) | Its latencies, top rates and faults on 12 to 96 machines |
 | [A short path](short-path.md) | Shards by demand, a gateway for each, and relays; what only separate machines can answer |
 | [Slow leaders](slow-leaders.md) | When a leader moves off a machine |
 | [Seeking windows](seeking-windows.md) | Crashes aimed at rare moments of a disk, and what 800,000 seeds found |

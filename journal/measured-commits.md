@@ -18,4 +18,4 @@ The manual gives each figure with its method. These are the commits that were me
 | [The simulated processor's drills](../docs/processor.md) | 64967df on three cores; 951f78b for the longest, and for the processor alone |
 | [Restarts behind HAProxy](../docs/growing.md#measured), and [what each feature costs](../docs/install.md) | 79ceb8e; the profile 31e294d |
 | [Installing on separate machines](../docs/install.md) | 6267a8d |
-| [Large clusters](../docs/scaling.md#what-to-expect) and [the fault test on separate machines](../docs/testing.md#behaviour-under-faults) | 330293b before it was rebased; 60 million accounts at 5838bac, likewise |
+| [Large clusters of 0.4.0](large-clusters-of-0.4.0.md) and [the fault test on separate machines](../docs/testing.md#behaviour-under-faults) | 330293b before it was rebased; 60 million accounts at 5838bac, likewise |

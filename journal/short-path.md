@@ -42,10 +42,10 @@ and the client's hop is left out,** so the times only rank the shapes. Each row 
 | 96 | 32 shards, any node, the box | 9.2 | 3.81 | 12 | 58 | 89 |
 | | Only eight shards | 8.7 | 2.25 | 12 | 57 | 90 |
 | | Only gateways | 6.6 | 2.25 | 8 | 34 | 53 |
-| | Only relays | 9.4 | 2.61 | 8 | 55 | 84 |
+| | Only relays | 9.6 | 2.52 | 7 | 57 | 86 |
 | | Eight shards and gateways | 7.2 | 1.68 | 5 | 30 | 50 |
 | | Eight shards and relays, from any node | 7.1 | 1.49 | 8 | 51 | 77 |
-| | Gateways and relays, with 32 shards | 5.4 | 2.04 | 8 | 30 | 42 |
+| | Gateways and relays, with 32 shards | 5.5 | 1.95 | 7 | 32 | 45 |
 | | **All three** | **3.8** | **0.64** | 8 | **21** | **29** |
 | 24 | Eight shards, any node, the box | 5.8 | 0.96 | 9 | 41 | 65 |
 | | Gateways | 4.8 | 0.74 | 5 | 23 | 33 |
@@ -55,11 +55,18 @@ and the client's hop is left out,** so the times only rank the shapes. Each row 
 | | Gateways | 5.1 | 1.00 | 5 | 22 | 32 |
 | | Relays, from any node | 12.3 | 4.63 | 8 | 66 | 94 |
 | | **Both** | **3.8** | **0.64** | 8 | **21** | **28** |
-| 96 | 100,000 a second, 20 shards, gateways: the box, then relays | 8.3, 3.9 | 0.98, 0.40 | 8, 20 | 43, 35 | 63, 51 |
-| 999 | The same with 50 shards | 8.8, 5.6 | 2.26, 0.83 | 19, 10 | 60, 39 | 88, 56 |
+| 96 | 100,000 a second, 20 shards, gateways: the box, then relays | 8.3, 5.4 | 0.98, 0.32 | 8, 5 | 43, 31 | 63, 42 |
+| 999 | The same with 50 shards | 8.8, 5.7 | 2.26, 0.76 | 19, 8 | 60, 41 | 88, 57 |
 
 As on the real machines, fewer shards alone do nothing for latency. Most of the gain is the gateways'. The first row of 24 overstates 0.5.0 for a busy Java client, which already kept to followers.
 Calls from any of 999 nodes cost more hops and packets than in the box, though they wait less.
+
+**A wrong guess.** We first kept the box's formula for the quickest shape, which let 20 relays call directly: 3.9 hops, but p50 35 ms and p99 51. Four columns took 31 and 42. The formula's shapes
+for 32 and 50 relays were 1-3 ms quicker than a square, which did not seem worth a formula. So the grid is square from 19 relays.
+
+**On real processes,** three nodes with one shard and a client at 1,400 payments a second shared three cores. The leader took 6% of the payments, against 37% when the client had only
+other names for the nodes. The alternating runs' p99 was 29 and 20 ms, against 46 and 16, which shows no difference. Twenty nodes with two shards answered 200 a second with no mismatch.
+Two rehearsals with two generators and heaps of 256 MB, at 1,400 and 3,000 a second, fell seconds behind and resent each call two or three times. Their answers were right, and we did not find out which limit they met.
 
 ## Not built: a wide read that does not wait for a slow leader
 
@@ -86,7 +93,7 @@ The usual load is `--rate 6250 --flash-sale 1500 --warm-up 90 --seconds 60` on e
 | Can one follower be the gateway of a whole shard? | 24, then 32 | The same | `watch` on nodes of each role. With 32 the gateways hold nothing |
 | Is 5,000 a second right for a shard? | 32 | `--shards 4`, 5 and 8 | p99, and the busiest leader |
 | Do 64 idle nodes cost anything, and do two tiers still win by a quarter? | 96 | `--rate 25000` | The same beside 32, and beside the patch |
-| Can a leader afford 20 callers, or should the grid have two columns sooner? | 96 | `--rate 100000 --keys 65000000000` | Steps of `--rate` up to 25,000 a generator |
+| Should the grid have columns before 19 relays, once relaying costs CPU? | 96 | `--shards 18` and 20 | Steps of `--rate` up to 25,000 a generator |
 | Do gateways limit the top rate, now that they relay all other nodes' frames? | 12 and 96 | `--shards 4` and 32 | `--payments-alone --flat-out` |
 | Are 768 unanswered calls for a gateway too many, when several clients share it? | 24 | `--rate 25000` | Whether followers that are no gateway stay idle past the peak |
 | Do wide reads still wait for slow leaders? | 32 | The same | Merchants' p99 against customers' |

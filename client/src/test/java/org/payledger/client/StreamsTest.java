@@ -154,14 +154,14 @@ class StreamsTest {
         return nodes.get(node).lines.stream().allMatch(line -> Targets.key(key(line)) / 8192 == half);
     }
 
-    /** The test's timeout ends this if it never comes to pass. */
+    /** A round counts only if all its calls went on streams. The test's timeout ends this if it never comes to pass. */
     private void transferUntil(LedgerClient busy, BooleanSupplier done) {
         do {
             nodes.forEach(node -> node.lines.clear());
             IntStream.range(0, 1_000).mapToObj(i -> busy.transfer("k" + i, TRANSFER)).toList()
                     .forEach(outcome -> outcome.join().orThrow());
             assertThat(Thread.interrupted()).isFalse();
-        } while (!done.getAsBoolean());
+        } while (nodes.stream().mapToInt(node -> node.lines.size()).sum() < 1_000 || !done.getAsBoolean());
     }
 
     @Test

@@ -17,8 +17,9 @@ public final class Grid {
     /** Sends everything directly. */
     public static final Grid NONE = new Grid(List.of(), Map.of());
 
-    /** A hop waits for a turn, which lengthens with a node's links. The wire adds as much as this many more. */
-    private static final int HOP_IN_LINKS = 10;
+    /** Up to this many nodes can all afford to call each other directly. With more, a link's turn takes longer than a further hop. */
+    public static final int MOST_DIRECT = 18;
+
     /** Nodes whose maps differ could pass a message round for ever. */
     private static final int MOST_HOPS = 7;
     /** How many relays a node tries when those above it are not well. */
@@ -47,7 +48,7 @@ public final class Grid {
             for (int above = parentOf[node]; above != NOWHERE; above = parentOf[above])
                 placeOf[node] = placeOf[above];
         }
-        columns = quickestColumns(this.relays.length);
+        columns = relays.size() <= MOST_DIRECT ? 1 : (int) Math.sqrt(relays.size());
     }
 
     public int columns() {
@@ -108,18 +109,5 @@ public final class Grid {
 
     private int columnOf(int node) {
         return placeOf[node] % columns;
-    }
-
-    private static int quickestColumns(int relays) {
-        int best = 1;
-        for (int columns = 2; columns * columns <= relays; columns++) {
-            if (delay(relays, columns) < delay(relays, best)) best = columns;
-        }
-        return best;
-    }
-
-    /** A message's mean delay, in units that only compare shapes. */
-    private static double delay(int relays, int columns) {
-        return (2 - 1.0 / columns) * (Math.ceilDiv(relays, columns) + columns - 1 + HOP_IN_LINKS);
     }
 }

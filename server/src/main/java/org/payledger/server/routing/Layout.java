@@ -16,8 +16,6 @@ public final class Layout {
     /** An active node. */
     public record Node(int id, String zone, int cell) {}
 
-    /** Up to this many nodes can all afford to call each other directly. */
-    private static final int FEW_NODES = 18;
     /** How many nodes that hold nothing hang from one parent. */
     private static final int CHILDREN = 8;
     /** Each node that sweeps costs every leader a frame a sweep, so only as many do at once as the work needs. */
@@ -37,7 +35,7 @@ public final class Layout {
     public Layout(List<Node> active, List<List<Integer>> goals, List<List<Integer>> gateways) {
         List<Integer> nodes = active.stream().sorted(Comparator.comparingInt(Node::cell).thenComparing(Node::zone))
                 .map(Node::id).toList();
-        grid = nodes.size() <= FEW_NODES ? new Grid(nodes, Map.of()) : draw(nodes, goals, gateways);
+        grid = nodes.size() <= Grid.MOST_DIRECT ? new Grid(nodes, Map.of()) : draw(nodes, goals, gateways);
         Set<Integer> leaders = goals.stream().flatMap(goal -> goal.stream().limit(1)).collect(Collectors.toSet());
         Set<Integer> busy = Stream.concat(goals.stream(), gateways.stream()).flatMap(List::stream)
                 .collect(Collectors.toSet());

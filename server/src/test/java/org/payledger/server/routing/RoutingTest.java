@@ -227,7 +227,7 @@ final class RoutingTest {
         long writes = IntStream.range(0, NODES).mapToLong(simulation.network()::writesOf).sum();
         assertThat(writes).as("a frame and its reply would be two writes if they went directly")
                 .isLessThan(50L * 300 * 4);
-        assertThat(layout.grid().columns()).isEqualTo(4);
+        assertThat(layout.grid().columns()).isEqualTo(5);
     }
 
     @Test
