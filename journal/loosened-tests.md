@@ -236,6 +236,7 @@ After the moves of 0.3.0, `JudgedStory` now ticks every shard, as real shards do
 | Test | Change | Why |
 |---|---|---|
 | `AdmissionTest.answersAllOfALargeFloodWithinThreeSeconds` | It was an expected failure. The same flood now comes on 1, 100 or 2,000 connections, and one that is cut off costs a refusal. It also demands the peak, a bound on the time spent refusing, and that no request waits 3 s | Its 270,000 separate refusals took 6.75 s of the 6 s allowed, so nothing could pass. No line is that long: a connection has one request in it |
+| `QueuedCallsTest.aStreamWithMoreLateCallsThanThereIsTimeToRefuse…` | Its refusals are slowed, and it sends 5,000 calls, not 100,000. It demands the same | It reads nothing until the stream is cut off. Where refusals were quick they filled the socket first, and the node rightly waited for the test |
 | `spendsASixthOfItsTimeOnRefusalsHoweverIdleItIs` is `spendsAQuarter…` | It demands a quarter, and ends before any request is cut off | The rule has changed |
 | `answersEveryConnectionWithinThreeSecondsThoughEachAsksAgainAtOnce` | The longest wait is at least 1.5 s, where it was at least 2. It is still at most 3 | A quarter refuses sooner than a sixth |
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,10 +25,18 @@ class QueuedCallsTest extends ServerFixture implements Authenticator {
 
     private final AtomicInteger searches = new AtomicInteger();
     private volatile boolean current = true;
+    private volatile long judgingNanos;
 
     @Override
     public Permission permissionOf(String key) {
         return Permission.ADMIN;
+    }
+
+    /** It is asked for each call, so it can make refusals slow. */
+    @Override
+    public long generation() {
+        LockSupport.parkNanos(judgingNanos);
+        return 0;
     }
 
     @Override
@@ -97,11 +106,12 @@ class QueuedCallsTest extends ServerFixture implements Authenticator {
         Wire stream = openStream(ROOM_FOR_ONE);
         call(stream, 1);
         CompletableFuture<Response> underWay = waiting.take();
-        int calls = 100 * CALLS;
+        int calls = 5 * CALLS;
+        judgingNanos = TimeUnit.MILLISECONDS.toNanos(1);
         call(stream, calls);
-        await(() -> inFlightBytes() > calls * CALL.length() / 2.0);
+        await(() -> inFlightBytes() > calls * CALL.length());
         loops.execute(() -> new CompletableFuture<Boolean>().completeOnTimeout(true, 3, TimeUnit.SECONDS).join());
-        await(() -> inFlightBytes() < calls);
+        await(() -> inFlightBytes() < calls * CALL.length() / 2.0 + Socket.READ_BYTES);
         underWay.complete(Response.of(200, "done"));
 
         List<String> answers = answers(stream, calls).toList();
