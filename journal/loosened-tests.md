@@ -358,3 +358,6 @@ The archive, benching and small memory for indexes change how a seed plays, so a
 With [gateways as relays](short-path.md), node 2 is no longer between nodes 50 and 0. So `RoutingTest`'s paused node is now 50, on the way from node 48, with the same
 limits and the same assertion that it is on the way. Its check of the box's sides became one of the grid's columns. `StreamsTest`'s test that a client finds followers
 went with that code. One that a client follows the named gateways through a change and a death took its place.
+
+`ReadsTest.followsCursorsPastAnEmptyPageAndKeepsLargeBalancesExact` now lists one partition of one, with the same pages and assertions, since
+the whole listing is read as four partitions. Two new tests beside it cover the whole listing.
