@@ -347,7 +347,7 @@ A reviewer that wrote none of them, a model, read the changes to existing tests 
 | `StreamsTest` follows named gateways, and `ReadsTest` asks for one partition | Not listed, and as strict. Each follows a changed feature, and new tests cover a dead gateway, another cluster's, and all partitions |
 | `RoutingTest` pauses node 50; `SlowMachineTest` reads a slow machine from another list | As strict. Each keeps its limits and its demands |
 | `QueuedCallsTest` ends a stream of 5 times its usual calls, where it sent 100 times | Not listed, and as strict. Each refusal is now slow, and the demands on the answers and the ending are the same |
-| `Archives.namesDamage` accepts a missing chunk beside one that was deleted and written again (266e44da) | Its reason is sound. In seed 46005235 entries 26 to 71 were deleted, a new leader wrote 26 to 32, and the restore named 33. It accepts only a failure, and never a wrong restore. **But it is wider than that reason**, since any missing chunk of that folder passes. It should demand an index within the deleted chunk |
+| `Archives.namesDamage` accepts a missing chunk beside one that was deleted and written again (266e44da) | Its reason is sound. In seed 46005235 entries 26 to 71 were deleted, a new leader wrote 26 to 32, and the restore named 33. It accepts only a failure, and never a wrong restore. It first accepted any missing chunk of that folder, and now demands an index within the deleted chunk. The seed passes with that on the commit where it failed |
 
 The archive, benching and small memory for indexes change how a seed plays, so a whole-node seed that once found a bug may no longer reach it. Only seeds from 1,000,000,000 on have card payments.
 

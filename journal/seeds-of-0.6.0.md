@@ -107,3 +107,6 @@ The stories of the mending ran until 10,000 of each kind passed on one commit. E
 | 10,000 from 8500000 | None | |
 
 So the two kinds with an older release failed once in about 26,000 stories, and that rate has not been shown to fall. More such faults probably remain. Each so far needed several lost quorums, with copies or results from before the upgrade.
+
+After one round trip, benching, sealed keys and the archive had been added, 6,000 seeds with all faults ran from 46000000 on aa053ffd. In 46001661 and 46002559 [a shard's archive never began](bugs/archive-never-begins.md).
+In 46005235 the judge did not know which object a deleted chunk leaves missing. No seed below 1,000,000,000 makes card payments.

@@ -7,12 +7,16 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.payledger.server.archive.ArchiveStatus;
 import org.payledger.server.archive.Restoration;
@@ -39,7 +43,8 @@ final class Archives {
     private final boolean damages;
     private final List<Moment> moments = new ArrayList<>();
     private final Set<String> damaged = new TreeSet<>();
-    private final Set<String> deleted = new TreeSet<>();
+    /** For each deleted chunk, a name that is later than all its entries: the next chunk's, if there was one. */
+    private final Map<String, String> deleted = new TreeMap<>();
     private boolean isSet;
     private boolean hasRelented;
 
@@ -118,10 +123,11 @@ final class Archives {
 
     /** A leader may write a shorter chunk in place of one that was deleted. The rest of that one is then what is missing. */
     private boolean namesDamage(String message) {
-        return damaged.stream().anyMatch(message::contains) || deleted.stream()
-                .filter(name -> name.contains("/log/") && bucket.store.objects.containsKey(name))
-                .anyMatch(name -> message.contains(name.substring(0, name.lastIndexOf('/') + 1))
-                        && message.contains("is missing"));
+        Matcher missing = Pattern.compile("cluster-.*/log/[0-9]{18}(?= is missing)").matcher(message);
+        return damaged.stream().anyMatch(message::contains) || (missing.find() && deleted.entrySet().stream()
+                .anyMatch(chunk -> bucket.store.objects.containsKey(chunk.getKey())
+                        && chunk.getKey().compareTo(missing.group()) < 0
+                        && missing.group().compareTo(chunk.getValue()) < 0));
     }
 
     /** It is refused until an upgrade is finalized. */
@@ -170,7 +176,11 @@ final class Archives {
         damaged.add(name);
         if (random.nextBoolean()) {
             bucket.store.objects.remove(name);
-            deleted.add(name);
+            String folder = name.substring(0, name.lastIndexOf('/') + 1);
+            if (folder.endsWith("/log/")) {
+                deleted.put(name, bucket.store.namesWith(folder).stream().filter(other -> other.compareTo(name) > 0)
+                        .min(String::compareTo).orElse(folder + "9".repeat(18)));
+            }
         } else {
             bucket.store.flipBit(name, random);
         }
