@@ -182,6 +182,40 @@ since its only voter rebooted beside such a survivor, and waited as the known is
 
 Not checked: a single lagging shard, floods on streams, the hand-over from a slow disk, TLS, tokens after a restore or a forced quorum, more than one cell, holds, notifications, card payments and the archive.
 
+## One round trip, cards, the archive and sealed keys in 0.6.0
+
+Another tester who wrote none of the product made 22 runs on real processes, at b8415401, d28b40b6 and f1ce68d2. The loads were light, apart from the one for sealed keys.
+Nodes were killed, paused, cut off and restarted on old or empty disks. Two runs had 16 or 24 ms round trips, one had five replicas, and three moved slots under card payments.
+**No payment was lost or applied twice, and no answer was wrong.**
+
+| Promise | Checked | Broken |
+|---|---|---|
+| An acknowledged payment is applied once | 721,267 payments, of which 692,607 were in the run for sealed keys | 0 |
+| A read holds all that was acknowledged | 69,485 balances. Of those, 1,775 were asked of a deposed leader's node while it was cut off | 0 |
+| Benching loses nothing | 8 rounds | 0 |
+| A loaded 0.5.0 upgrades one node at a time | 4 upgrades, three with faults and a step back | 0 |
+| Cards' balances and `pending` follow the formula, and the feed rebuilds them | 4,767 payments with splits, refunds and disputes; 11,488 notices; 18,261 records | 0 |
+| `up_to` pays no unconfirmed cent, and leaves no confirmed one | 1,005 payouts | 0 |
+| A block binds every later request | 437 debits | 0 |
+| The trial balance equals the feed | 448, some over the history of 0.5.0 | 0 |
+| Card writes replay, and are found by their keys | 15,724 | 0 |
+| The corners of `allow_owed`, charges, blocking and the checkout's role | 68 cases, four times each | 0 |
+| At most 10 s is missing, and sending again applies each once | 2 losses of every node, and 2 of one shard. The oldest missing payment was 2.1 to 4.0 s old | 0 |
+| `--as-of` gives exactly the feed up to that time | 12 restores, and a 13th that was refused | **1** |
+| The archive catches up after its directory was away | 2 runs | 0 |
+| Sealed keys replay | 900,404 keys with 1 MB for filters, after 5 copies and 4 kills | 0 |
+
+**The find.** A new shard's leader was killed between its empty checkpoint and its first chunk. The next leader began the archive at its present index, though it had the whole log.
+That left a gap of 4 s, for which `restore` refused a time and named the ranges that it held. It was seen once, at f1ce68d2.
+
+**The first test of reads was blind.** A copy that answered reads with no quorum passed it, probably because a leader that is cut off steps down before the others have paid.
+A second test gives one node an election timeout of 1.5 s, pays through the others, and reads that node at once. It reports 274 faults for that copy, and none for the product.
+The 1,775 reads above are from that test.
+
+Two runs ended early through mistakes in the scripts, and are not counted. In a counted run, `verify` twice could not check the keys, since the restored cluster had resumed a move of slots. A further run waited for the move, and `verify` passed.
+
+Not checked: S3, pruning, damaged objects, fetching on the nodes, lost unsynced writes, wrong clocks, TLS, Stripe, streams and the clients, a key's expiry, and more than six nodes.
+
 ## Results for 0.3.0
 
 Every run of the unaltered ledger is listed, and none broke a promise. No fault in the ledger was found; the one finding
