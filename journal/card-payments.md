@@ -51,6 +51,22 @@ The processor did all its mischief, and a node was down for ten of the thirty da
 
 The test of generated clients found that a stock Java client sends `splits: []` with every payment, so that now counts as absent beside `fee`.
 
+## What it costs
+
+The benchmark machine ran the standard mix through the Java client at 100,000 payments a second, with 100,000 customers, for three alternating runs. The baseline was the same code with this feature reverted.
+Each figure is the last step's, of 8 s for the mix and 5 s for cards. Other work disturbed the first run of each.
+
+| | Payments a second | CPU of all nodes for a payment, µs | p99, ms |
+|---|---|---|---|
+| The mix, before | 91,600, 99,900, 99,900 | 100.0, 108.1, 103.0 | 1,453, 35, 22 |
+| The mix, after | 98,900, 99,900, 100,000 | 104.0, 111.5, 108.8 | 403, 28, 28 |
+| The mix with `--cards` | 70,700, 80,900, 83,200 | 133.9, 105.0, 101.8 | 3,725, 1,963, 1,779 |
+
+So the mix costs 3 to 6% more CPU, which **misses** the goal of 3%. In a profile on another machine, the trial balance's sums were about 1% of the samples. The rest was not found.
+
+We expected a card payment to be faster than a wallet's, since it takes one step, but it did not keep up. A wallet's payment and its success are read where they lie in the log, while a card's are decoded and take the general path.
+In the profile, applying entries rose from 26% of the samples to 40%, and half of that rise or more was the confirmation. Giving both the short form is the next step.
+
 ## What was left
 
 A Stripe charge's events are still gathered in a file of the adapter's, which reports a summary to the payment. The plan was to move that state into the payment's rows first.
