@@ -9,3 +9,6 @@
 **Fix.** It reads further until it finds such an entry or the log's end.
 
 **Test.** `ShippingTest.anArchiveBeginsThoughItsFirstChunkCouldHoldOnlyAnElection`.
+
+**Its neighbour** was found by a tester, a model, on real nodes. A leader died between the empty checkpoint and the first chunk, and the next one began at its present entry, which left a gap of 4 s.
+It now begins at the first entry unless some log has been shipped (`ShippingTest.aLeaderThatDiesBetweenTheEmptyCheckpointAndTheFirstChunkLeavesNoGap`).

@@ -182,7 +182,10 @@ final class Shipper {
         Chunk.Head last = longest == null ? null : longest.last();
         if (longest != null && last != null && longest.damage() == null)
             return new Tail(longest.stretch(), last.last(), last.lastHash(), last.end());
-        if (!extents.isEmpty() || !latest.log().sharesLineageWith(LogMark.START)) return tailAt(latest, rank);
+        // A leader may have died between the empty checkpoint and the first chunk.
+        boolean hasLog = extents.stream().anyMatch(extent -> extent.last() != null || extent.damage() != null
+                || extent.stretch().firstIndex() > 1);
+        if (hasLog || !latest.log().sharesLineageWith(LogMark.START)) return tailAt(latest, rank);
         SlotMap genesis = maps.current().genesis();
         return new Tail(Stretch.after(LogMark.START, rank), 0, 0, new Standing(0, 0,
                 List.of(new Standing.Growth(genesis.shards(), 0)), 0, List.of(), 0,

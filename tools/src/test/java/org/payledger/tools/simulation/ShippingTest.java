@@ -53,6 +53,19 @@ final class ShippingTest {
     }
 
     @Test
+    void aLeaderThatDiesBetweenTheEmptyCheckpointAndTheFirstChunkLeavesNoGap() throws IOException {
+        try (var archive = new ArchiveScript(Plan.calm())) {
+            long early = archive.depositAndShip();
+            archive.cluster.ids().forEach(archive.script::kill);
+            archive.store.namesWith("/log/").forEach(archive.store.objects::remove);
+            archive.cluster.ids().forEach(archive.cluster::start);
+            archive.depositAndShip();
+
+            assertThat(archive.balanceAt(early)).isEqualTo(1);
+        }
+    }
+
+    @Test
     void replicasKeepTheirLogThroughAnOutageOfSeveralCheckpoints() throws IOException {
         try (var archive = new ArchiveScript(Plan.calm())) {
             archive.depositAndShip();
