@@ -19,7 +19,8 @@ final class BareShardsTest {
 
     @Test
     void reachesEveryKindOfTransaction() {
-        assertThat(LongStream.range(0, 20).mapToObj(BareRun::causesOf).flatMap(List::stream)
+        assertThat(LongStream.range(0, 20).flatMap(seed -> LongStream.of(seed, Traffic.FIRST_SEED_WITH_CARDS + seed))
+                .mapToObj(BareRun::causesOf).flatMap(List::stream)
                 .<Class<?>>map(Cause::getClass).distinct())
                 .containsExactlyInAnyOrder(Cause.class.getPermittedSubclasses());
     }
