@@ -10,9 +10,12 @@ import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Window;
 
 /** A block binds every request that begins after its answer. Clients send an account's updates one after another. */
-record BlockCheck(Outcomes outcomes, Books books, Findings findings) {
+record BlockCheck(Outcomes outcomes, Map<String, List<Outcome>> updates, Books books, Findings findings) {
+    BlockCheck(Outcomes outcomes, Books books, Findings findings) {
+        this(outcomes, updatesIn(outcomes), books, findings);
+    }
+
     void run() {
-        Map<String, List<Outcome>> updates = updates(outcomes);
         updates.forEach((account, sequence) -> books.steps(account).forEach(steps -> {
             long free = 0;
             for (Books.Step step : steps) {
@@ -32,11 +35,11 @@ record BlockCheck(Outcomes outcomes, Books books, Findings findings) {
                 && !(keyed instanceof Operation.Refund);
     }
 
-    static boolean couldBeBlocked(Outcomes outcomes, String account, Window window) {
-        return couldHave(true, updates(outcomes).getOrDefault(account, List.of()), window);
+    boolean couldBeBlocked(String account, Window window) {
+        return couldHave(true, updates.getOrDefault(account, List.of()), window);
     }
 
-    private static Map<String, List<Outcome>> updates(Outcomes outcomes) {
+    private static Map<String, List<Outcome>> updatesIn(Outcomes outcomes) {
         return outcomes.keyed().stream()
                 .filter(outcome -> outcome.operation() instanceof Operation.SetStatus && outcome.reply().succeeded())
                 .sorted(Comparator.comparingLong(outcome -> outcome.window().start()))

@@ -26,15 +26,16 @@ public final class Checker {
         var endings = new EndingCheck(journal, lapses, outcomes, findings);
         var balances = new BalanceCheck(books, lapses, outcomes, findings);
         var facts = new PaymentCheck(payments, outcomes, findings);
+        var blocks = new BlockCheck(outcomes, books, findings);
         var listings = new ListingCheck(journal, books, payments, findings);
 
         balances.neverOverdrawn();
         balances.nothingLeftBehind(journal);
         new AffordabilityCheck(books, outcomes, findings).run();
-        new BlockCheck(outcomes, books, findings).run();
+        blocks.run();
         facts.money(journal);
         endings.expiries(journal, outcomes);
-        new RefusalCheck(outcomes, payments, books, endings, lapses, findings).run();
+        new RefusalCheck(outcomes, payments, books, endings, lapses, blocks, findings).run();
         exceptions.ifPresent(listing -> {
             new ExceptionCheck(history, listing, listed, payments, findings).run(journal);
             new UnmatchedCheck(history, listing, listed, outcomes, payments, findings).run(journal);

@@ -27,7 +27,7 @@ import org.payledger.tools.chaos.history.Window;
 
 /** A refusal stands for ever, so its reason must have held at some instant between the request and its answer. */
 record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingCheck endings, Lapses lapses,
-        Findings findings) {
+        BlockCheck blocks, Findings findings) {
     void run() {
         for (Outcome outcome : outcomes.keyed()) {
             Operation operation = outcome.operation();
@@ -48,7 +48,7 @@ record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingChe
                 operation instanceof Operation.Keyed keyed && keyed.funds() != Operation.Funds.OWE
                         && couldLackFunds(operation, window);
             case "account_blocked" -> BlockCheck.isRefusable(operation) && debited(operation).stream()
-                    .anyMatch(account -> BlockCheck.couldBeBlocked(outcomes, account, window));
+                    .anyMatch(account -> blocks.couldBeBlocked(account, window));
             case "account_not_found" -> legs(operation).stream().anyMatch(leg -> couldBeAbsent(leg, window));
             case "currency_mismatch" -> wrongCurrency(operation);
             case "wrong_account_kind" -> wrongKind(operation);
