@@ -1,4 +1,4 @@
-# Prometheus alert rules for one cluster, scraped as the job "payledger". docs/runbook.md says what to do about each.
+# Prometheus alert rules for one cluster, scraped as the job "payledger". docs/operating/runbook.md says what to do about each.
 # A node's series vanish when it cannot be scraped. So an alert whose cause outlives its node goes by the last value for a day,
 # and two others count the nodes and shards of which nothing is seen.
 groups:
@@ -10,7 +10,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer"
-          runbook: docs/runbook.md#a-node-is-down
+          runbook: docs/operating/runbook.md#a-node-is-down
 
       - alert: PayledgerNodeUnseen
         expr: max(payledger_cluster_nodes) - count(up{job="payledger"}) > 0
@@ -18,7 +18,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} of the cluster's nodes are not among the targets that are scraped"
-          runbook: docs/runbook.md#a-node-is-down
+          runbook: docs/operating/runbook.md#a-node-is-down
 
       - alert: PayledgerClusterDown
         expr: absent(up{job="payledger"} == 1)
@@ -26,7 +26,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No node answers
-          runbook: docs/runbook.md#lost-quorum
+          runbook: docs/operating/runbook.md#lost-quorum
 
       - alert: PayledgerShardWithoutLeader
         expr: >
@@ -36,7 +36,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Shard {{ $labels.shard }} has no leader, so its payments wait"
-          runbook: docs/runbook.md#lost-quorum
+          runbook: docs/operating/runbook.md#lost-quorum
 
       - alert: PayledgerShardUnseen
         expr: >
@@ -46,7 +46,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} shards have no replica on a node that answers"
-          runbook: docs/runbook.md#lost-quorum
+          runbook: docs/operating/runbook.md#lost-quorum
 
       - alert: PayledgerReplicaBehind
         expr: payledger_replica_caught_up == 0
@@ -54,7 +54,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} neither leads nor follows"
-          runbook: docs/runbook.md#lost-disk
+          runbook: docs/operating/runbook.md#lost-disk
 
       - alert: PayledgerRequestsUnanswered
         expr: >
@@ -65,7 +65,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Over 1% of requests are told to retry
-          runbook: docs/runbook.md#slow-or-overloaded
+          runbook: docs/operating/runbook.md#slow-or-overloaded
 
       - alert: PayledgerSlowPayments
         expr: payledger_payments_latency_seconds{quantile="0.99"} > 0.05
@@ -73,7 +73,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Payments on {{ $labels.instance }} take {{ $value | humanizeDuration }} at p99"
-          runbook: docs/runbook.md#slow-or-overloaded
+          runbook: docs/operating/runbook.md#slow-or-overloaded
 
       - alert: PayledgerDiskFilling
         expr: >
@@ -83,7 +83,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} is over 80% full, or will be full within a week"
-          runbook: docs/runbook.md#full-disk
+          runbook: docs/operating/runbook.md#full-disk
 
       - alert: PayledgerDiskFull
         expr: >
@@ -93,7 +93,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.instance }} is over 95% full"
-          runbook: docs/runbook.md#full-disk
+          runbook: docs/operating/runbook.md#full-disk
 
       - alert: PayledgerExceptionsOpen
         expr: max_over_time(sum by (kind) (payledger_exceptions_open)[5m:]) > 0
@@ -101,7 +101,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} exceptions of kind {{ $labels.kind }} are open"
-          runbook: docs/runbook.md#exceptions
+          runbook: docs/operating/runbook.md#exceptions
 
       - alert: PayledgerHealingBehind
         expr: max(payledger_healing_behind_seconds) > 900
@@ -109,7 +109,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The processor's event list is unread for {{ $value | humanizeDuration }}"
-          runbook: docs/runbook.md#exceptions
+          runbook: docs/operating/runbook.md#exceptions
 
       - alert: PayledgerAuditFinding
         expr: >
@@ -119,7 +119,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The audit found something wrong on {{ $labels.instance }}"
-          runbook: docs/runbook.md#audit-finding
+          runbook: docs/operating/runbook.md#audit-finding
 
       - alert: PayledgerAuditBehind
         expr: payledger_audit_lag_seconds > 60
@@ -127,7 +127,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The audit on {{ $labels.instance }} is {{ $value | humanizeDuration }} behind"
-          runbook: docs/runbook.md#slow-or-overloaded
+          runbook: docs/operating/runbook.md#slow-or-overloaded
 
       - alert: PayledgerArchiveBehind
         expr: max(payledger_archive_lag_seconds) > 10
@@ -135,7 +135,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The archive lacks the last {{ $value | humanizeDuration }}"
-          runbook: docs/runbook.md#the-archive-is-behind
+          runbook: docs/operating/runbook.md#the-archive-is-behind
 
       - alert: PayledgerCertificateExpiring
         expr: >
@@ -145,7 +145,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} has {{ $value | humanizeDuration }} left"
-          runbook: docs/runbook.md#expiring-certificates
+          runbook: docs/operating/runbook.md#expiring-certificates
 
       - alert: PayledgerWrongClock
         expr: >
@@ -155,4 +155,4 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Ledger time does not follow the clock of {{ $labels.instance }}"
-          runbook: docs/runbook.md#wrong-clocks
+          runbook: docs/operating/runbook.md#wrong-clocks

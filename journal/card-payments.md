@@ -1,7 +1,7 @@
 # Card payments
 
 Tried as a marketplace would use it, 0.5.0 needed an invented customer with endless credit for each card. A merchant was paid out 48.50 on a card that then declined, a refund after
-the nightly payout got 402, and a cart could not have two sellers. [Card payments](../docs/cards.md) has the rules that answer that. The counts of states below come from
+the nightly payout got 402, and a cart could not have two sellers. [Card payments](../docs/using/checkout.md) has the rules that answer that. The counts of states below come from
 prototypes, which were small models searched exhaustively before any code was written.
 
 ## Pending money

@@ -17,7 +17,7 @@ was a task for a pool of threads with no limit.
 | **Start an attempt's time when its node reaches it** | Chosen |
 | **A budget for resends, which settled calls earn** | Chosen. A cluster that falls behind gets no more copies than it answers |
 
-[The manual](../docs/client.md#under-overload) has the bounds, and `BoundsTest` holds the client to them.
+[The manual](../docs/using/clients.md#under-overload) has the bounds, and `BoundsTest` holds the client to them.
 
 ## What we could measure
 

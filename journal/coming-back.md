@@ -48,7 +48,7 @@ The last three together, with rejoining as the cure once a disk is proven bad.
 - *Answers from a cover of every quorum are enough.* With five replicas, the silent fifth may still hold a forgotten vote
   or acknowledgement, and complete its majority after the others have answered. So the replica takes a partial set of
   answers only after 15 election timeouts, by when that peer has used it or given up. A peer frozen for all that time
-  defeats this, which [the manual](../docs/replication.md) lists as a limit.
+  defeats this, which [the manual](../docs/internals/replication.md) lists as a limit.
 - *A witness that does not match can be ignored.* It would go stale while the replica ran unproven, and later vouch for a
   copy taken at that point. It is deleted.
 

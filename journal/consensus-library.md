@@ -53,7 +53,7 @@ notice. We look every 20-40 ms, and break ties between two followers that stand 
 We guessed that one fixed timeout could be both short and safe. At 200 ms, three nodes pinned to one core each of a busy
 machine held 4 needless elections in 95 s of load that ended at about three times their capacity. A longer timeout would have
 missed the failover goal. So a follower now tells three cases apart: a leader that refuses connections, a silent one,
-and one that has stalled lately and come back ([the manual](../docs/replication.md) has the times). A like run, at about
+and one that has stalled lately and come back ([the manual](../docs/internals/replication.md) has the times). A like run, at about
 twice capacity, then had none in 90 s. Each is one run.
 
 From the strike to a new leader that can serve, by `ReplicationBench` (see [log-per-shard](log-per-shard.md) for the

@@ -3,7 +3,7 @@
 ## Problem
 
 The ledger's protocol had one author, and its only check was that author's simulation. A model that had written
-none of the code followed a payment from socket to disk and tried to break each line of `docs/promises.md`. Then it read
+none of the code followed a payment from socket to disk and tried to break each line of `docs/using/promises.md`. Then it read
 routing, the cluster map, backup, consensus, the log and most of the store. How JRaft 1.4.1 stores votes was checked in its
 source. A [second review](#the-second-review) covered the libraries, the audit and the load tools, and a
 [third](#the-third-review) the docs' warnings and the changes of 0.3.0.

@@ -1,7 +1,7 @@
 # Figures of 0.3.0
 
 These were measured for 0.3.0, against its goals, with the `tools/drills/performance.sh` of that release.
-[Performance](../docs/performance.md) has the current figures.
+[Performance](../docs/operating/performance.md) has the current figures.
 
 On one 32-core machine that also runs the load, three nodes acknowledge **70,000 payments/s of the standard mix with p99
 within 50 ms**, and 250,000/s in batches. Flat out they take about 500,000 batched payments/s.

@@ -4,7 +4,7 @@ That release had a shard for every three nodes, and routed calls through a box o
 
 Each row is one run with the default shards, on one-core virtual machines about 2 ms apart, with TLS off. Generators of two cores
 shared their merchants: four ran the client, and 9 to 20 sent single requests. Every answer and final balance was checked. The
-[mix](../docs/performance.md#running-the-benchmark) ran at 25,000 a second for a minute, with a flash sale of 6,000 more in its second half,
+[mix](../docs/operating/performance.md#running-the-benchmark) ran at 25,000 a second for a minute, with a flash sale of 6,000 more in its second half,
 after 90 s or more of load that was not measured. Latencies are in ms. Packets are all that nodes and callers sent, and the last column is the
 median node's by its own kernel.
 

@@ -137,7 +137,7 @@ latency at 25,000 a second. So the cost of the new default on larger machines wa
 This is what the manual said of f28d32b.
 
 On one 32-core machine that also runs the load, three nodes take about 430,000 batched payments a second, and about 74,000
-of the [standard mix](../docs/performance.md#running-the-benchmark) as single requests. **On such a machine this release is slower than 0.3.0.**
+of the [standard mix](../docs/operating/performance.md#running-the-benchmark) as single requests. **On such a machine this release is slower than 0.3.0.**
 A batched payment costs a fifth less CPU, but a payment of the mix as single requests costs nearly half as much again.
 
 Each figure is the median of three runs, with their range. Rates are payments a second, latencies are those of payments,
@@ -198,6 +198,6 @@ and untagged. This release's batches ask for minimal answers, which 0.3.0 does n
   each other on one cluster, so the flash sale comes right after an overload. They do not show a large ledger's merges: for those, see
   [a month of payments](storage-engine.md#a-month-of-payments).
 - Every answer was checked, except that both generators were changed to accept a first answer marked as a replay, which
-  [the promises](../docs/promises.md) allow. The final balances matched after the batches and the mix.
+  [the promises](../docs/using/promises.md) allow. The final balances matched after the batches and the mix.
 - Each run was stopped after 155 s. That ended this release's runs before the client's last step, the check of its
   balances, and the kill.

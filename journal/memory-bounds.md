@@ -73,7 +73,7 @@ No node exited, and no answer was wrong. The heap has a fixed 1,024 MB, which G1
 
 **The requests with no final answer were reads that got 429 at every try.** The last run had 609 of 4.6 million, so its final balances were not checked. A full thread serves payments first, and the greedy readers took about two thirds of what was left for reads.
 Two in three of the load's own reads were refused, where none was before the greedy ones came. So a read's wait had the tail of repeated chances: one in ten took 13 s, one in a hundred 28 s, and one in a thousand 45 s. Giving the greedy readers a key of their own,
-as in all but the first row, did not change that share, probably because a key's deep pipelines have a turn beside its other connections. This is [the documented overload](../docs/running.md#overload), and was left.
+as in all but the first row, did not change that share, probably because a key's deep pipelines have a turn beside its other connections. This is [the documented overload](../docs/operating/running.md#overload), and was left.
 
 A real node also kept its limits on connections. With room for 300, it closed the oldest of 900 silent ones and the idlest of 500 with a key, and served each newcomer. It closed a silent caller or a dripping head after 10 s, a dripping body after 30 s,
 and an idle connection after five minutes, also one that sent empty lines.
@@ -104,7 +104,7 @@ The last grows with faults, and not with load. Ten leaps a day come to under 1 M
 
 | Outside the heap | Grows with | Bound |
 |---|---|---|
-| Filters and indexes, resident tables, write buffers, caches and views | Keys, accounts, writes | Together seven tenths of what the heap leaves. At that limit [requests get 429](../docs/storage.md#memory-limits) |
+| Filters and indexes, resident tables, write buffers, caches and views | Keys, accounts, writes | Together seven tenths of what the heap leaves. At that limit [requests get 429](../docs/internals/storage.md#memory-limits) |
 | Resident refunds and disputes | Their history | A sixteenth of `store_memory_mb`, within the row above |
 | The unused ends of chunks | Replicas, tables | 64 KB for each part of a table of under 4 MB, and 2 MB for a larger one. No gauge counts them |
 | Spare chunks | Writes | An eighth of `store_memory_mb` |

@@ -139,7 +139,7 @@ rejoined, so the debt was never set from it. Each larger run has still found som
 ## Exact, in 0.5.0
 
 Testers broke both uses of the clock that the sections above rely on: the start of the search, and the end of the fence. The search now starts at a time that is known
-to be committed, and a fence is a password. `docs/mending.md` describes the result, and `bugs/` has each story, starting with `forced-old-leader-pays-twice.md`
+to be committed, and a fence is a password. `docs/internals/loss-recovery.md` describes the result, and `bugs/` has each story, starting with `forced-old-leader-pays-twice.md`
 and `fence-passes-later-clock.md`.
 
 | Option for the fence | Why not |

@@ -39,7 +39,7 @@ page takes as many round trips.
 
 The same runs say nothing about throughput after growth. Nine nodes shared three cores, and both versions were slower with
 twelve nodes than with three. In one run of 0.2.0 that overload changed leaders, and `bench` counted a first answer that was marked
-as a replay, which [the promises](../docs/promises.md) allow during a fault.
+as a replay, which [the promises](../docs/using/promises.md) allow during a fault.
 
 ## Sixty million accounts
 

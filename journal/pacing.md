@@ -122,7 +122,7 @@ a p99 of 160-172 in its first minute against 244-261. Each ran on its own machin
   The answer would then come from a node that was not called, which the inquiries after lost calls cannot follow. Sending
   to a follower saves two crossings for callers that can.
 - **Fewer shards than cells** leaves machines without data, and data is why a cluster is large.
-- **Replicating to one follower first** was already done: see [spare followers](../docs/replication.md).
+- **Replicating to one follower first** was already done: see [spare followers](../docs/internals/replication.md).
 
 ## Wrong guesses
 

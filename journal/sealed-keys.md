@@ -44,7 +44,7 @@ simulation and the fault tests run it. A machine with spare page cache also gets
 
 ## Measured
 
-The [drill's figures](../docs/storage.md#keys-that-outgrow-memory) are in the manual. Its summary took 3.8 B a key, more than the prototype's because fewer keys share a slot.
+The [drill's figures](../docs/internals/storage.md#keys-that-outgrow-memory) are in the manual. Its summary took 3.8 B a key, more than the prototype's because fewer keys share a slot.
 Its first run had no expiry, because the store kept the dates of its own manifest, so the expiry comes from a second run. That also had the fix above.
 
 | Before and after, on a shared machine | Before | After |

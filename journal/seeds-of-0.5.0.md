@@ -1,6 +1,6 @@
 # Seeds on the way to 0.5.0
 
-[The manual](../docs/simulation.md) has the runs on the release itself.
+[The manual](../docs/internals/simulation.md) has the runs on the release itself.
 
 The first large runs are spread over the commits from 4e86b4f1 to f144130e, and the last column counts those on f144130e itself.
 

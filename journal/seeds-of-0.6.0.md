@@ -1,7 +1,7 @@
 # Seeds on the way to 0.6.0
 
 The aim was 50,000 new seeds of whole nodes that all pass on the final code, with forced quorums crossed with second losses, growth and wrong clocks, and as many of bare shards.
-The first attempt missed that aim: fewer ran, the nodes' code changed several times meanwhile, and the seeds below failed. [The second](#the-second-attempt) ran them all on one commit. [The manual](../docs/simulation.md) has the totals, how often each
+The first attempt missed that aim: fewer ran, the nodes' code changed several times meanwhile, and the seeds below failed. [The second](#the-second-attempt) ran them all on one commit. [The manual](../docs/internals/simulation.md) has the totals, how often each
 crossing was met, and the share of orders that were declined. Bare shards have no consensus and force no quorum, so their seeds have none of the crossings.
 
 ## The runs

@@ -14,7 +14,7 @@ could both obey one.
 | Always rejoin as a new member | A power loss never ends |
 | **Mark every answer as sure, unsure or damaged, and count by the marks** | Chosen. It needs no timeout for safety, and no change of members to repair a disk |
 
-[The manual](../docs/replication.md#coming-back) has the rules. They were checked in an exhaustive model, at small bounds, before any Java was written. What
+[The manual](../docs/internals/replication.md#coming-back) has the rules. They were checked in an exhaustive model, at small bounds, before any Java was written. What
 follows is what that model did not cover.
 
 - **Five seconds** is the age at which a witness stops counting. It is measured at the start of the process, so a slow JVM does not use it up, and the

@@ -1,6 +1,6 @@
 # Batches that were sent flat out stalled for seconds
 
-**Found by** the developer who measured [batched payments](../../docs/performance.md), a model: single batches waited up to 5.5 s. The fixer of hangs, a model, traced it.
+**Found by** the developer who measured [batched payments](../../docs/operating/performance.md), a model: single batches waited up to 5.5 s. The fixer of hangs, a model, traced it.
 
 **How it showed.** Three nodes of one core each took batches of 1,000 for two minutes, while each thread's CPU time and waits were sampled five times a second. During a stall the loop was nearly idle and the
 background workers ran. A build that logged each wait for memory then showed 15 on one node, of up to 2.1 s. Each time that a batch waited over 1.2 s, such a wait had just ended.

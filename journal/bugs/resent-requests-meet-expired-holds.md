@@ -7,7 +7,7 @@ A payment got 402, since a hold that had expired before it was sent again too, a
 
 **Cause.** The manual said that lost requests are applied, and did not allow for the rules of holds. The ledger cannot tell a resent capture from a late one, which it must refuse.
 
-**Fix.** Only [the manual](../../docs/backup.md#sending-requests-again) has changed. It says which holds to leave out, and how to replace such a capture. The ledger's answers are the same.
+**Fix.** Only [the manual](../../docs/operating/backup.md#sending-requests-again) has changed. It says which holds to leave out, and how to replace such a capture. The ledger's answers are the same.
 
 **Test.** None.
 

@@ -9,7 +9,7 @@ notifications got 200. Stripe sends them again, so the cost is a delay.
 
 **Fix.** None is possible without a wrong answer. Let one charge be labelled first with a payment on one shard, and then with a payment on another. If each event
 needed only its payment's shard, each could be applied while the other shard is down, and one charge would confirm two payments. The table of
-[what a request needs](../../docs/promises.md#availability) now has these events.
+[what a request needs](../../docs/using/promises.md#availability) now has these events.
 
 A refund's or dispute's event names no payment at all, so it cannot even be routed without the file.
 

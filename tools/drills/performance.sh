@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Takes the figures of docs/performance.md on one new local cluster. The arguments pick rows, and TLS=1 turns on TLS.
+# Takes the figures of docs/operating/performance.md on one new local cluster. The arguments pick rows, and TLS=1 turns on TLS.
 # Run it from the root of the checkout to be measured, on a quiet machine with 32 cores and 40 GB of free disk.
 # A row that fails does not stop the others, but the drill then exits with 1.
 set -euo pipefail

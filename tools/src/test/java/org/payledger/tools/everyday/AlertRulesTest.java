@@ -34,7 +34,7 @@ class AlertRulesTest {
 
     @Test
     void everyRunbookLinkNamesASection() throws IOException {
-        List<String> sections = Files.readAllLines(Path.of("../docs/runbook.md")).stream()
+        List<String> sections = Files.readAllLines(Path.of("../docs/operating/runbook.md")).stream()
                 .filter(line -> line.startsWith("## "))
                 .map(line -> line.substring(3).toLowerCase(Locale.ROOT).replace(' ', '-')).toList();
         assertThat(find("runbook.md#(\\S+)")).isNotEmpty().isSubsetOf(sections);
