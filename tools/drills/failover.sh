@@ -2,7 +2,7 @@
 # Kills, pauses and restarts the nodes of a local cluster under the standard mix, one payment a request, and prints the
 # longest wait after each. Needs Linux, curl, and 6 ports from PORT (default 7400).
 #
-#   [RATE=25000] [KEEP=DIR] tools/drills/failover.sh kill|pause|roll|second|slow
+#   [RATE=25000] [KEEP=DIR] tools/drills/failover.sh kill|pause|roll
 set -euo pipefail
 
 payledger=${PAYLEDGER:-$(dirname "$0")/../../payledger}
@@ -44,18 +44,6 @@ waits() {
   from=$to
 }
 
-# Prints how long it takes, up to 20 s, until every shard has a leader again.
-until_served() {
-  local from=${EPOCHREALTIME/./} key
-  key=$(sed -n 's/.*"api_key" *: *"\([^"]*\)".*/\1/p' "$dir/cluster.json")
-  # A snapshot needs every shard.
-  until curl -sf -m 0.5 -X POST -H "Authorization: Bearer $key" "http://$(address 0)/v1/snapshots" >/dev/null; do
-    ((${EPOCHREALTIME/./} - from < 20000000)) || { echo "not within 20 s" && return; }
-    sleep 0.05
-  done
-  echo "$(((${EPOCHREALTIME/./} - from) / 1000)) ms"
-}
-
 "$payledger" init --dir "$dir" --shards "${SHARDS:-6}" "$(address 0)" "$(address 1)" "$(address 2)" >/dev/null
 for node in 0 1 2; do start $node; done
 for node in 0 1 2; do await $node; done
@@ -80,37 +68,6 @@ pause)
   sleep $((settle / 2))
   waits resumed
   ;;
-second)
-  # With node 2 long dead, node 1 is paused for too long to stay sure, and then stopped for as long, which is like a reboot.
-  load $((settle + 45)) 0
-  kill -KILL "${pids[2]}"
-  sleep 15
-  kill -STOP "${pids[1]}"
-  sleep 5.5
-  kill -CONT "${pids[1]}"
-  echo "served $(until_served) after the pause"
-  sleep 10
-  kill -KILL "${pids[1]}"
-  sleep 5.5
-  start 1
-  echo "served $(until_served) after the stopped node was started"
-  start 2
-  await 2
-  ;;
-slow)
-  # Node 0 runs for 10 ms in every 100. CALLED names the nodes that the clients use.
-  # shellcheck disable=SC2086
-  load $((settle + 7)) ${CALLED:-1 2}
-  for ((cycle = 0; cycle < 10 * settle; cycle++)); do
-    ((cycle != 50)) || waits "slowed, the first seconds"
-    kill -STOP "${pids[0]}"
-    sleep 0.088
-    kill -CONT "${pids[0]}"
-    sleep 0.008
-  done
-  waits "slowed, afterwards"
-  grep 'is slow' <("$payledger" status --dir "$dir") || echo "status names no slow node"
-  ;;
 roll)
   load $((settle + 12)) 0 1 2
   for node in 0 1 2; do
@@ -123,7 +80,7 @@ roll)
   waits "restarted in turn"
   ;;
 *)
-  echo "usage: $0 kill|pause|roll|second|slow" >&2
+  echo "usage: $0 kill|pause|roll" >&2
   exit 2
   ;;
 esac

@@ -4,11 +4,15 @@
 #
 #   [CORES='0 1 2 3-15'] [TUNING='"warm_up_seconds": 0'] [PAYLEDGER=another/payledger] tools/drills/hardship.sh HARDSHIP
 #
-#   flood          five times the capacity, from callers that never back off
-#   client-flood   the same through the Java client
-#   partition      two nodes fall silent for 30 s, under the mix at RATE (default 25000)
-#   all-killed     all are killed under that load, and started at once
-#   start          the nodes are new, and later one restarts under a fifth of that load
+#   flood            five times the capacity, from callers that never back off
+#   client-flood     the same through the Java client
+#   partition        two nodes fall silent for 30 s, under the mix at RATE (default 25000)
+#   all-killed       all are killed under that load, and started at once
+#   second-paused    one has been dead for 15 s under that load, and another pauses for 5.5 s
+#   second-rebooted  the same, but it is killed, and started after 5.5 s
+#   second-killed    the same, but it is started at once
+#   slow-leader      shard 0's leader runs for 10 ms in every 100 under that load
+#   start            the nodes are new, and later one restarts under a fifth of that load
 #
 # CORES names a core for each node, and then the load's. PAYLEDGER runs the nodes, and this checkout always makes the load.
 set -euo pipefail
@@ -40,7 +44,9 @@ stop() {
 
 # The argument is the nodes' tuning.
 found() {
-  "$payledger" init --dir "$dir" ${SHARDS:+--shards "$SHARDS"} "$(address 0)" "$(address 1)" "$(address 2)" >/dev/null
+  # The nodes' options follow the cores that this sees.
+  taskset -c "${cores[0]},${cores[1]},${cores[2]}" "$payledger" init --dir "$dir" ${SHARDS:+--shards "$SHARDS"} \
+    "$(address 0)" "$(address 1)" "$(address 2)" >/dev/null
   sed -i "1s/{/{\"tuning\": {$1},/" "$dir"/node-*/node.json
   began=$EPOCHREALTIME
   for node in 0 1 2; do start $node; done
@@ -84,18 +90,39 @@ load() {
   until (($(seconds_measured) >= 3)); do kill -0 "$bench" && sleep 0.02; done
 }
 
-# Prints when, after a second of the load, payments were first answered and last slow, and then each second's thousands.
-# A second argument of 1 says that they had already stopped.
+# Whether some node can read an account that has a part on every shard.
+serves() {
+  local node
+  for node in 0 1 2; do
+    curl -sf -m 2 -o /dev/null -H "Authorization: Bearer $key" "http://$(address $node)/v1/accounts/fees:USD" && return
+  done
+}
+
+# Prints how long from now the first answer took and payments stayed slow, and then each second's thousands of payments.
 recovery() {
+  local from key
+  began=$EPOCHREALTIME from=$(seconds_measured)
+  key=$(sed -n 's/.*"api_key" *: *"\([^"]*\)".*/\1/p' "$dir/cluster.json")
+  SECONDS=0
+  until serves; do
+    ((SECONDS < 30)) || { echo "no answer within 30 s" && return; }
+    sleep 0.05
+  done
+  printf 'first answer after %s; ' "$(since)"
   wait "$bench" || true
-  tr -d , <"$dir/log-load" | awk -v from="$1" -v stopped="${2:-0}" '$2 == "s" && $1 > from {
-      if ($3 == 0) stopped = 1
-      if (stopped && !first && $3 > 0) first = $1 - from
+  tr -d , <"$dir/log-load" | awk -v from="$from" '$2 == "s" && $1 > from {
       if ($3 == 0 || $8 > 500) slow = $1 - from
       each = each " " int($3 / 1000) }
-    END { print "first answers in second " first "; clear after " slow " s (" each " )" }'
+    END { print "clear after " slow " s (" each " )" }'
   tail -1 "$dir/log-load" | sed 's/.*: //'
 }
+
+each_p99() {
+  tr -d , <"$dir/log-load" | awk -v from="$1" '$2 == "s" && $1 > from { printf " %d", $8 } END { print " ms: p99 of each second" }'
+}
+
+# What this script itself runs must not take the nodes' time.
+taskset -cp "${cores[3]}" $$ >/dev/null
 
 case ${1:-} in
 flood) five_times ;;
@@ -106,14 +133,38 @@ partition)
   kill -STOP "${pids[1]}" "${pids[2]}"
   sleep 30
   kill -CONT "${pids[1]}" "${pids[2]}"
-  recovery 33 1
+  recovery
   ;;
 all-killed)
   found '"warm_up_seconds": 0'
   load $((3 + ${AFTER:-50}))
   stop 0 1 2
   for node in 0 1 2; do start $node; done
-  recovery 3
+  recovery
+  ;;
+second-paused | second-rebooted | second-killed)
+  found '"warm_up_seconds": 0'
+  load $((24 + ${AFTER:-30}))
+  stop 2
+  sleep 15
+  case $1 in
+  *paused) kill -STOP "${pids[1]}" && sleep 5.5 && kill -CONT "${pids[1]}" ;;
+  *rebooted) stop 1 && sleep 5.5 && start 1 ;;
+  *killed) stop 1 && start 1 ;;
+  esac
+  recovery
+  ;;
+slow-leader)
+  found '"warm_up_seconds": 0'
+  load $((8 + ${AFTER:-25}))
+  leader=$("$payledger" status --dir "$dir" --json | grep -m 1 -oE '"leader" *: *[0-9]+' | tr -dc 0-9 || true)
+  from=$(seconds_measured)
+  while kill -STOP "${pids[leader]}" && sleep 0.088 && kill -CONT "${pids[leader]}"; do sleep 0.008; done 2>/dev/null &
+  sleep 10
+  grep 'is slow' <("$payledger" status --dir "$dir") || echo "status names no slow node"
+  wait "$bench" || true
+  each_p99 "$from"
+  tail -1 "$dir/log-load" | sed 's/.*: //'
   ;;
 start)
   found "${TUNING:-}"
@@ -127,11 +178,11 @@ start)
   await 0
   echo "a restarted node healthy after $(since), in second $(seconds_measured)"
   wait "$bench" || true
-  tr -d , <"$dir/log-load" | awk '$2 == "s" { printf " %d", $8 } END { print " ms: p99 of each second" }'
+  each_p99 0
   echo "failures to warm up: $(cat "$dir"/log-? | grep -c 'Could not warm up')"
   ;;
 *)
-  echo "usage: $0 flood|client-flood|partition|all-killed|start" >&2
+  echo "usage: $0 flood|client-flood|partition|all-killed|second-paused|second-rebooted|second-killed|slow-leader|start" >&2
   exit 2
   ;;
 esac
