@@ -58,6 +58,7 @@ class Link:
         self._flushed = 0.0
         # It has failed, and has not answered since.
         self._down = False
+        self._slow = False
         self._quiet_ticks = 0
         self._ticks = 0
         self._asked_routes_tick = 0
@@ -70,8 +71,8 @@ class Link:
 
     @property
     def is_well(self) -> bool:
-        """Whether it has neither failed nor fallen silent."""
-        return not self._down and self._quiet_ticks <= self._silence_ticks
+        """Whether it has not failed, fallen silent or called itself slow."""
+        return not self._down and not self._slow and self._quiet_ticks <= self._silence_ticks
 
     def add(self, call: Call) -> None:
         self._unsent.append(call)
@@ -143,6 +144,7 @@ class Link:
             return
         self.leads = leads
         self.routes = routes
+        self._slow = isinstance(routes, dict) and routes.get("slow") is True
         self._owner.heard(self, routes)
         self._recover()
         if not self._unanswered:

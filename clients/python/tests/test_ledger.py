@@ -47,6 +47,17 @@ class LedgerTest(unittest.IsolatedAsyncioTestCase):
                 await self.pay_all(ledger, 200)
         self.assertEqual(len(low.keys + high.keys), 200)
 
+    async def test_a_node_that_calls_itself_slow_is_left_until_it_is_well_again(self) -> None:
+        ledger = self.client(self.node, self.other)
+        async with asyncio.timeout(60):
+            for slow in True, False:
+                self.node.routes = {"slow": slow}
+                rounds = 0
+                while rounds < 5:
+                    self.node.keys = []
+                    await self.pay_all(ledger, 2000)
+                    rounds = rounds + 1 if (not self.node.keys) == slow else 0
+
     async def test_a_busy_client_comes_to_use_the_gateway_of_its_own_cluster_and_no_others(self) -> None:
         foreign = FakeNode()
         self.addCleanup((await foreign.start()).close)

@@ -44,6 +44,7 @@ export class Link implements StreamOwner {
   #flushedMs = 0;
   /** It has failed, and has not answered since. */
   #down = false;
+  #slow = false;
   #quietTicks = 0;
   #ticks = 0;
   #askedRoutesTick = 0;
@@ -69,9 +70,10 @@ export class Link implements StreamOwner {
     return this.#unsent.length + this.#unanswered;
   }
 
-  /** Whether it has neither failed nor fallen silent. */
+  /** Whether it has not failed, fallen silent or called itself slow. */
   get isWell(): boolean {
-    return !this.#down && this.#quietTicks <= Math.max(LEAST_SILENCE_TICKS, this.#attemptTicks / SILENCES_IN_ATTEMPT);
+    if (this.#down || this.#slow) return false;
+    return this.#quietTicks <= Math.max(LEAST_SILENCE_TICKS, this.#attemptTicks / SILENCES_IN_ATTEMPT);
   }
 
   add(call: Call): void {
@@ -164,6 +166,7 @@ export class Link implements StreamOwner {
     if (!leads) return;
     this.leads = leads;
     this.routes = routes;
+    this.#slow = (routes as JsonObject).slow === true;
     this.#owner.heard(this, routes);
     this.#recover();
     if (this.#unanswered === 0) this.#quietTicks = 0;

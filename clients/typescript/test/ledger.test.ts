@@ -35,6 +35,18 @@ test('each call comes to go to the leader of its slot', { timeout: 60_000 }, asy
   assert.equal(low.keys.length + high.keys.length, 200);
 });
 
+test('a node that calls itself slow is left until it is well again', { timeout: 60_000 }, async (t) => {
+  const [node, other] = [await FakeNode.start(t), await FakeNode.start(t)];
+  const ledger = new Ledger({ urls: [node.url, other.url], ...PATIENT });
+  for (const slow of [true, false]) {
+    node.routes = { slow };
+    for (let rounds = 0; rounds < 5; rounds = (node.keys.length === 0) === slow ? rounds + 1 : 0) {
+      node.keys = [];
+      await payAll(ledger, 2000);
+    }
+  }
+});
+
 test('a busy client comes to use the gateway of its own cluster, and no others', { timeout: 60_000 }, async (t) => {
   const [given, own, foreign] = [await FakeNode.start(t), await FakeNode.start(t), await FakeNode.start(t)];
   const gateways = [

@@ -70,6 +70,7 @@ final class Stream {
     private volatile boolean connected;
     private volatile boolean opened;
     private volatile boolean silent;
+    private volatile boolean slow;
     private volatile JsonNode routes = MissingNode.getInstance();
 
     /** @param whenChanged runs when it has opened or closed */
@@ -114,9 +115,9 @@ final class Stream {
         return closed.get();
     }
 
-    /** Whether it has had calls for a while, and has answered none since but with 503. */
+    /** Whether it has had calls for a while, and has answered none since but with 503. A node that calls itself slow is no better. */
     boolean isSilent() {
-        return silent;
+        return silent || slow;
     }
 
     /** How long ago it was made, last answered, or was given a call while it had none. */
@@ -150,7 +151,7 @@ final class Stream {
         List<Attempt> late = attempts.takeLate(transport);
         fail(late, Reply.late(node));
         if ((attempts.bytes() > 0 || !late.isEmpty()) && quietNanos() >= transport.silence().toNanos()) silent = true;
-        if (silent && (load() == 0 || quietNanos() >= transport.attemptNanos(0))) close(Reply.late(node));
+        if (isSilent() && (load() == 0 || quietNanos() >= transport.attemptNanos(0))) close(Reply.late(node));
     }
 
     /** Has other nodes try its calls too, as far as the budget of resends allows. */
@@ -179,7 +180,7 @@ final class Stream {
         socket.close();
         LockSupport.unpark(writer);
         List<Attempt> lost = attempts.takeAll();
-        if (silent || !lost.isEmpty()) transport.nodes().fail(node);
+        if (isSilent() || !lost.isEmpty()) transport.nodes().fail(node);
         transport.execute(whenChanged);
         fail(lost, why);
     }
@@ -339,6 +340,7 @@ final class Stream {
     private void learn(@Nullable JsonNode newRoutes) {
         // An answer that has none, such as a 429, says nothing against the last.
         if (newRoutes != null && newRoutes.has("slots")) routes = newRoutes;
+        slow = routes.path("slow").booleanValue(false);
         if (opened) return;
         opened = true;
         transport.execute(whenChanged);

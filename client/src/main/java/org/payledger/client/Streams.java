@@ -272,7 +272,8 @@ final class Streams {
             lane.restNanos = stream.hasConnected() && !offered
                     ? Math.min(LONGEST_REST_NANOS, 2 * lane.restNanos)
                     : FIRST_REST_NANOS;
-            lane.restUntilNanos = System.nanoTime() + (stream.hasOpened() ? TICK.toNanos() : lane.restNanos);
+            lane.restUntilNanos = System.nanoTime()
+                    + (stream.hasOpened() && !stream.isSilent() ? TICK.toNanos() : lane.restNanos);
         }
         if (keep && System.nanoTime() - lane.restUntilNanos >= 0 && transport.nodes().isWell(lane.node)) {
             Stream fresh = new Stream(lane.node, transport, this::arrange);

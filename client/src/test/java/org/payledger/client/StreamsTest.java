@@ -84,6 +84,16 @@ class StreamsTest {
     }
 
     @Test
+    void aNodeThatCallsItselfSlowGetsCallsOnlyIfNoOtherAnswers() {
+        openStreams();
+        nodes.get(0).routes = "\"nodes\":3,\"shards\":3,\"slow\":true";
+        transferUntil(client, () -> nodes.get(0).lines.isEmpty());
+        nodes.get(1).close();
+        nodes.get(2).close();
+        transferAll("last", 300);
+    }
+
+    @Test
     void onlyARecordedRefusalIsOne() {
         openStreams();
         Map<String, String> results = Map.of("poor", failed(402, "insufficient_funds"), "revoked",

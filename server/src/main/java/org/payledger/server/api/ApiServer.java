@@ -92,6 +92,11 @@ public final class ApiServer implements AutoCloseable {
         return traffic.recent();
     }
 
+    /** See {@link HttpServer#releaseCallers}. */
+    public void releaseCallers() {
+        server.releaseCallers();
+    }
+
     /** See {@link ApiKeys#hasSavedRootRevocation}. */
     public boolean hasSavedRootRevocation() {
         return keys.hasSavedRootRevocation();
@@ -106,7 +111,7 @@ public final class ApiServer implements AutoCloseable {
     }
 
     private static CompletableFuture<Response> health(boolean ready) {
-        if (!ready) throw Problem.unavailable("this node has not caught up, or cannot reach a quorum");
+        if (!ready) throw Problem.unavailable("this node has not caught up, cannot reach a quorum, or keeps stalling");
         return Response
                 .json(200, json -> json.startObject().field("status", "ready").endObject())
                 .now();

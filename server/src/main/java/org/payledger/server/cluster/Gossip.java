@@ -224,6 +224,13 @@ public final class Gossip {
                 : null;
     }
 
+    /** Whether this node's machine stalls far more than most of its neighbours', which can then take its callers. */
+    public boolean isTooSlowForCallers() {
+        List<Integer> others = neighbours;
+        return 2 * others.stream().map(this::hindranceOf)
+                .filter(other -> other != null && hindrance.get().stallsFarMoreThan(other)).count() > others.size();
+    }
+
     private @Nullable Hindrance hindranceOf(int node) {
         if (node == network.self()) return hindrance.get();
         return isAnswering(node) ? contact(node).hindrance : null;

@@ -18,6 +18,11 @@ record Hindrance(int stalledPercent, int writeMillis) {
         return severity() >= 1 && severity() >= FAR_WORSE * other.severity();
     }
 
+    /** Whether the node's own callers would do better at the other. A slow disk holds up only the shards that a node leads. */
+    boolean stallsFarMoreThan(Hindrance other) {
+        return new Hindrance(stalledPercent, 0).isFarWorseThan(new Hindrance(other.stalledPercent, 0));
+    }
+
     Hindrance orWorse(Hindrance other) {
         return other.severity() > severity() ? other : this;
     }

@@ -22,7 +22,7 @@ public record LeaderRoutes(ClusterContext node, Hosts hosts) {
     private record Gateway(String url, List<Slots> slots) {}
 
     private record Led(int nodes, int shards, List<Slots> slots, List<Slots> followed, String cluster, long version,
-            String url, List<Gateway> gateways) {}
+            String url, List<Gateway> gateways, boolean slow) {}
 
     /** No client keeps streams to more. */
     private static final int MOST_GATEWAYS = 128;
@@ -40,7 +40,8 @@ public record LeaderRoutes(ClusterContext node, Hosts hosts) {
         List<Slots> led = slotsIn(Phase.LEADING, slots);
         return new Led(map.present().size(), slots.shards(), led,
                 led.isEmpty() ? slotsIn(Phase.FOLLOWING, slots) : List.of(), map.cluster(), map.version(),
-                map.member(node.self()).url(), slots.shards() > MOST_GATEWAYS ? List.of() : gateways(map));
+                map.member(node.self()).url(), slots.shards() > MOST_GATEWAYS ? List.of() : gateways(map),
+                node.gossip().isTooSlowForCallers());
     }
 
     /** A shard's gateways get equal parts of each of its ranges. */

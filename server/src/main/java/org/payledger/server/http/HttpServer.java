@@ -87,6 +87,11 @@ public final class HttpServer implements AutoCloseable {
         return acceptor.address();
     }
 
+    /** Ends each connection after its next answer, so that its caller connects anew, perhaps to another node. */
+    public void releaseCallers() {
+        forEachConnection(Connection::closeAfterNext);
+    }
+
     /** Stops listening, gives the requests in flight a few seconds to finish, and closes every connection. It blocks. */
     @Override
     public void close() {
@@ -126,11 +131,15 @@ public final class HttpServer implements AutoCloseable {
 
     private void askEachToClose(Consumer<Connection> request, int patienceMillis) {
         if (acceptor.open() == 0) return;
-        loops.forEach(loop -> loop.eventLoop().execute(() -> loop.occupancy().all().forEach(request)));
+        forEachConnection(request);
         long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(patienceMillis);
         while (acceptor.open() > 0 && System.nanoTime() - deadline < 0) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
         }
+    }
+
+    private void forEachConnection(Consumer<Connection> request) {
+        loops.forEach(loop -> loop.eventLoop().execute(() -> loop.occupancy().all().forEach(request)));
     }
 
     private static double inFlightBytes(List<Loop> loops) {

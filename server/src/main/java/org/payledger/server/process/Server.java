@@ -149,9 +149,10 @@ public final class Server implements AutoCloseable {
         var listener = new HttpServer.Listener(config.httpListen().resolve(), loops.forCallers(),
                 certificates.clients(), Limits.DEFAULT);
         var balancers = Balancers.of(registry);
+        var stalls = keep(new Stalls(first, node.cluster().gossip()::isTooSlowForCallers, this::releaseCallers));
         api = keep(ApiServer.start(new ApiServer.Options(listener, loop -> node.gatewayOn(NettyLoop.of(loop)),
-                checker -> balancers.checked(checker, isHealthy()), registry, clusterTime, config.apiKeyHash(),
-                config.webhookSecrets(), directory.apiKeys(),
+                checker -> balancers.checked(checker, isHealthy() && !stalls.turnCallersAway()), registry, clusterTime,
+                config.apiKeyHash(), config.webhookSecrets(), directory.apiKeys(),
                 new KeySite(node.cluster(), census, directory, config.peerSecret())),
                 routes));
         node.listens();
@@ -258,6 +259,11 @@ public final class Server implements AutoCloseable {
         if (chosen != null) Thread.sleep(chosen);
         while (chosen == null && balancers.mayStillSend())
             Thread.sleep(100);
+    }
+
+    private void releaseCallers() {
+        ApiServer listening = api;
+        if (listening != null) listening.releaseCallers();
     }
 
     private boolean isHealthy() {

@@ -1,9 +1,11 @@
 package org.payledger.tools.cluster;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,6 +101,31 @@ class HardshipTest {
 
             cluster.nodes().kill(1);
             while (health(cluster.nodes().urls().getFirst()) != 503) {
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    @Test
+    void aNodeThatKeepsStallingFailsItsHealthCheckAndEndsItsConnections() throws IOException, InterruptedException {
+        try (var cluster = TestCluster.start(dir, 3, 1)) {
+            URI node = cluster.nodes().urls().getFirst();
+            String pid = Long.toString(cluster.nodes().process(0).pid());
+            Process throttle = new ProcessBuilder("sh", "-c",
+                    "while kill -STOP $0; do sleep 0.6; kill -CONT $0; sleep 0.1; done", pid).start();
+            try (var kept = new Socket(node.getHost(), node.getPort())) {
+                byte[] answer = new byte[4096];
+                for (String said = ""; !said.contains("connection: close");) {
+                    Thread.sleep(100);
+                    kept.getOutputStream().write("GET /health HTTP/1.1\r\nHost: node\r\n\r\n".getBytes(US_ASCII));
+                    said = new String(answer, 0, kept.getInputStream().read(answer), US_ASCII).toLowerCase(Locale.ROOT);
+                }
+                assertThat(health(node)).isEqualTo(503);
+            } finally {
+                throttle.destroyForcibly().waitFor();
+                new ProcessBuilder("sh", "-c", "kill -CONT $0", pid).start().waitFor();
+            }
+            while (health(node) != 200) {
                 Thread.sleep(100);
             }
         }

@@ -61,6 +61,7 @@ final class SlowMachineTest {
                 if (millis >= 6_000) assertThat(cluster.leadersOf(0)).hasSize(1).doesNotContain(slow);
             }
             assertOnlyThisIsNamed(cluster, slow, "its machine is slow");
+            assertThat(tooSlowForCallers(cluster)).containsExactly(slow);
             assertLeadsAgain(cluster, slow);
         }
     }
@@ -81,8 +82,26 @@ final class SlowMachineTest {
             script.runFor(20);
             assertThat(cluster.leadersOf(0)).hasSize(1).doesNotContain(slow);
             assertOnlyThisIsNamed(cluster, slow, "its disk is slow");
+            assertThat(tooSlowForCallers(cluster)).isEmpty();
             cluster.machine(slow).setDiskDelay(Duration.ofMillis(1));
             assertLeadsAgain(cluster, slow);
+        }
+    }
+
+    @Test
+    void twoSlowMachinesOfThreeDoNotSendAllCallersToTheThird() {
+        try (var script = new Script(1)) {
+            Cluster cluster = script.cluster;
+            List<SimulatedProcess> slow = List.of(requireNonNull(cluster.machine(0).process()),
+                    requireNonNull(cluster.machine(1).process()));
+            for (int cycle = 0; cycle < 100; cycle++) {
+                slow.forEach(SimulatedProcess::pause);
+                cluster.scheduler.runFor(Duration.ofMillis(90));
+                slow.forEach(SimulatedProcess::resume);
+                cluster.scheduler.runFor(Duration.ofMillis(10));
+            }
+            assertThat(problemsOf(cluster, 0)).isNotEmpty();
+            assertThat(tooSlowForCallers(cluster)).isEmpty();
         }
     }
 
@@ -145,6 +164,12 @@ final class SlowMachineTest {
         cluster.scheduler.runFor(MINUTE);
         assertThat(cluster.leadersOf(0)).containsExactly(node);
         assertThat(problemsOf(cluster, node)).isEmpty();
+        assertThat(tooSlowForCallers(cluster)).isEmpty();
+    }
+
+    private static List<Integer> tooSlowForCallers(Cluster cluster) {
+        return cluster.ids().stream()
+                .filter(id -> requireNonNull(cluster.up(id)).node().cluster().gossip().isTooSlowForCallers()).toList();
     }
 
     private static List<String> problemsOf(Cluster cluster, int id) {
