@@ -39,6 +39,7 @@ import org.payledger.ledger.gateway.history.Timelines;
 import org.payledger.ledger.gateway.history.TrialBalance;
 import org.payledger.ledger.gateway.moves.Pause;
 import org.payledger.ledger.gateway.moves.SlotMover;
+import org.payledger.ledger.gateway.notices.ChargeStore;
 import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.gateway.notices.Notices;
 import org.payledger.ledger.gateway.orders.FutureOutcome;
@@ -216,6 +217,10 @@ public final class Gateway {
     /** Whether a key has expired before, so that it names no payment for a notice. It is false before cluster version 6. */
     public CompletableFuture<Boolean> hasEndedUse(String key) {
         return clusterVersion() < VERSION_6 ? completedFuture(false) : notices.hasEndedUse(key);
+    }
+
+    public ChargeStore charges() {
+        return new ChargeStore(calls);
     }
 
     /** Lists a notice whose payment id does not parse. */

@@ -311,4 +311,15 @@ public sealed interface Command {
         /** A charge that was reported for a payment before charges were indexed. */
         public record OldCharge(String id, long paymentTime, long paymentPosition) {}
     }
+
+    /**
+     * Sets a charge's file among a payment's or a hold's rows, as {@link SetRegister} would, and then applies notices to that.
+     * The reply is {@link Reply.Kept} if the file is set, but some notice needs a {@link Deliver} of its own.
+     */
+    @Tag(231)
+    @Since(6)
+    record FileCharge(TransactionId payment, String charge, long expectedVersion, byte[] file,
+            List<Notice> notices) implements Command {
+        public static final int MOST_NOTICES = 16;
+    }
 }

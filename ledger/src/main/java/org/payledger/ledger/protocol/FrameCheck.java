@@ -62,6 +62,8 @@ public final class FrameCheck {
         switch (command) {
             case Command.ClaimKey _,Command.Execute _ -> keyed(KeyedCommand.of(command));
             case Command.Deliver deliver -> evidence(deliver.evidence());
+            case Command.FileCharge file -> require(file.expectedVersion() >= 0
+                    && file.notices().size() <= Command.FileCharge.MOST_NOTICES, "a charge's file");
             case Command.DeliverByKey deliver -> {
                 time(deliver.claimTime());
                 evidence(deliver.evidence());

@@ -262,4 +262,14 @@ public sealed interface Query {
         public static final int WORTH_KEEPING = 2048;
         public static final int MOST_CHARGES = 1000;
     }
+
+    /** A charge's row in the index, which is the register of that name after {@code Register.CHARGES}. */
+    @Tag(232)
+    @Since(6)
+    record ChargeIndex(String charge) implements Query {}
+
+    /** What {@link Command.FileCharge} has set, or {@link Reply.Lost} if the payment is not here. */
+    @Tag(233)
+    @Since(6)
+    record ChargeFile(TransactionId payment, String charge) implements Query {}
 }

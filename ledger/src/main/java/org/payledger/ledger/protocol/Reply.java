@@ -338,4 +338,9 @@ public sealed interface Reply {
     @Since(6)
     record Summed(Turnover turnover, boolean whole, List<Command.KeepTurnover.OldCharge> charges,
             boolean worthKeeping) implements Reply {}
+
+    /** @param everForced whether a forced quorum may have taken the row back */
+    @Tag(232)
+    @Since(6)
+    record Filed(Register row, boolean everForced) implements Reply {}
 }

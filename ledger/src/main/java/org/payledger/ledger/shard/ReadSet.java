@@ -19,6 +19,7 @@ import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.RecordHead;
+import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.model.SlotMap;
@@ -32,6 +33,7 @@ import org.payledger.ledger.protocol.PaymentOrder;
 import org.payledger.ledger.protocol.SuccessNotice;
 import org.payledger.ledger.shard.accounts.Account;
 import org.payledger.ledger.shard.accounts.TwoAges;
+import org.payledger.ledger.shard.journal.PaymentRows;
 import org.payledger.ledger.shard.keys.ClaimRow;
 import org.payledger.ledger.shard.keys.EarlierUses;
 import org.payledger.ledger.shard.keys.NamedRows;
@@ -252,6 +254,14 @@ final class ReadSet {
                 boolean passedOn = claim != null && claim.claim().shard() != outlook.tenure().shard();
                 return passedOn || (areCasesResident() && store.isResident(Table.NOTICES)
                         && store.isResident(Table.PARKED));
+            }
+            case Command.FileCharge file -> {
+                rows.add(Table.PAYMENT_PARTS, PaymentRows.chargeKey(file.payment().position(), file.charge()));
+                return foreseePosting(file.payment().position()) && areCasesResident();
+            }
+            case Command.SetRegister set when set.name().startsWith(Register.CHARGES) -> {
+                rows.add(Table.CHARGES, RowKeys.charge(set.name()));
+                rows.add(Table.REGISTERS, RowKeys.register(set.name()));
             }
             case Command.CheckKey(KeyHash hash) -> {
                 rows.add(Table.CLAIMS, RowKeys.key(hash));

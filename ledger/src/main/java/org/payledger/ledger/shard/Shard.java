@@ -15,6 +15,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.model.SlotMap;
@@ -57,6 +58,7 @@ import org.payledger.ledger.shard.orders.KeyedNotices;
 import org.payledger.ledger.shard.orders.KeyedOrders;
 import org.payledger.ledger.shard.orders.Orders;
 import org.payledger.ledger.shard.payments.Backfill;
+import org.payledger.ledger.shard.payments.ChargeRows;
 import org.payledger.ledger.shard.payments.EarlyNotices;
 import org.payledger.ledger.shard.payments.KeyReuse;
 import org.payledger.ledger.shard.payments.OldParkedFacts;
@@ -110,6 +112,7 @@ public final class Shard {
     private final Holds holds;
     private final Cases cases;
     private final Payments payments;
+    private final ChargeRows charges;
     private final OverduePayments overdue;
     private final OldParkedFacts oldParked;
     private final EarlyNotices early;
@@ -167,6 +170,7 @@ public final class Shard {
         overdue = new OverduePayments(store, rules, header, journal, cases);
         payments = new Payments(store, header, journal, postings, cases, overdue,
                 new OldPayments(header, journal, postings, cases, overdue), holds.notices);
+        charges = new ChargeRows(store, header, journal, payments);
         oldParked = new OldParkedFacts(store, header, cases);
         KeyUses uses = new KeyUses(store, rules, header);
         backfill = new Backfill(store, header, journal, keys, uses, payments);
@@ -516,7 +520,9 @@ public final class Shard {
             case Command.StepBackfill step -> backfill.step(step);
             case Command.EndBackfill end -> backfillWait.end(end);
             case Command.CloseCase(Digest digest, String note) -> cases.close(digest, note);
-            case Command.SetRegister set -> lost.setRegister(set);
+            case Command.SetRegister set ->
+                charges.isInIndex(set.name()) ? charges.setIndexRow(set) : lost.setRegister(set);
+            case Command.FileCharge file -> charges.file(file);
             case Command.Reclaim reclaim -> lost.reclaim(reclaim,
                     (key, claim) -> moves.reclaim(reclaim.doubt(), key, claim));
             case Command.Fence(Doubt doubt) -> {
@@ -585,7 +591,11 @@ public final class Shard {
             case Query.Recount asked -> recount.answer(asked);
             case Query.Status _ -> new Reply.Status(status());
             case Query.Cases list -> cases.list(list);
-            case Query.GetRegister(String name) -> lost.getRegister(name);
+            case Query.GetRegister(String name) ->
+                charges.isInIndex(name) ? new Reply.Value(charges.indexRow(name)) : lost.getRegister(name);
+            case Query.ChargeIndex(String charge) ->
+                new Reply.Filed(charges.indexRow(Register.CHARGES + charge), lost.wasEverForced());
+            case Query.ChargeFile file -> charges.read(file, lost.wasEverForced());
             case Query.Debtors(byte[] cursor) -> postings.debts.page(cursor, book);
             case Query.IdleParts(byte[] cursor) -> spans.idleParts(cursor);
             case Query.ParkedKeys(byte[] cursor) -> early.due(cursor);

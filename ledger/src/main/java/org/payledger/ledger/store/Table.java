@@ -24,7 +24,7 @@ public enum Table {
     EXCEPTIONS(false),
     /** Small named values: the shard's own header, rewritten by every log entry, and cluster-wide settings. */
     REGISTERS(false),
-    /** A payment's journal position to each of its refunds and disputes, its pairs, and its older timeline. */
+    /** A payment's journal position to each of its refunds and disputes, its pairs, its charges' files, and its older timeline. */
     PAYMENT_PARTS(false),
     /** Each key that has notices waiting for its payment, and each such notice by arrival and by digest. */
     NOTICES(false),
@@ -33,7 +33,9 @@ public enum Table {
     /** Slot and key hash to whether the key has been used before, from cluster version 6. One insert per key that notices name, once keys expire. */
     KEY_FINDINGS(true),
     /** A reference or a charge to each of its transactions, and a time to the journal's sums by then, from cluster version 6. Inserted once, read by range. */
-    INDEXES(false);
+    INDEXES(false),
+    /** A processor's account and charge to its payment, or to its file while it has none, from cluster version 6. Half the gets miss. */
+    CHARGES(false);
 
     private final boolean expires;
 

@@ -70,6 +70,7 @@ final class RowComparison {
         if (site.ask(gateway -> completedFuture(gateway.clusterVersion())).join() < RuleVersion.V0_6.number()) {
             tables.remove(Table.KEY_FINDINGS);
             tables.remove(Table.INDEXES);
+            tables.remove(Table.CHARGES);
         }
         dissent = new Dissent(peers, shard, site.holders(shard), origins);
     }

@@ -23,7 +23,7 @@ import org.payledger.server.stripe.Adjustments.Verdict;
 /**
  * What is remembered of one charge, so that its events mean the same in any order. One thread uses it.
  *
- * <p>Its writes and the ledger's are separate, and either may be the last before a crash. So an entry is marked as
+ * <p>Its writes and the ledger's may be separate, and either may be the last before a crash. So an entry is marked as
  * {@code sent} before the ledger hears of it, and stops being {@code owed} only afterwards. A forced quorum may take
  * either back without the other, so each event repeats all that the ledger was told.
  */
@@ -57,6 +57,16 @@ final class ChargeFile {
             ChargeState state, List<Entry> entries, List<String> listed) {
         static final Stored EMPTY = new Stored(FORMAT, null, "", false, false, ChargeState.UNKNOWN, List.of(),
                 List.of());
+
+        Stored naming(String id) {
+            return new Stored(format, new PaymentName(id, false), id, vouched, fetched, state, entries, listed);
+        }
+
+        /** With another text wherever it gives an id as its payment's. */
+        Stored replacing(String id, String other) {
+            return new Stored(format, new PaymentName(id, false).equals(name) ? new PaymentName(other, false) : name,
+                    payment.equals(id) ? other : payment, vouched, fetched, state, entries, listed);
+        }
     }
 
     final String account;
@@ -66,6 +76,8 @@ final class ChargeFile {
     @Nullable
     PaymentName name;
     String payment;
+    /** The id of a payment that this reading has found in the ledger, or empty. It is not stored. */
+    String knownPresent = "";
     boolean vouched;
     boolean fetched;
     ChargeState state;

@@ -1,90 +1,94 @@
 package org.payledger.server.stripe;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import org.payledger.codec.Codec;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.protocol.Mended;
+import org.payledger.ledger.protocol.Reply;
 import org.payledger.server.routing.BackgroundGateway;
 
 /**
- * Keeps each charge's file in a register. Registers never move, so the files are spread over the shards that the ledger
- * had when it first heard from Stripe. That count is on shard 0, and is copied to each shard before its first file, since a forced
+ * Opens each charge's file through the index of charges. Its rows are registers, which never move, so they are spread over the shards that the ledger
+ * had when it first heard from Stripe. That count is on shard 0, and is copied to each shard before its first row, since a forced
  * quorum may lose it. Any thread may use it, and its calls block.
  */
 final class ChargeFiles {
     private static final String SHARDS = "stripe/shards";
-    private static final Codec<ChargeFile.Stored> CODEC = Codec.of(ChargeFile.Stored.class);
 
     /** The shards that are known to have the count. */
     private final Set<Integer> counted = ConcurrentHashMap.newKeySet();
     private volatile int shards;
 
-    /** One reading of a file. */
-    final class Opened {
-        final ChargeFile file;
-
+    /** One reading of a charge's row in the index. */
+    final class IndexRow {
         private final BackgroundGateway ledger;
         private final int shard;
         private final String name;
+        private final boolean mayHaveGoneBack;
         private Register saved;
 
-        private Opened(ChargeFile file, BackgroundGateway ledger, int shard, String name, Register saved) {
-            this.file = file;
+        private IndexRow(BackgroundGateway ledger, String account, String charge) {
             this.ledger = ledger;
-            this.shard = shard;
-            this.name = name;
-            this.saved = saved;
+            name = account + "/" + charge;
+            shard = Math.floorMod(register().hashCode(), shards(ledger));
+            if (ledger.gateway().clusterVersion() >= Gateway.VERSION_6) {
+                Reply.Filed filed = ledger.call(gateway -> gateway.charges().indexRow(shard, name)).join();
+                saved = filed.row();
+                mayHaveGoneBack = filed.everForced();
+            } else {
+                saved = ledger.call(gateway -> gateway.register(shard, register())).join();
+                mayHaveGoneBack = wasEverForced(ledger, shard);
+            }
         }
 
-        /** Whether a forced quorum may have taken back what the file had noted. */
+        String name() {
+            return name;
+        }
+
+        byte[] value() {
+            return saved.value();
+        }
+
         boolean mayHaveGoneBack() {
-            return !file.id.isEmpty() && wasEverForced(ledger, shard);
+            return mayHaveGoneBack;
         }
 
-        /** Returns false if another node has changed the file since it was read. */
-        boolean save() {
-            return save(false);
-        }
-
-        /** @param evenIfUnchanged whether whoever has read the file before must read it again in any case */
-        boolean save(boolean evenIfUnchanged) {
-            byte[] value = CODEC.encode(file.stored());
-            if (file.id.isEmpty() || (!evenIfUnchanged && Arrays.equals(value, saved.value()))) return true;
+        /** Returns false if another node has changed the row since it was read. */
+        boolean set(byte[] value) {
             if (!counted.contains(shard)) {
                 ledger.call(gateway -> gateway.compareAndSet(shard, SHARDS, 0, encode(shards))).join();
                 counted.add(shard);
             }
-            var set = ledger.call(gateway -> gateway.compareAndSet(shard, name, saved.version(), value)).join();
+            var set = ledger.call(gateway -> gateway.compareAndSet(shard, register(), saved.version(), value)).join();
             set.ifPresent(register -> saved = register);
             return set.isPresent();
+        }
+
+        private String register() {
+            return Register.CHARGES + name;
         }
     }
 
     /** A file that was begun before the platform's own account was recognized stays under that account's id. */
-    Opened open(BackgroundGateway ledger, Envelope event, String charge) {
-        Opened opened = open(ledger, event.account(), charge);
-        if (opened.saved.version() != 0 || event.context().isEmpty() || !event.account().isEmpty()) return opened;
-        Opened earlier = open(ledger, event.context(), charge);
-        return earlier.saved.version() == 0 ? opened : earlier;
+    OpenFile open(BackgroundGateway ledger, Envelope event, String charge) {
+        if (charge.isEmpty() || event.context().isEmpty() || !event.account().isEmpty()) {
+            return open(ledger, event.account(), charge);
+        }
+        var own = new IndexRow(ledger, "", charge);
+        IndexRow earlier = own.saved.version() == 0 ? new IndexRow(ledger, event.context(), charge) : null;
+        return earlier == null || earlier.saved.version() == 0
+                ? new OpenFile(ledger, "", charge, own)
+                : new OpenFile(ledger, event.context(), charge, earlier);
     }
 
     /** An object that names no charge gets an empty file, which is not kept. */
-    Opened open(BackgroundGateway ledger, String account, String charge) {
-        String name = "stripe/charge/" + account + "/" + charge;
-        int shard = charge.isEmpty() ? 0 : Math.floorMod(name.hashCode(), shards(ledger));
-        Register saved = charge.isEmpty()
-                ? Register.UNSET
-                : ledger.call(gateway -> gateway.register(shard, name)).join();
-        ChargeFile.Stored stored = saved.version() == 0 ? ChargeFile.Stored.EMPTY : CODEC.decode(saved.value());
-        boolean version6 = ledger.gateway().clusterVersion() >= Gateway.VERSION_6;
-        return new Opened(new ChargeFile(account, charge, stored, version6), ledger, shard, name, saved);
+    OpenFile open(BackgroundGateway ledger, String account, String charge) {
+        return new OpenFile(ledger, account, charge, charge.isEmpty() ? null : new IndexRow(ledger, account, charge));
     }
 
     private int shards(BackgroundGateway ledger) {

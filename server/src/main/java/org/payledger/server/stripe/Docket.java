@@ -10,7 +10,6 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Charge;
 import org.payledger.server.http.Problem;
 import org.payledger.server.routing.BackgroundGateway;
-import org.payledger.server.stripe.ChargeFiles.Opened;
 
 /**
  * Keeps the list of exceptions in step with the charges' files. Its calls block.
@@ -37,7 +36,7 @@ record Docket(BackgroundGateway ledger, ChargeFiles files, boolean ignoreUnnamed
      */
     void review(Charge charge, UnaryOperator<List<String>> more) {
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-            Opened opened = files.open(ledger, charge.account(), charge.id());
+            OpenFile opened = files.open(ledger, charge.account(), charge.id());
             ChargeFile file = opened.file;
             List<String> standing = complaints(file);
             List<String> added = more.apply(standing);

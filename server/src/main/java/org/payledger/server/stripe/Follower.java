@@ -4,13 +4,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.notices.ChargeStore.Saving;
 import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
 import org.payledger.server.api.Notification;
 import org.payledger.server.routing.BackgroundGateway;
 import org.payledger.server.stripe.Adjustment.Nature;
-import org.payledger.server.stripe.ChargeFiles.Opened;
 import org.payledger.server.stripe.RefundNotes.Turn;
 import org.payledger.server.stripe.StripeEvents.Result;
 import tools.jackson.databind.JsonNode;
@@ -25,7 +25,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
     Result follow(Sighting sighting) {
         boolean agrees = true;
         for (int attempt = 0; attempt < Docket.ATTEMPTS; attempt++) {
-            Opened opened = files.open(ledger, event, sighting.charge());
+            OpenFile opened = files.open(ledger, event, sighting.charge());
             ChargeFile file = opened.file;
             if (sighting.endsIntentThatLeft(file, new Naming(ledger, file)::meansNone))
                 return follow(sighting.withoutCharge());
@@ -42,10 +42,11 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                 new Recollection(ledger, naming, file).recallSent();
             List<Notice> notices = file.send();
             // Of two nodes that have asked Stripe at once, the second to save must ask again.
-            if (!opened.save(asked)) continue;
+            Saving saving = opened.save(file.stored(), notices, asked);
+            if (saving == Saving.OVERTAKEN) continue;
 
             agrees &= naming.finishMove(event);
-            Result result = deliver(file, naming, notices);
+            Result result = deliver(file, naming, notices, saving);
             List<String> complaints = docket().complaints(file);
             boolean changed = file.list(complaints);
             file.delivered();
@@ -147,12 +148,15 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         return new Docket(ledger, files, ignoreUnnamed, false);
     }
 
-    private Result deliver(ChargeFile file, Naming naming, List<Notice> notices) {
+    private Result deliver(ChargeFile file, Naming naming, List<Notice> notices, Saving saving) {
         PaymentName name = file.payment.isEmpty() ? file.name : new PaymentName(file.payment, false);
         if (name == null) return Result.IGNORED;
-        List<Delivery> deliveries = notices.stream()
-                .map(notice -> ledger.call(new Notification(name.text(), name.byKey(), notice)::deliver)).toList()
-                .stream().map(CompletableFuture::join).toList();
+        List<Delivery> deliveries = saving == Saving.APPLIED
+                ? List.of(Delivery.APPLIED)
+                : notices.stream()
+                        .map(notice -> ledger.call(new Notification(name.text(), name.byKey(), notice)::deliver))
+                        .toList()
+                        .stream().map(CompletableFuture::join).toList();
         if (name.byKey() && (deliveries.contains(Delivery.APPLIED) || deliveries.contains(Delivery.CONTRADICTED))) {
             naming.keyHasPayment();
         }

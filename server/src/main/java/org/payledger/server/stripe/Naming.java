@@ -231,7 +231,10 @@ final class Naming {
 
     /** A lost id leads to its replacement only while its key is retained, so the file keeps the new one. */
     private String present(String payment) {
-        return find(payment).map(found -> ids.format(found.recorded())).orElse(payment);
+        if (payment.equals(file.knownPresent)) return payment;
+        Optional<String> present = find(payment).map(found -> ids.format(found.recorded()));
+        present.ifPresent(id -> file.knownPresent = id);
+        return present.orElse(payment);
     }
 
     /**

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.payledger.codec.Encoder;
@@ -42,6 +43,7 @@ public class MemoryLedger {
     private final Set<Integer> down = ConcurrentHashMap.newKeySet();
     private final List<Integer> nodesWithRoot = new CopyOnWriteArrayList<>();
     private final List<String> keysLeft = new CopyOnWriteArrayList<>();
+    private final AtomicLong framesLeft = new AtomicLong(Long.MAX_VALUE);
     private volatile SlotMap known;
     private volatile int firstShards;
     private final Map<Integer, Integer> forcedQuorums = new ConcurrentHashMap<>();
@@ -163,6 +165,11 @@ public class MemoryLedger {
         return down;
     }
 
+    /** Has every shard refuse the frames that come after so many more. */
+    public void refuseAfter(long frames) {
+        framesLeft.set(frames);
+    }
+
     public Gateway gateway(EventLoop loop) {
         return new Gateway(new ShardPort() {
             @Override
@@ -188,7 +195,8 @@ public class MemoryLedger {
     }
 
     private byte[] deliver(int number, ShardPort.Access access, byte[] frame) {
-        if (down.contains(number)) throw new Unavailable("shard " + number + " is down", false);
+        if (down.contains(number) || framesLeft.getAndDecrement() <= 0)
+            throw new Unavailable("shard " + number + " is down", false);
         byte[] reply = handle(number, access, frame);
         largestReply = Math.max(largestReply, reply.length);
         return reply;

@@ -49,7 +49,7 @@ class ChargeFilesTest {
         List<String> charges = IntStream.range(0, 12).mapToObj(number -> "ch_" + number).toList();
         var before = new ChargeFiles();
         for (String charge : charges) {
-            ChargeFiles.Opened opened = before.open(background, "", charge);
+            OpenFile opened = before.open(background, "", charge);
             new Naming(background, opened.file).add(new PaymentName("order-" + charge, true));
             assertThat(opened.save()).isTrue();
         }

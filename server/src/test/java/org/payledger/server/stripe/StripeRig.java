@@ -18,11 +18,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.payledger.codec.Codec;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.janitor.FailedCharges;
 import org.payledger.ledger.gateway.janitor.Janitor;
+import org.payledger.ledger.gateway.notices.ChargeStore.Saving;
 import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.ledger.store.MemoryStore;
 import org.payledger.server.api.MemoryLedger;
 import org.payledger.server.api.TestNode;
 import org.payledger.server.config.StripeConfig;
@@ -39,7 +40,8 @@ final class StripeRig implements AutoCloseable {
     static final String FORMER_ACCOUNT = "acct_former";
     static final String LISTED_ACCOUNT = "acct_listed";
 
-    final MemoryLedger ledger = new MemoryLedger(2);
+    final List<MemoryStore> stores = List.of(new MemoryStore(), new MemoryStore());
+    final MemoryLedger ledger = new MemoryLedger(2, shard -> List.of(stores.get(shard)));
     private final EventLoop loop = new DefaultEventLoop();
     final BackgroundGateway background = new BackgroundGateway(ledger.gateway(loop), loop);
     final StripeAccount account = new StripeAccount();
@@ -167,13 +169,8 @@ final class StripeRig implements AutoCloseable {
     }
 
     void replaceFile(Sale sale, ChargeFile.Stored file) {
-        String name = registerOf(sale);
-        int shard = shardOf(sale);
-        var set = background
-                .call(gateway -> gateway.register(shard, name).thenCompose(saved -> gateway.compareAndSet(shard, name,
-                        saved.version(), Codec.of(ChargeFile.Stored.class).encode(file))))
-                .join();
-        assertThat(set).isPresent();
+        OpenFile opened = new ChargeFiles().open(background, "", sale.charge.getId());
+        assertThat(opened.save(file, List.of(), true)).isEqualTo(Saving.SAVED);
     }
 
     List<JsonNode> exceptions() {

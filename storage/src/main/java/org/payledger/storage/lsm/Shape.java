@@ -67,9 +67,9 @@ record Shape(String name, Use use, boolean expires) {
         return ALL.stream().filter(shape -> shape.name.equals(name)).findFirst().orElseThrow();
     }
 
-    /** Refunds and disputes pile up for ever, and old ones are seldom read. */
+    /** Refunds, disputes and charges pile up for ever, and old ones are seldom read. */
     boolean pilesUp() {
-        return name.equals(Table.PAYMENT_PARTS.name());
+        return name.equals(Table.CHARGES.name()) || name.equals(Table.PAYMENT_PARTS.name());
     }
 
     /** Whether most rows are written under a key that has not just been looked for. */

@@ -18,6 +18,7 @@ import org.payledger.ledger.store.Table;
 public final class PaymentRows {
     private static final byte REFUND = 'a';
     private static final byte DISPUTE = 'b';
+    private static final byte CHARGE = 'f';
     private static final byte PAIRS = 'p';
     private static final byte TIMELINE = 't';
     private static final int STRETCHES_PER_READ = 16;
@@ -126,6 +127,10 @@ public final class PaymentRows {
         byte[] prefix = prefix(payment, TIMELINE);
         return stretches.page(numberKey(payment, TIMELINE, distance), key -> RowKeys.startsWith(key, prefix), count)
                 .map(Rows.Row::value);
+    }
+
+    public static byte[] chargeKey(long payment, String charge) {
+        return RowKeys.concat(prefix(payment, CHARGE), charge.getBytes(StandardCharsets.UTF_8));
     }
 
     private static byte[] partKey(long payment, boolean refund, String id) {

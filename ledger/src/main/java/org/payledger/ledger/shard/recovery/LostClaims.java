@@ -160,6 +160,11 @@ public final class LostClaims implements MoveRecovery {
         return milestones;
     }
 
+    /** A restore counts forced quorums from 0 again, but keeps the register of their mending. */
+    public boolean wasEverForced() {
+        return state.forcedQuorums > 0 || registers.get(Mended.REGISTER).version() > 0;
+    }
+
     public Reply getRegister(String name) {
         return new Reply.Value(
                 name.equals(Mended.FENCES_REGISTER) ? Mended.ofFences(fences.doubts()) : registers.get(name));

@@ -1,6 +1,5 @@
 package org.payledger.ledger.shard.state;
 
-import java.util.Arrays;
 import java.util.Objects;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.protocol.Command;
@@ -25,7 +24,7 @@ public final class Registers {
         Register next = new Register(command.expectedVersion() + 1, command.value());
         if (current.version() == command.expectedVersion()) {
             rows.put(RowKeys.register(command.name()), next);
-        } else if (current.version() != next.version() || !Arrays.equals(current.value(), next.value())) {
+        } else if (!current.isSameAs(next)) {
             return Reply.ABSENT;
         }
         return new Reply.Value(next);

@@ -10,6 +10,7 @@ import org.payledger.codec.Encoder;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Move;
 
@@ -176,6 +177,11 @@ public final class RowKeys {
     /** What the keys of an account's marks start with. */
     public static byte[] marks(String account) {
         return (account + '\0').getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** For the name of a register in the index of charges. */
+    public static byte[] charge(String register) {
+        return register.substring(Register.CHARGES.length()).getBytes(StandardCharsets.UTF_8);
     }
 
     public static byte[] register(String name) {
