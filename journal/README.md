@@ -60,6 +60,8 @@ its test. Those that are still open say so.
 | [Design review](design-review.md) | What a reader found that the tests had not |
 | [One loop for each core](event-loop.md) | Turns with stages, a budget of packets, and a simulated file system |
 | [The figures of 0.3.0](figures-of-0.3.0.md) | One machine, with PostgreSQL and TigerBeetle |
+| [The figures of 0.4.0](figures-of-0.4.0.md) | One machine, and three beside TigerBeetle |
+| [Other earlier figures](earlier-figures.md) | Overload, TLS, backups, the audit, growth and reconciling |
 | [The code behind the figures](measured-commits.md) | Which commit each of these runs measured |
 | [Large clusters in 0.3.0](large-clusters-of-0.3.0.md) | The relays' figures, up to 900 nodes |
 | [Routing through a grid](grid.md) | One rule at every size; level with the relays, and 2.5 times our prototype |
@@ -90,6 +92,7 @@ its test. Those that are still open say so.
 | [Simulating whole nodes](whole-node-simulation.md) | Production nodes on faulty machines, judged by the fault test's model |
 | [Giving up data](giving-up-data.md) | When a node may force a quorum, discard damaged files or drop a voter |
 | [Replicas' digests](replica-digests.md) | Stopping a replica that has diverged |
+| [Each promise and its check](promises-and-checks.md) | What checks each promise, and a bug that it has caught |
 | [One judge](one-judge.md) | One model for the fault test and both simulations, and the bugs that it catches |
 | [A node with many cores](many-cores.md) | Separate loops for replicas and callers, a small young generation, and one shard for three machines |
 | [Resident tables](resident-tables.md) | Accounts change in place, outside the heap |

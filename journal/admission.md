@@ -218,3 +218,24 @@ its reader must keep up with any rate of payments: its rate and its pages now gr
 - A turn is bounded for parsing, starting, refusing and writing. Netty's pass over the ready sockets, and the rendering of one
   page or of one batch of several megabytes, are not sliced. Their lengths were not measured.
 - The crowd was not run over TLS.
+
+## The rules in 0.6.0
+
+- A request is charged for its body, its work and the expected size of its answer. Each HTTP thread has 2 MiB of room for
+  each kind of request: about 1,400 payments, 1,500 small reads or four pages of a list. Writes and notifications may also
+  have as much under way as they finished in the last 300 ms, and reads as much as the writes. A void, a reversal or the look-up of a
+  transaction is charged 8 KB more, for the stored record that its answer repeats.
+- The kinds are writes, notifications, reads, lists, balances, backups, operators' requests, and public pages such as `/health`. None can use
+  another's room. When a thread is short of time, payments go before reads and lists. In a stream they also pass up to about 2,500
+  reads that wait for room.
+- While a thread serves writes, it paces bulk reads. Each second it gives 1.5 MB of `GET /v1/balances`, about 15,000 rows in pages of 100,
+  and 16 MB of backups. Lists and the feed get 12 MB, about 25,000 transactions, and more than one for each write that the thread
+  serves. The feed's pages have 200 rows, or more if the writes are many. Spread a faster reader over several connections and nodes.
+- API keys take turns, so give each program its own. A key floods a thread once more than 64 of its requests have waited, the oldest for over 250 ms, for
+  most of a second in which the ledger was answering, or so many wait within a second of a refusal. Its newest then go first, and those that have waited 100 ms get 429.
+- Each kind's refusals get at most a quarter of a thread's time. If that leaves a request waiting for 2.5 s, it gets 429, and a connection with many more behind it is closed.
+- A request that has started is finished, and a retry that reaches the same thread joins it. Only one whose callers have
+  all gone gives up, and only when it meets rivals for an account's funds.
+- A shard that has answered nothing within 500 ms for a second, while another is prompt, gets 429 for all but its share of about a thousand calls.
+  So it can delay other shards' calls only until its first ones have ended, within three seconds.
+- A shard with a backlog refuses new keys before the second step of a payment.

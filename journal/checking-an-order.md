@@ -107,3 +107,43 @@ beside another body's payment, with no exception listed.
 A joint order now logs its kept deeds once more, and its mending repeats the search for their results. We have not timed that. An order for one shard stores nothing.
 
 The entries are committed by then, so a shard that fails the second check answers 503 until a restore, as one that lacks a move does. The runbook says to force the same copy again.
+
+## The exact rules of an order
+
+- The order binds only a replica that is running. It is void if the node restarts, or is paused for over 5 s, before it obeys.
+  If the node has restarted since an order in the last ten minutes, the command stays for up to a minute. It watches the lost nodes itself and gives the order to each new
+  process, which then needs only 2 s. It ends when the order is obeyed or declined, or a process has lived for 15 s.
+- It tells every node for just over 5 s, and obeys only if none objects and each has agreed or is **gone**. A node that is not listed for the shard may
+  stay silent, but only once the cluster is finalized and while shard 0 can confirm that list. A node that has been removed is told too, and must agree if it answers.
+- A survivor that was down may not know of the nodes that were added meanwhile. So the order brings [the operator's map](../docs/operating/growing.md), which the node saves
+  before it asks anyone. An order with no map is obeyed only while shard 0 serves. Each node also calls those that were numbered before it twice a second, as far as
+  the nearest that is still in the cluster and answers, and hands them its map. That includes the addresses of removed nodes. The survivor then asks the new nodes too.
+- A node objects if it knows a leader, has more of the log, or has the same order and a better claim. It also objects if it has files of the shard that it
+  cannot use, as when it is halted, damaged or being rebuilt, since they hold an unknown amount. One that is still opening its files is waited for.
+- Each node agrees twice, and its second agreement makes its replica unsure. So peers that are cut off afterwards form no majority of their own.
+- A node is gone if its machine refuses the command's connections to both its peer port and its HTTP port, or if the operator names it with `--gone`.
+  It is not gone, whatever the order says, if any survivor still hears it. One that is merely silent may be cut off and serving, so two survivors that
+  cannot reach each other both decline.
+- An order that is obeyed [finalizes the upgrade](../docs/operating/upgrading.md#one-node-at-a-time), so it is declined while a node runs an earlier release.
+- A replica that holds nothing declines. So does one that holds only the shard's founding record, unless a majority of the founders is in
+  the same state. Neither rule applies to an added shard to which no move of slots has ended.
+- When shard 0 is forced, the survivor first [recovers the cluster map](../docs/operating/forced-quorum.md#when-shard-0-is-forced).
+- A running replica that meets a forced quorum which it was not part of stops at once, and moves its files to
+  `data/consensus/set-aside/`. Nothing ever deletes them. If they hold committed entries that the shard now lacks,
+  `payledger status` says so until you move them away. One that cannot open its files moves them when the rules for [damage](../docs/internals/replication.md#damage) allow.
+
+### Every shard answers
+
+Once its peers have agreed, the replica, which is here called the **copy**, asks every shard that its map, the operator's map or any answer names. A shard's leader puts up a
+[fence](../docs/internals/loss-recovery.md#fences) and then answers. A shard with no quorum answers through its own copy that has an order, and no such copy obeys until all have passed.
+The order waits for up to two minutes for a shard that has a running replica, and is declined at once if none answers. An added shard that is still being founded need not answer unless
+an answer names it, since it remembers nothing of the others until slots begin to move to it.
+
+A refusal from before cluster version 5 counts only on the shard that has its claim, since no mending brings that back. The copy also cuts before an entry that opens an account or a sub-account which another shard has in another kind or currency. Each of these proves that the entry was never committed, or that an earlier forced quorum has already lost it. The copy then checks its milestones again. It keeps what it has cut in `data/consensus/set-aside/`. If the tail decides any key, the check reads every result
+that the other shards have made since the tail began, so an old copy takes longer.
+
+The survivor of a [forced quorum](../docs/operating/runbook.md#lost-quorum) may have an old map. So it takes any later map that it finds, until it has heard from the leader of every other shard. Meanwhile the map cannot change, no other node can use
+shard 0, and `status` names the shards that are awaited. If slots were being moved, shard 0 answers nothing. Then the map's version jumps by a billion, so that no lost node's map can replace it.
+
+- If the survivor was leaving while new shards waited to start, it must also hear from a node that was staying and has kept its disk, and from most of those shards' founders, unless they held shard 0. A lost one may answer
+  from an empty disk. They all may, if every node answers that was not being drained.

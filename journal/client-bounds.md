@@ -17,7 +17,7 @@ was a task for a pool of threads with no limit.
 | **Start an attempt's time when its node reaches it** | Chosen |
 | **A budget for resends, which settled calls earn** | Chosen. A cluster that falls behind gets no more copies than it answers |
 
-[The manual](../docs/using/clients.md#under-overload) has the bounds, and `BoundsTest` holds the client to them.
+[The last section](#the-bounds) has the bounds, and `BoundsTest` holds the client to them.
 
 ## What we could measure
 
@@ -31,3 +31,13 @@ So we ran the command with 64 busy loops beside it from its second step on, so t
 
 The old client had storms of resends in two runs of three, and the new one had none. The rates and the waits show no gain. While the change was being written, single runs on three cores of a shared machine
 had about 1,200 threads and 1.8 million resends before it, and 35 threads and 0.16 million after.
+
+## The bounds
+
+| What | Bound | At the bound |
+|---|---|---|
+| Pending calls, which are all that any queue holds | `maxPending` of each kind. While calls keep coming beyond that, as many as end in a second, or 5,000 | The call is not sent. A write is `Unknown` at once, and a look-up fails as retryable. |
+| Calls on a stream that its node has yet to reach | 1 MB | The rest wait in the client. |
+| Resends | One for each call that the ledger settles, and 1,000 a second. Up to 10,000 are saved up. | A retry waits its turn, until its deadline. A silent node's calls are not copied. |
+| Threads that run callbacks | One for each core, up to 16. While slow callbacks keep others waiting, up to 256. | Callbacks wait their turn. Each second in which none begins adds a thread, since those that run may be waiting for those that cannot. |
+| Other threads | Two for each stream, one for each list that is being read, one for each request to a name's further address, and 12 more | Their work waits. |

@@ -68,3 +68,28 @@ A definition can never change, so `account import` reads its file twice, and sen
 shared CSV reader takes `100.00` for the whole number 100, which here would have opened an account with one dollar instead
 of a hundred. Hence the refusal of anything that looks like major units, and of a misspelt balance column, which would
 otherwise have read as zeros.
+
+## Packets and retries in 0.6.0
+
+- Packets keep a fifth of the recent latency apart on average, from 0.2 to 8 ms, so a busy node gets fewer and fuller
+  ones. On a quiet stream a call is written at once, by the thread that makes it.
+- A client has three streams, and one to a further node for every 2,000 calls a second, up to 128. Each has two threads.
+  They open after its first few calls, and close after 30 s without any.
+- Where nearly every node leads a shard, a call goes to its shard's leader, on any of the client's streams there.
+- A busy client sends each call to its shard's [gateway](../docs/internals/routing.md#gateway-nodes), which it learns from the nodes.
+- While no stream is open, writes travel in batches of up to 1,000, and each look-up in a request of its own. A batch is
+  answered as a whole, so a stalled shard then delays the items that travel with its own. It stays that way behind a
+  gateway that buffers requests or answers, so let `/v1/stream` pass unbuffered.
+
+- A call is retried after a broken connection, a silent node, a 429 or a 503, until its deadline. The pause doubles from
+  20 ms to 1 s, with jitter. `Retry-After` rests the URL that sent it, and a retry waits for it only if all are resting.
+  A URL that serves another call meanwhile rests for at most a second more.
+- A rejection that is not recorded may be one node's, or another cluster's, so other nodes are asked. The call ends when
+  three have rejected it, or all, or two while no other seems well.
+- A name may have several addresses. Streams take them in turn, and other requests go on to the next when one fails. A URL for each node
+  fails over sooner, since a request that is not on a stream waits a whole attempt for a silent address.
+- A retry goes to another node. One that fails is passed over until its `/health` answers 200, unless all
+  have failed.
+- If a node has answered nothing for 250 ms, the reads and writes that wait on it are sent to one other node too, and the
+  first answer counts. A node that is slow but still answering gets no such copies, so they add nothing to an overload.
+- An administrative order is never copied, so it goes to a node that has just answered. If none has, up to eight are first asked for their health.

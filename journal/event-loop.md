@@ -79,7 +79,7 @@ two faults within minutes.
 
 We tuned on one-core machines, and timed the finished node against 0.3.0 on a 32-core machine only at the end. It was slower there:
 the mix as single requests cost 355 µs of CPU against 244, and peaked at 74,000 payments a second against 109,000. Batches cost less
-CPU but peaked lower. [The manual](../docs/operating/performance.md#on-one-machine) has the table. I had assumed that what is cheaper on one
+CPU but peaked lower. [Another entry](figures-of-0.4.0.md#on-one-machine) has the table. I had assumed that what is cheaper on one
 core is cheaper on many.
 
 A first trial of nine settings proved nothing, because 8 s of warm-up left every variant cold and the machine was busy.

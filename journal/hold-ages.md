@@ -45,3 +45,20 @@ These are means of 1,000, by the test fixture `OneShard`. So each log entry writ
 - The server lost `Outages` (78 lines). The old rules could only be frozen.
 
 **The model** used to allow an hour for wrong clocks. It now judges both ends of a hold by the callers' own clock, to a second. Its one excuse for a late capture is a step back of most clocks, by under 30 s and within 30 s of a restart.
+
+## The exact rules
+
+- Its **least age** is the time that its shard's replicas saw pass. That leaves out a jump, a suspended machine, over a minute with no
+  leader, and an outage that no replica of the new majority ran through.
+- Its **greatest age** adds each such stop as the clocks measured it, or as a running replica did if that is longer, and each jump that ledger time followed. A jump that it has not followed
+  counts while it lasts. If only two clocks are heard, the later one counts. For a hold from before cluster version 6, every step ahead until then counts for good, and a step back of over a second counts as its whole life.
+
+With right clocks the two ages are the same to within a round trip, also while a minority is killed, paused or cut off. After a full stop, a hold keeps its funds for as much longer
+as the stop lasted. One that a jump has carried past its time must be voided and placed again. So must every open hold if the clocks are over a second earlier after a stop than before it.
+
+No hold ends before its `expires`. While ledger time runs slow, a hold has had its `expires_in` a little earlier, and a capture gets 503 from then on.
+A hold that is placed while ledger time lags has an `expires` that lags as much, and still has its whole `expires_in`, also once ledger time has caught up.
+
+**If most clocks are set back during a full stop, by no more than its length, a hold can be captured that much late.** To any system, that looks like a shorter stop with right clocks.
+A stop is full if the new leader has heard from no replica that ran through it.
+These rules also assume that monotonic clocks keep their rate.

@@ -262,7 +262,7 @@ from 852c9df. *Lowered* is a copy that relays from 4 nodes and sweeps from 2 par
 | All nodes of 0.2.0 killed under load and started as 0.3.0, then four more faults | 852c9df | Held |
 | A backup under load while slots moved and a node was paused | 852c9df | The restored cluster finished the move, passed `verify`, and had the same 10,675 balances |
 
-**On separate machines.** [Testing](../docs/internals/testing.md#behaviour-under-faults) has the commands and totals. Power losses dropped
+**On separate machines.** [Another entry](earlier-figures.md#behaviour-under-faults) has the commands and totals. Power losses dropped
 unsynced writes.
 
 - Three one-core nodes with four shards (seed 210362039, 2,144,905 requests): a power loss on one; a full partition for 10 s; a one-way

@@ -107,3 +107,20 @@ payment's own charge, since the older of two is bound.
 A fact's limit is a day, because one that came at once would have been given up by then. A charge of the right amount gets half a key's
 life, which is where an earlier use becomes the nearer explanation. The comparison counts only time that a replica saw, and allows for
 ledger time that is ahead of the date. Otherwise one wrong clock would have turned every dated fact into an exception for years.
+
+## Clocks that disagree, in 0.6.0
+
+Ledger time follows the median clock of a shard's replicas and never goes back. One wrong clock changes no answer, though a
+leap can [cost time](../docs/using/promises.md#durability). A leader knows the other clocks only to within a round trip, so
+ledger time may be off by that much.
+
+If only two clocks are heard and they differ, ledger time keeps its own pace between them. An `as_of` that it has not reached counts as the future, whatever the clocks say.
+A new ledger takes its first time from the clocks of shard 0, and its other shards start from that.
+
+While a jump is in doubt, a notification gets 503 if its signed time is fresh by the old time or by the new, but not by both. So it
+does if a node hears only one other clock and the two disagree about it.
+When ledger time follows a jump, pending payments may be listed as overdue, but no key expires and no money moves.
+
+A leader stamps entries with the median of its replicas' clocks, so one wrong clock per shard changes nothing. If only two
+clocks can be heard, it takes the earlier: ledger time may then run slightly slow, but never jumps ahead. `status` reports a clock
+that is 5 s off.

@@ -108,4 +108,4 @@ their CPU in use; from outside, the busiest was at 72% as the run ended.
 | | No wait over 1 s | Met: 0.24 s |
 | | Throughput rises | Met: payments alone and flat out, from 80,000 a second to 173,000, with the busiest nodes at 100% from outside |
 
-Growth was measured with 280,000 accounts. [Moves of slots](../docs/operating/growing.md#how-replicas-move) pause for longer in a much larger ledger.
+Growth was measured with 280,000 accounts. [Moves of slots](../docs/operating/growing.md#adding-shards) pause for longer in a much larger ledger.

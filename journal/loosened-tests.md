@@ -259,7 +259,7 @@ A reviewer that wrote none of them, a model, read the changes to existing tests 
 | `Survivors` demands obedience only of a copy that knows a tick after the moves of 0.3.0 | It hides no loss. Earlier copies are still offered, and every check of money follows if one is obeyed. It gives up the demand to obey a copy that stopped before that tick, which is the rule's stated price. The tick makes the two failed seeds play differently, so `OldMovesTest` alone holds that history |
 
 One history is outside those stories, which have only one order of an older release, and comes from reading alone. That release forces a survivor, a retry pays on another shard, and it then forces a rival that has the first payment.
-A third copy with that payment in its tail is cut there, though the shard last served with it and with the entries after it. The key had then been paid twice, which is [a listed limit](../docs/internals/loss-recovery.md#limits).
+A third copy with that payment in its tail is cut there, though the shard last served with it and with the entries after it. The key had then been paid twice, which is [a listed limit](../docs/known-issues.md#after-a-forced-quorum).
 
 The reviewer then wrote `Stranding` and the narrower erasing in `Rescue`. `Stranding` is a new excuse: it ends a seed in which the old operator would have erased a replica and gone on to read the books.
 

@@ -104,10 +104,28 @@ The last grows with faults, and not with load. Ten leaps a day come to under 1 M
 
 | Outside the heap | Grows with | Bound |
 |---|---|---|
-| Filters and indexes, resident tables, write buffers, caches and views | Keys, accounts, writes | Together seven tenths of what the heap leaves. At that limit [requests get 429](../docs/internals/storage.md#memory-limits) |
+| Filters and indexes, resident tables, write buffers, caches and views | Keys, accounts, writes | Together seven tenths of what the heap leaves. At that limit [requests get 429](../docs/operating/sizing.md#memory) |
 | Resident refunds and disputes | Their history | A sixteenth of `store_memory_mb`, within the row above |
 | The unused ends of chunks | Replicas, tables | 64 KB for each part of a table of under 4 MB, and 2 MB for a larger one. No gauge counts them |
 | Spare chunks | Writes | An eighth of `store_memory_mb` |
 | A log's buffer for one write | Replicas | One and a half times its largest write: 1.6 MB each in a run with 256 shards |
 | Sockets' buffers | Connections, peers | Counted with the callers' eighth and the peers' 128 MB |
 | The JVM's code, classes and threads | Nothing, once warm | About 0.15 GB |
+
+## The limits in 0.6.0
+
+The stores keep their data outside the Java heap, and together take at most seven tenths of what the heap leaves of the machine or container.
+On 4 GiB with the default heap that is 2.1 GB.
+
+| memory, in order of priority | limit | at the limit | gauge, `payledger_replica_…` |
+|---|---|---|---|
+| Resident tables, above all the accounts | Four times `store_memory_mb`. They leave up to a quarter to the filters of keys | The node logs a warning, and reads a large table from disk until its next start. | `resident_bytes` |
+| Filters and indexes | What those leave, less an eighth of `store_memory_mb`, and at most `index_memory_mb` | The oldest indexes are **paged**: read 4 KB at a time, through one cache. Old keys are [sealed](../docs/internals/storage.md#keys). | `index_bytes`, `paged_bytes` |
+| Recent writes, caches and views | What both leave, and at most `store_memory_mb` (default: the heap's size, or half of the stores' memory if that is less) | A replica applies no more entries until its flushes catch up, but still replicates and votes. The oldest view may be taken back from its reader. | `buffer_bytes` |
+
+Each table can pass a limit by 2 MB and one entry's writes. Up to an eighth of `store_memory_mb` more is kept for reuse.
+
+Of the heap, the latest log entries, the logs' indexes and callers each have an eighth, the audit's notes a sixth, and the cache of pages a 32nd.
+Each replica also needs 4 to 8 MB, so allow 1 GB of heap for every hundred. With under 4 MB for each, a new node does not start, `status` names a running one, and growth and drains are refused.
+
+Refunds and disputes pile up for ever, so they are resident only within a sixteenth of `store_memory_mb`.

@@ -98,3 +98,35 @@ In all, 56% of 99,854 orders were declined.
 - A copy with an arrival in its tail searches every retained key.
 - No order is obeyed while an older release's mending has yet to repeat a lost move.
 - A move takes one more read and one more log entry for each 1,000 claims that its target already has in the slots, and at least one of each.
+
+## Who remembers each milestone
+
+| Milestone | Who remembers it, and from when |
+|---|---|
+| A handover of slots | Their target, from the first page that it is sent after the handover |
+| An arrival of slots | Their source, once it begins to end the move |
+| A forced quorum | Every shard to which slots have begun to move or that has had some, before any mending searches it. One that is forced with it or after it records it in its own first entry |
+
+A handover or an arrival from before cluster version 6 counts only if the copy knows it to be committed. Release 0.3.0 kept only the time of each arrival, so a copy that owns slots must know that it is later than all of those.
+
+## Moves that were under way
+
+No new move begins until the mending has ended. One that was under way starts again, since either side may have lost some of its steps.
+
+- A source that was forced ends its search before it sends anything more. It also searches for the slots that it has handed over.
+- The target discards the claims that it had copied, and takes the slots only once it holds every page of one attempt.
+- A target that was forced searches again when the slots have arrived. One whose source was forced does step 2 as well.
+
+The cluster map may keep a move that both sides have lost. Once the shards are mended, their leaders move the slots to where the map has them. They do the
+same in a ledger that was restored from a backup taken while slots moved. `verify` exits 3 until then.
+
+## Orders that an older release obeyed
+
+Releases before 0.6.0 forced any copy. If one of their mendings is still due after the upgrade, it also does these things, which take long on a large ledger.
+
+- It first repeats every lost move that some shard remembers. Until then the shard lacks milestones, so any further order is declined.
+- It lets a moved account be opened again if its opening balance was lost. Every later mending of that ledger checks its own accounts for this too.
+- It ties each of the shard's results to its key again, unless the other shards show that no other survivor was forced before it. If the key has meanwhile paid or been refused
+  on another shard, both outcomes stay, and `payledger exceptions` lists a `contradiction`. Reverse or refund the payment that is not wanted.
+
+A copy whose log ends before the upgrade is mended in the same way, if an older release has forced any other shard.

@@ -163,3 +163,45 @@ The whole suite took 13 min 51 s on a virtual machine of 2 cores, and 21 minutes
 
 **It does not yet pass in 10 minutes on 2 cores.** Afterwards it took 14 min 15 s and 22 minutes of CPU, since tests were added meanwhile. Two tests failed in that run and have
 passed alone since, and one of them lost a minute in failing. `tools` takes 9 of the minutes, so its tests of real processes are where to look next.
+
+## The model and the bare shards in 0.6.0
+
+A payment with one charge is checked after every fact. One with several charges, or with equal refunds that have no id, is checked once
+all its facts are in. A refund of either kind may be refused as too large only if it was at some instant, given any of the notices that were then on their way.
+An exception is known by its kind, its subject, and the ids and sums in its text.
+
+The model has no rule for a history that lost acknowledged writes, for the limits on one payment's refunds and charges, or for a charge that
+is [much older than its key's only payment](../docs/using/notifications.md#expired-keys). Tests of `ledger` cover those.
+Nor has it one for searches, the trial balance, internal accounts or notices that name a hold. Seeds from 1,000,000,000 add card payments, splits, payouts and blocks.
+The simulations send charges straight to the ledger, so only the fault test judges Stripe's adapter, as with a refund that is labelled for another payment.
+`StripeStoriesTest` checks the adapter's other rules with random stories.
+
+Frames are lost, repeated, and delivered up to 4 s late. Gateways crash, leaders change, shards are cut off and slots move. Each seed
+draws its sizes and settings, tells only some of the stories, and may favour one. It also has one theme:
+
+| Theme | What it adds |
+|---|---|
+| Scramble | New merchants are paid, paid out, failed and read all at once, while their slots move |
+| Keys expire | A window of about a second and a retention of 45 s. Keys come again around their end, payments come too late for their facts, and every second step is delivered again at the end |
+| Dates jump | One shard's clocks or all go up to a year wrong, with or without a restart or an operator who believes them |
+| Long stop | The ledger is off for eight days with holds open, and again while its time lags |
+| Restore | Every shard goes back, and callers send everything again at once with the ids that they were given |
+| API keys | Keys are revoked while nodes are paused, restarted or cut off from some shards, and the ledger grows |
+| Hoard | One payment, key or account gets up to 2,400 facts, holds or payments |
+| Crowd | Several times as many stories |
+
+Besides the model's verdict, a seed must show these:
+
+- **An entry's work does not grow with history.** It may read and write 1,500 bytes for each command, and 400 for each row or record that it
+  makes or deletes. Only a page of a move, or of overdue payments, gets more.
+- A follower that never restarts makes the same rows as the leaders did.
+- Every request has a final answer within a minute of the last fault.
+
+A thousand seeds must also reach each rare state that `Rare` lists, such as a loan during a debit, a fact parked during a move, or a
+revocation during a partition.
+
+### The Java client
+
+In both simulations a shop pays its orders through the [Java client](../docs/using/clients.md), and follows the manual: the same key after `Unknown`,
+and a new one after `Refused`. Its answers are lost, its API key is turned away for a while, and a proxy answers for the ledger. The model
+checks that no order is paid twice. The client sends batches there, since its streams have sockets and threads of their own.

@@ -85,4 +85,4 @@ ran on the event loop and slowed the answers further. With handshakes on a threa
 p99 was under 70 ms after 10 s. Each figure is one run.
 
 On a machine busy with other work, three runs at 96a455a applied only 55%, 52% and 49% of peaks of 57,000 to 64,000/s, and one
-at d071b3b 80% of 75,500/s. [The manual](../docs/internals/testing.md#behaviour-under-faults) has later runs on a quieter one.
+at d071b3b 80% of 75,500/s. [Another entry](earlier-figures.md#behaviour-under-faults) has later runs on a quieter one.

@@ -107,3 +107,48 @@ a second on a machine with a load average near 50, gave longest waits of 246 and
 
 An idle node's loop used 1.8% of a core, with three shards, over 30 s soon after its start. It woke about 90 times a second, at about 190 µs each.
 Heartbeats every 50 ms account for about 60 of those, so they alone are over the goal of 1%. Fewer would slow failover or make needless elections likelier.
+
+## Pacing, files and damage in 0.6.0
+
+At the end of a loop's turn, all the waiting requests become one entry and all the waiting reads one round, unless the last entry is still on its way to a majority. Where a round trip
+takes over 6 ms, a leader instead sends up to 16 times in each. A replica has at most one write of its log in flight, and applies entries for at most 3 ms in a turn.
+
+A heartbeat is due every 50 ms, and those of a node's shards share packets. A leader sends entries and
+rounds at once only to a bare majority. Each other follower is a **spare**, and gets its entries together with its heartbeat,
+or at 64 KiB. If the majority takes 2 ms more than twice its usual time, the spare gets them at once, and takes the place of
+a follower that it overtakes.
+
+Members change one at a time. A node is a **learner**, which gets the log and has no vote, on its way in and on its way out. It gets its vote once it has applied the log, or has had it for 30 s.
+
+A follower that is over 1 MiB behind on a busy shard catches up at a pace: twice the rate at which the log grows, and 4 MiB/s more. On an
+idle shard, or when the others have no majority without it, it goes as fast as it can.
+
+| Path | Holds |
+|---|---|
+| `log/` | Entries, votes, the commit index and the node's number, checksummed, in files of about 16 MiB that are zeroed ahead or reused. Each entry has a hash of all those before it |
+| `checkpoints/<index>/` | Hard links to the store's files, and a manifest of their sizes and checksums |
+| `lineage` | After a forced quorum, which one the log belongs to. It is a copy, for when the log will not open |
+| `order`, `order-answer` | An order to [force the quorum](../docs/internals/loss-recovery.md) until the replica takes it, and why the last one was not obeyed |
+| `order-ids` | The orders under which it has answered other shards, until its log has them |
+| `origin` | After it has copied a checkpoint, whose state that was. It goes once [all replicas have been compared](../docs/operating/audit.md#digests) |
+| `leftovers/` | The log and checkpoints of a damaged replica, until it has checked a replacement and caught up. A rebuild needs room for both |
+
+A checkpoint is taken after about `checkpoint_log_mb` of log, 3 s spent applying entries (0.5 s while the shard cannot spare the replica, since another is benched), 10 minutes, or as many entries as the replica's share of the heap can index, and does not
+stop writes. The log is kept back to the checkpoint before the latest, so it takes up to about three times
+`checkpoint_log_mb` on disk. A follower that is further behind copies the leader's checkpoint. It skips the files that
+it has, resumes after an interruption, and takes at most 64 MiB/s for each of its cores, up to eight. During a copy the
+leader's log may grow to 32 times `checkpoint_log_mb`. Nothing is kept for a follower that is down, or has not begun its copy.
+
+| Damage is met by | Until it is rebuilt, the replica |
+|---|---|
+| A look-up | Refuses it as retryable, so that the next leader may answer |
+| A write, on a leader | Has read its rows before logging it, and refuses it as retryable, with any that travel with it |
+| A merge | Merges its other files |
+| A read of old entries for a follower | Sends a checkpoint instead |
+| An entry that it must apply | Halts for about 3 s and replays its log. If it meets the damage again, it keeps its log and its vote, but applies and answers nothing. Its log grows meanwhile |
+
+A read that the disk fails is tried again twice a second. If it still fails after 3 s, it counts as damage. A leader whose merges
+fail until it has to refuse new requests, as on a nearly full disk, says so in `payledger status` and hands over.
+
+A copied checkpoint replaces nothing until the store has checked each of its files, and the replica has found its own last transaction in it. A replica that cannot open its files leaves them alone, unless elections have failed for a second without its vote. The old files
+wait in `leftovers/` until the new ones have caught up.

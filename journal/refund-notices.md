@@ -25,3 +25,26 @@ until the second refund's own notice comes. So requests and notices now pair as 
 is the smaller of the two counts. It still costs something: a second try after a failed refund of the same amount moves
 nothing until its notice comes, since "failed, then asked" cannot be told from "asked, then failed". A refund with an id
 of its own avoids that. [A payment's totals](payment-totals.md) has the rest.
+
+## The rules in 0.6.0
+
+| The request's `refund` | Its notice is | If that notice came first |
+|---|---|---|
+| The processor's id, or the id in [Stripe's label](../docs/using/stripe.md#setting-it-up) | The one with that id | The request is accepted and moves nothing. If the refund has failed, or stands in for a request with no id, it gets 422 `refund_exists` |
+| Absent, so the ledger makes one up | The one with the made-up id. Until that comes, any notice of the same amount whose id no request has stands in for it, and the payment lists the refund under that id | The request gets 422 `refund_exists`, since it could as well be a second refund |
+
+After such a refusal, look at the payment's refunds. If the one that you meant is there, nothing is left to do. For a second
+refund of that amount, or a second try, send its own id under a new key. A request that is sent again after a
+[restore](../docs/operating/backup.md#sending-requests-again) is refused in the same way if its notice is back first.
+
+While a request with no id waits for its notice, a separate refund of the same amount, made at the processor, is taken for it, since nothing tells the two apart.
+So the payment lists a refund that stands in for such a request with `"presumed": true`. Once both notices have come, both refunds count, and one keeps the mark.
+It goes if a notice bears the made-up id, as its id or as Stripe's label. To keep a refund apart, or to record one that the processor will never
+report, give it an id of your own.
+
+Such a payment keeps its money and status, and new facts apply on top of them. Its `succeeded` stands for the whole
+amount, even where only a refund that you started implied it, so a later failure is a `contradiction`. A refund's notice
+that was counted beside a later request stays a separate refund. Correct either with a transfer.
+
+If a labelled Stripe refund had failed, a later copy of an event from before the failure moves nothing. With `api_key`, the
+ledger asks Stripe for that refund's present state.

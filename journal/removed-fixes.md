@@ -78,4 +78,4 @@ which came later. `VerifyBesideALossTest` finds the removal of the fix to `verif
 
 Until now, the doomed nodes were cut off from all others before the loss, so no other shard could keep what followed from the lost entries, and their clocks were at most 1.5 s ahead. Now the nodes that
 hold none of the doomed shards stay in touch in half of these seeds, one of them may be paused across the loss, and the clocks may be a minute ahead.
-[The manual](../docs/internals/simulation.md#how-much-it-reaches) has the counts, and a run fails if it reaches one of those states never.
+[Another entry](seeds-of-0.6.0.md#how-much-the-seeds-reach) has the counts, and a run fails if it reaches one of those states never.

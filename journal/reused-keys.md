@@ -51,3 +51,20 @@ Keeping the first scan's answer, or searching within a block, would lift that. N
 The uses of past periods have since been [sealed](sealed-keys.md#measured), which replaced the scans by one read.
 
 The rule also took 168 lines, and a row for each key that a notice names, which expires with the key. Whoever reuses keys must name payments by id.
+
+## The rules as built
+
+The ledger searches for earlier uses at the first fact that names a key, and keeps the answer for as long as that key is retained. It never searches for a fact that names an id, or
+before it is old enough for a key to have expired. A search is one read and [some CPU for each month of the ledger's age](sealed-keys.md#measured), so naming payments by id is cheaper.
+
+Times and amounts never choose a payment, but they can rule one out. Once a ledger is that old by the calendar, a fact that names any key is also `unmatched` in each of these cases:
+
+- Its `timestamp`, or its place in the list that [healing](../docs/operating/healing.md) reads, is more than a day before the payment.
+- It is in the ledger's own format, and its amount is more than the whole payment. This test begins only once the payment's shard has run for that long.
+- Its charge was made more than a day before the payment, and neither authorised nor captured the payment's amount.
+- Its charge was made more than half a key's life before the payment, which is 16 days by default.
+
+For a capture, a charge is compared with the hold. These spans leave out the downtime of the payment's shard, and the time before the ledger began, since either may be a wrong date.
+
+Uses from before cluster version 5 are [found after the upgrade](../docs/operating/upgrading.md#the-backfill), and a fact that names a key gets 503 until then. **A use from before 0.4.0 that had expired by then has left no trace**, so only these four tests guard it.
+A new refund or dispute of such a payment in the ledger's own format passes them, and goes to the payment that has reused the key. So do not use a key of that time again.

@@ -69,3 +69,28 @@ shard 0 learns the map within two seconds.
 A node cannot tell a restored table of 0.3.0 from an upgraded one, so a flag in the configuration would have had to live for
 ever, and survive a second restore. Instead `restore` opens shard 0's files once, marks every key as off, and founds the
 cluster on the result. The new cluster's root key is in its configuration, so its operator always has an admin key.
+
+## The rules in 0.6.0
+
+- Revoking a key takes two seconds, and can be retried. After that no node accepts it, even one that was paused or cut off.
+  A key is checked when a request's head arrives, and again when its body ends.
+- A revocation needs shard 0 and more than half of all shards, and at most three may be down. That goes for each size that the
+  ledger has had, counting only the shards that it had then. With more down, the
+  answer is a 503 that names them. The key is then revoked, and works only where those shards are in fact
+  running behind a partition, until it heals. While shard 0 itself is down, no key can be revoked.
+- A node trusts its keys for two seconds after it has heard from shard 0, or from half of the shards (four at most).
+  Otherwise it answers 503.
+- Such a node still gives `GET /v1/status` to the `root` key. So revoking `root` answers 503, and names the nodes, until
+  every node has saved that. A node that starts on an older disk cannot know of it, and shows `root` its status until it reaches shard 0. With another key, run `payledger status` where `cluster.json` lies beside a node's directory:
+  the command then vouches for the key with the cluster's secret.
+- While shard 0 is down, the keys that a node knows keep working, across restarts too, except for its first start after an upgrade from 0.4.0 or
+  earlier. It answers 503 for a well-formed
+  key that it does not know.
+- A key that has revoked itself may ask again. It gets 503 until every node is bound, and then a 401 that says so.
+- After a [restore](../docs/operating/backup.md), the backup's keys are off until `payledger keys enable ID` turns them on.
+- A [forced quorum](../docs/operating/runbook.md#lost-quorum) on shard 0 may lose a revocation, so it turns the keys off in the same way,
+  unless half of the shards (four at most) answer, have never been forced, and were not added after an earlier forced quorum of shard 0. A shard that has been forced counts for a node only
+  once that node has heard from shard 0 since, and again after each restart.
+  If the keys stay on, and shard 0 has never been forced before, the other shards also give back those of the last 32 admin keys whose creation was lost.
+- `root` goes off with the other keys, so `force-quorum` prints a new admin key for shard 0. It is added, under the name `rescue`, only if no other admin key works.
+  If you give the command more than once, keep each key until you know which works.

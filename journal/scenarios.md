@@ -76,3 +76,28 @@ Each was switched on alone in a copy of 8e4656a, for a run of about ten seconds 
   amount only to those prefixes of the feed that hold its placing and not its end.
 - Twice, on a machine that others shared, a node shut down in good order during a run, as if by SIGTERM. The fault test sends none
   in those faults, and later runs with many pauses did not repeat it. The cause was not found.
+
+## The scenarios
+
+| Scenario | What happens | What must hold |
+|---|---|---|
+| `restored-machine`, `restored-machines-of-five`, `restored-machine-clock-behind` | A minority is put back to snapshots with their witnesses. Another is behind, and the rest is down for 20 s | Nothing is acknowledged meanwhile |
+| `old-disk-at-power-loss` | The same, after every machine has lost power | The same |
+| `cloned-disk`, `two-empty-disks` | A node starts on a copy of a lagging peer's disk; two start with none | The same |
+| `copy-then-original` | A copy stands in for a node, and then the original returns | The same |
+| `swapped-disks` | The only two disks that hold some payments change places, and change back | Neither is wiped |
+| `unwritable-disk` | A node can create no file while it flushes. Then another dies | It still has its vote |
+| `copy-elsewhere`, `copy-started-twice` | An old copy of a node's directory starts beside the original | The copy is refused, and the original keeps its vote |
+| `restart-beside-dead-node` | With one node dead, another pauses for a second and another restarts | Payments go on |
+| `reboot-beside-dead-node` | With one node dead for 15 s, another pauses for 5.5 s and another reboots | The same |
+| `benched-node-returns` | A node is cut off for 15 s, and is reached again after another has died | Nothing is acknowledged until the dead one is back |
+| `forced-quorum` | Two nodes are lost. The order is cut off, given again, and repeated after the repair | The shards serve, and nothing is lost |
+| `stale-order`, `overtaken-order`, `declined-order`, `order-in-old-copy` | An order is given on a stopped or a healthy node, or comes back in a snapshot | It does not fire later |
+| `rival-orders` | Both survivors of five get the order at once | No account pays out twice |
+| `lost-nodes-return` | Two nodes that were given up return together | They acknowledge nothing by themselves |
+| `outdated-copy` | A node that missed a forced quorum gets an order, and the other shard remembers | The command and the status say what it lacks, and nothing is lost |
+| `clocks-ahead-at-restart` | Every node restarts two hours ahead | A hold of one hour is still open |
+| `revoked-keys` | An admin key is revoked while a node is paused, cut off or down | That node never accepts it |
+| `restored-backup` | A backup taken under load is restored, and callers resend as [the manual](../docs/operating/backup.md#restoring) says | Old answers replay, the balances end the same, and old API keys are off |
+| `destroyed-cluster` | Every node dies under load, and is restored from the archive. The old cluster then runs on beside the new | The same, with at most 10 s lost, and the new cluster's archive restores it |
+| `destroyed-shards`, `outdated-copy-with-archive` | A shard loses every replica, or all but one that missed a forced quorum | It is forced from its archive, and nothing is lost |

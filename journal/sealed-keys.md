@@ -44,7 +44,7 @@ simulation and the fault tests run it. A machine with spare page cache also gets
 
 ## Measured
 
-The [drill's figures](../docs/internals/storage.md#keys-that-outgrow-memory) are in the manual. Its summary took 3.8 B a key, more than the prototype's because fewer keys share a slot.
+The [drill's figures](#keys-that-outgrow-memory) are in the manual. Its summary took 3.8 B a key, more than the prototype's because fewer keys share a slot.
 Its first run had no expiry, because the store kept the dates of its own manifest, so the expiry comes from a second run. That also had the fix above.
 
 | Before and after, on a shared machine | Before | After |
@@ -64,3 +64,45 @@ Those runs last a few seconds, and the refunds were still getting faster from ro
 - Nothing was measured on three replicas, on cloud volumes or beyond 400 million keys.
 - A page of moving claims opens a cursor on every run, so with 70 sealed runs it reads 70 blocks for 1,000 rows. Moving billions of claims will need larger pages.
 - Paged filters and cold blocks are read in turn. Only the summary's pages are read together.
+
+## Keys that outgrow memory
+
+`tools/drills/old-keys.sh 400000000` compares an empty node with one that has 402 million keys. Each has one core, one replica and a heap of 1 GB, and takes the standard mix through the client at
+3,100 payments a second. The full node has 106 MB for its 508 MB of filters and indexes, and its files are dropped from the page cache several times a second.
+Its old claims are synthetic, but for the 3,000 that are retried. The machine, a 32-core AMD EPYC, was busy with other work, and the host of its virtual disk may have cached reads.
+
+| Three alternating runs of 45 s | empty | full | goal |
+|---|---|---|---|
+| p99 of a payment | 12.9, 13.6, 8.1 ms | 11.7, 13.7, 11.0 ms | Within 1.3 times. The third pair missed it, at 1.36 |
+| p50 | 1.1 to 1.5 ms | 1.7 to 1.9 ms | |
+| CPU a payment | 207 to 213 µs | 223 to 248 µs | |
+| A retry of the oldest keys: p50; p99 | 1.0 to 1.6; 6.8 to 13.3 ms | 1.6 to 1.8; 9.5 to 11.8 ms | 10 ms. Two p99s missed it, on both nodes |
+| Longest wait | 42 to 106 ms | 30 to 86 ms | |
+
+The full node held 35 MB of filters and indexes. Its page cache had 5 MB at the median, and at most 90 MB.
+In 216 s with a seal of 90 s and the expiry of 50 million keys, p99 was 12.5 ms and the longest wait 51 ms. Another seal had a wait of 120 ms. A seal briefly put up to 221 MB in the page cache.
+It started in 4 s, or in 66 to 101 s when it had to check 17 GB of new files and make its summary.
+
+**The rest is an extrapolation.** Three replicas of 65 billion keys fit on **24 machines of 4 GiB**, each of which has 20 times the drill's keys at the same rate.
+
+| Each machine | |
+|---|---|
+| Memory | 0.7 GB of filters and indexes and 0.95 GB for its share of 60 million accounts, of 1.97 GB |
+| Disk | 0.56 TB of keys, and 0.5 to 1 TB of history for each 36 days. With a third free, 1.6 to 2.3 TB for the first 36 days |
+| Reads | 3,100 a second. Provision 8,000, so that a follower can catch up |
+| A seal | Half an hour in the background, twice a day |
+| Rebuilding it | 4 to 7 hours at 64 MiB/s. A restore from a backup then takes about half an hour to make the summary |
+
+## The summary as built
+
+Once filters take seven eighths of their memory, each 64th of a shard's keys is **sealed**: added to a **summary** on disk, of which one 4 KB page says whether a key is in any
+sealed run. Those runs' filters then leave memory, and **each new key costs each replica one read**. An entry's pages are read together, by a follower as soon as it receives the entry.
+A key's uses in past periods are always sealed, so a search for them is one read too.
+
+Each seal rewrites the summary in the background, a file at a time, and drops expired keys from it. Summaries are made from the runs, and no manifest lists them.
+
+| If a summary is | Then |
+|---|---|
+| Damaged | Its keys are looked for in the runs' filters on disk, until that file has been made again. A replica with peers is rebuilt instead if it meets the damage in its checkpoint. |
+| In a checkpoint, from cluster version 6 | A replica that copies the checkpoint can use it at once. |
+| Missing, as from a backup | The replica makes it before it starts, if its filters do not fit. |

@@ -110,3 +110,53 @@ So the two kinds with an older release failed once in about 26,000 stories, and 
 
 After one round trip, benching, sealed keys and the archive had been added, 6,000 seeds with all faults ran from 46000000 on aa053ffd. In 46001661 and 46002559 [a shard's archive never began](bugs/archive-never-begins.md).
 In 46005235 the judge did not know which object a deleted chunk leaves missing. No seed below 1,000,000,000 makes card payments.
+
+## How much the seeds reach
+
+JaCoCo counted these lines over seeds 0 to 999. Real sockets and threads are most of what `net` and `runtime` miss, and ribbon filters
+most of what `storage` does.
+
+| `consensus` | `ledger` | `storage` | `net` | `runtime` | `host` | `routing` | `cluster` | `node` |
+|---|---|---|---|---|---|---|---|---|
+| 96% | 90% | 88% | 59% | 63% | 84% | 99% | 82% | 94% |
+
+The seeds sync from 20 places. Removing the sync is caught within 200 seeds at 17 of them. The other three are in the store's working directory, and the store's own crash test catches those.
+
+These are the latest large runs of new seeds. The sections above have the ranges, the earlier runs and each failure's cause. A seed plays differently once the code changes.
+
+| Kind | Code | Run | Failed |
+|---|---|---|---|
+| Whole nodes, losses | a524422e | 50,400 | 6 stalled. Each cause is mended, and none broke a check of money |
+| Stories of the mending | 9430a2ca | 10,000 of each of five kinds | 0 |
+| Whole nodes, all faults | aa053ffd | 6,000 | 3, in the archive. Each cause is mended, and none broke a check of money |
+| Bare shards | ef2eca76 | 23,520 | 0 |
+
+The other simulations had these runs on 0.5.0.
+
+| Kind | First seed | Run | Failed |
+|---|---|---|---|
+| Replicas, in three sizes each | 27000000 | 100,000 | 0 |
+| Bare cores, in two sizes each | 27000000 | 100,000 | 0 |
+
+Of the seeds of losses that passed, 98% forced a quorum and 45% lost an acknowledged payment by it. These shares of all of them did so and also met something else.
+
+| A further loss | Growth | Wrong clocks | All three | A loss during a mending | A rival survivor | A deposed leader as survivor | A paused node |
+|---|---|---|---|---|---|---|---|
+| 32% | 34% | 34% | 20% | 12% | 9% | 22% | 8% |
+
+They gave 317,819 orders, and 33.5% were declined. Of those that were obeyed or lacked a milestone, 6.8% lacked one. The seeds aim at
+moves and rivals, and their operator picks copies at random and repeats orders, so these are no forecast for a real loss.
+
+| Outcome | Share |
+|---|---|
+| Obeyed | 59.7% |
+| Void, since its node stopped or its copy was overruled | 6.8% |
+| Declined: a forced quorum is missing | 2.3% |
+| Declined: a handover or an arrival of slots is missing | 2.1% |
+| Declined: the copy is empty, or a peer has more | 4.9% |
+| Declined: the shard has a leader, or a peer has the order | 13.4% |
+| Declined: a node is silent, paused or back | 10.8% |
+| Declined: another shard has no replica running | 0.1% |
+
+The journal has [the earlier runs](seeds-of-0.5.0.md) for 0.5.0, [a run of 806,000 seeds](seeking-windows.md) on 0.4.0, [the planted bugs](whole-node-simulation.md), and
+[which removed fixes the seeds find](removed-fixes.md).

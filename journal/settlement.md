@@ -21,7 +21,7 @@ Rows that name a key still need a look-up each, since the feed has no keys. A re
 were single, on a busy machine.
 
 Since then the look-ups use up to four loops and read only the id, and three threads group. Grouping 27 million clues on two
-cores fell from 20 s to 13 s (one run each). The whole report now takes [95 s](../docs/using/reconciliation.md#size), but on a quiet
+cores fell from 20 s to 13 s (one run each). The whole report now takes [95 s](earlier-figures.md#reconciling), but on a quiet
 machine, where the old code was not timed; how much of that gain is the code's is unknown.
 
 ## Dates are not read

@@ -57,3 +57,11 @@ At 5,000 a second with a third of the callers on the slow node itself, it was 3.
 The default was at least three shards, so six to eight nodes, which make two cells, gave one cell twice the other's load. It is now one shard for
 each cell from six nodes up. `PlannerTest` checks every size from 3 to 30. Up to two nodes then hold no replica, which is better than
 a second replica on some: the busiest node sets the tail.
+
+## The rules in 0.6.0
+
+Leadership goes to a new or restarted node once its JVM has compiled its code, which takes up to 30 s, and it has then kept within about 0.3 s of the leader for 1.5 s. One that is always further behind gets it after 30 s more.
+A leader that is stopping or being drained does not wait for that.
+
+Leadership also leaves a slow machine. Each node times a little fixed work, and its *burden* is the median of 15 s times the
+number of shards that it leads. A leader gives way to another replica whose burden, with that shard, would be a fifth lower than its own.

@@ -80,3 +80,33 @@ catch-up and backups trust a name, and a replica with a wrong journal must not s
 
 We first joined segments eight at a time, twice over. On small machines that copying was 1.4% of all CPU, so they are joined once, 32 at a time. A checkpoint
 still links every file, so its cost grows by one link for each 8 million records. Runs from 0.3.0 stay as they are, and the other tables still differ between replicas.
+
+## The bytes of a payment in 0.6.0
+
+These are the bytes of a payment, its key and its success notification on one replica. **Plain** payments have ids like `customer-123456` and no metadata.
+**Realistic** ones have UUIDs for ids, and two fields of metadata.
+
+| part | disk, plain | disk, realistic | filters and indexes | kept |
+|---|---|---|---|---|
+| Claim, and its result unless the claim's row holds it | 65 B | 65 B | 1.44 B | while the key is |
+| Journal, compressed | 30 B | 86 B | 0.08 to 0.2 B | for ever |
+| State and statement marks | 14 B | 16 B | 0.04 B | for ever |
+| [Use of the key](../docs/using/notifications.md#expired-keys), estimated. None if keys are kept for ever | 16 B | 16 B | 0.04 B | for ever |
+| **All** | **125 B, of which 60 B for ever** | **183 B, of which 118 B for ever** | **1.6 to 1.7 B** | |
+
+A shard with fewer than about 20 million keys has up to 3.5 B of filters for each. A [sealed key](../docs/internals/storage.md#keys) takes 3 to 4 B more of disk, and almost no memory.
+
+## Tables and merges in 0.6.0
+
+| table | how a missing key is answered | block | merged |
+|---|---|---|---|
+| Claims | A Bloom filter of 26 bits a key, or in large runs a ribbon filter of 16 or 9 bits; or the summary | 8 or 16 KB | 8 or 16 at a time, and each finished time bucket into one, until sealed |
+| Results | Keys start with the claim's time, so by each run's range | 16 KB | 16 at a time, until 32 MB |
+| Accounts and the small tables | A resident table knows. Otherwise by filters of 12 bits | 1 or 4 KB | 4 at a time, and all once the newer runs outweigh the oldest |
+| Payment states | By range, and filters of 10 bits on small runs | 2 or 8 KB | 8 at a time, until 1 GB |
+| Statement marks | They are read by range | 8 KB | 8 at a time, until 1 GB |
+| Uses of keys | By the summary | 8 KB | 8 at a time, until 1 GB or until sealed |
+| Journal | It has 64 records to a row, with no gaps | 24 KB, compressed | Into [segments](../docs/internals/storage.md#the-journal) |
+
+A store's merges take turns, the shortest first. One that is alone rests for most of the time, unless new rows arrive an eighth
+as fast as it writes. A restart abandons them, and they begin again.

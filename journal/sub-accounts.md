@@ -61,3 +61,14 @@ Going on as soon as there is enough was the first idea. It would leave rights on
 a payout that needs a slow shard would never wait for it. So a first gather waits 250 ms for all parts, and then goes on if it can fund
 one of its debits. A second waits for each part to answer or fail, and fails if it funds none. It must fail rather than come back empty,
 or a refund would count two futile gathers and borrow money that the account has.
+
+## Gathers and turns in 0.6.0
+
+A gateway runs one gather at a time for an account, shared by all the debits that wait. A gather leaves alone a grant that
+is on its way, unless it already was a gather ago. While repeated gathers find that nothing has been spent, they rest for a
+random time that doubles, up to 2 s. A request whose caller has gone stops when it needs a third fetch.
+A gather that can fund a debit waits only 250 ms for a silent part, but nothing is refused without every part.
+
+A transaction that debits several accounts needs all their rights on one shard at once. Once rivals have taken some from it, the oldest such
+transaction has the **turn** on each shard that it fetches through, and those shards pass none of what it needs to a younger one. A turn lapses 3 s after
+its holder's last try. Gathers do not rest while one with a turn waits. Requests with one debit, and refunds, ignore turns.

@@ -100,3 +100,64 @@ a restore. No story closes an exception, forges a frame or takes a backup.
 - **That more seeds would find the bugs.** New kinds of accident found four of the five.
 - **That a seed would take a tenth of a second.** It takes about one second of a core, and the profile is flat: the nodes' real work, checkpoints and JSON. A million seeds would take
   about 280 hours of one core, and **we did not run them**. The largest run was of seeds 20000 to 21999 on 1f51e75, with 3.0 million attempts. One failed, which is seed 21521 above.
+
+## The seeds in 0.6.0
+
+### What a seed draws
+
+A seed has 3 to 6 nodes and up to 4 shards, or one time in 83 up to 21 nodes and 25 shards. It draws the loops, replicas, zones,
+sizes of checkpoints and memory, a few nearly empty accounts, and some of the stories. It has a few kinds of fault, which strike
+in 4 to 16 rounds and overlap. A typical run has 1,400 attempts at requests and lasts 14 simulated seconds.
+
+| Faults | |
+|---|---|
+| Processes | Kills, quick restarts, gentle stops, pauses, and power loss on one machine or all, also in the middle of a write or of recovery, and just before a rare sync |
+| Network | Isolation, partitions, one-way cuts, resets, lost messages and delay |
+| Disks | Slow, hung or full; failing writes or reads; rot. A power loss drops or tears whatever was not synced, names too, and in half of the seeds out of order |
+| Disks' contents | Empty, old, cloned or swapped; a restored machine, also just when its vote is needed, and with catching up cut short; a copy of a node started elsewhere |
+| Clocks | One or all jump by seconds, days or a year, either way, with or without a restart |
+| Operators | Add and drain nodes, add shards and finalize: twice, late, through two nodes, and through one that dies meanwhile. Restart the nodes in turn. Take backups. Force a quorum needlessly, without loss, or [with it](#losses) |
+| The archive | One seed in three has one, or all with `-Dsimulation.archive=true`. Its requests fail, lose their answers or take effect late, on some nodes or all, and its objects rot or vanish |
+| Load | Admission has room for only a few requests |
+
+Only a minority of a shard's disks forgets at a time, since no promise covers more.
+
+### Losses
+
+One seed in 39 ends with up to three losses of a quorum. A seed of losses has a small cluster and goes straight to them.
+
+| | What is drawn |
+|---|---|
+| The loss | The doomed nodes first go on alone, or with some others. A survivor may have been the leader, and logs keys that the rest then pay with another body. A node may be paused or cut off during the orders |
+| A further loss | It comes between two orders, during the mending or after it. It takes the same shard or another, or takes the survivor and brings back a rival |
+| Growth | The loss finds a new shard being founded, its slots on their way, or all of them there. Shards and nodes are also added between the losses |
+| Clocks | Some or all are wrong by 1.5 s to a year, either way, across the losses, the orders and the mending |
+
+A simulated operator gives an order for each shard that has no leader. If it is declined, the operator tries another copy, and then starts lost nodes.
+Those return with their old data, which the runbook forbids, except for a replica that would serve beside [a survivor that is out of reach](../docs/known-issues.md#nodes-that-are-gone-or-only-out-of-reach).
+Every seed must end with all shards serving, unless orders have parted and the ledger lists [`stranded_slots`](../docs/known-issues.md#after-a-forced-quorum).
+
+### What must hold
+
+| When | Check |
+|---|---|
+| After each turn of a loop | No replica halts or finds damage without a fault that explains it. No serving replica goes back, and none that has forgotten counts before it has caught up. No follower has another answer than its leader. No loop writes to a disk. No node logs an exception that means a bug |
+| At every 4th to 32nd log index | Replicas at the same index have the same rows and journal. If the power failed now, what the leader has applied would be on a majority's disks, and no log or checkpoint would be damaged |
+| Before a rare change to a disk | If the power failed now, that replica's files would open, and hold all that it has promised |
+| In one seed of six or so | The audit finds nothing on right books, and has rotten replicas rebuilt |
+| After a backup, and with an archive | The archive catches up, and the status claims no more than it holds. A restore fails only on a damaged object, which it names. Otherwise the new cluster has the same journals up to that time, replays their keys, and has sound books |
+| Within two minutes of the last fault | Every request has a final answer, every replica has caught up, and all nodes have the same settled map |
+| At the end | The model explains every answer, list and transaction. Each small account can spend exactly what it shows |
+| In one seed of 101 | A key replays for its whole life and is then new |
+| When an order after a loss is declined | Its reason is true. A copy that is said to lack a handover, an arrival or a forced quorum lacks one of that kind, by its log on disk and by what each leader was seen to do |
+| After a forced quorum that lost writes | The model does not apply. Every key and opening is sent again: none has two transactions, and each success that a survivor or another shard held is replayed. The books sum to zero, balances match the feed, each account can spend exactly what it shows, every slot is where the map has it, and the audit is quiet. The same holds in a ledger restored from a backup that was taken during the mending |
+| Over 600 seeds | Each rare state was reached, such as a loan during a debit, or a fact parked during a move of slots |
+
+### What it leaves out
+
+- HTTP, API keys, healing, the audit's comparisons between replicas, and the commands' own code. Their tests and `chaos` use real threads.
+- Restoring a backup because no copy can be forced. The lost nodes can always be found again.
+- Two releases side by side. A rolling upgrade restarts the same code, and `RollingUpgradeTest` covers the rest.
+- Races between threads. A piece of work on a worker runs whole, between two turns of the loops.
+- Large data. Ribbon filters, for example, need millions of rows.
+- Reads of the disk on a loop, which still happen in a few seeds of a hundred. `-Dsimulation.noColdReads=true` fails a seed on the first.
