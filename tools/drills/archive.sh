@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Takes the figures of docs/operating/archive.md. It runs the standard mix on a new local cluster, kills every node, restores the ledger from the
+# Measures the archive. It runs the standard mix on a new local cluster, kills every node, restores the ledger from the
 # archive alone, and verifies it. Usage: archive.sh [RATE [SECONDS]], from the root of the checkout.
 set -euo pipefail
 

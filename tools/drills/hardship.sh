@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Puts three one-core nodes through one hardship, and prints what their callers saw. Needs Linux, curl, and 6 ports from
-# PORT (default 7400). docs/internals/testing.md has the results.
+# PORT (default 7400). docs/operating/performance.md leads to the results.
 #
 #   [CORES='0 1 2 3-15'] [TUNING='"warm_up_seconds": 0'] [PAYLEDGER=another/payledger] tools/drills/hardship.sh HARDSHIP
 #

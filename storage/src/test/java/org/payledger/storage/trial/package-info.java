@@ -1,2 +1,2 @@
-/** Benchmarks that are run by hand. docs/internals/storage.md has their commands and results. */
+/** Benchmarks that are run by hand. journal/storage-engine.md has results. */
 package org.payledger.storage.trial;

@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 import javax.tools.ToolProvider;
 
 /**
- * An imaginary next release, made by editing a few of this one's sources as docs/operating/upgrading.md tells a developer to. A
+ * An imaginary next release, made by editing a few of this one's sources as docs/internals/adding-an-operation.md says. A
  * transfer gains a {@code memo}, a new rule refuses transfers of {@link #UNLUCKY}, and reports gain a hint.
  */
 final class NextRelease {
