@@ -42,12 +42,11 @@ takes 0.1% of their time, metrics 0.9%, and logging under 0.1%.
 
 ## The audit
 
-Three nodes of one core each, with three shards and 200,000 customers, took batched payments flat out, at 72,000 to 88,000 a second. By the metrics above, over 25 s
+Three nodes of one core each, with three shards and 200,000 customers, took batched payments flat out, at 72,000 to 88,000 a second. By `payledger_audit_cpu_seconds_total` and `payledger_audit_records_total`, over 25 s
 of each of three runs, the continuous audit cost a node **0.24 to 0.31 µs for a record**, which is about 2% of its core. Its lag was at most 2.5 s when it was read.
 That figure leaves out reading the accounts back, which only a leader does. On one busy machine with a million customers, that raised a leader's cost from about 0.7 to 1.2 µs for a record.
 
-`tools/drills/audit.sh ACCOUNTS` measures the lag, snapshots and `verify` under the standard mix. This release has not been measured with it, nor with
-millions of accounts. An earlier one took 41 s to verify 64 million records, and this one also compares rows, reads files and samples nothing.
+`tools/drills/audit.sh ACCOUNTS` measures the lag, snapshots and `verify` under the standard mix. An early release took 41 s to verify 64 million records. That was not measured again for 0.6.0, which also compares rows, reads files and samples nothing.
 
 ## The archive
 
