@@ -18,12 +18,12 @@ public final class RecordHead {
     public boolean isShortSuccess;
     public boolean isReported;
     public boolean isHold;
+    public boolean isSeal;
     /** Whether it is a payment in the short form. Only then are the next three read. */
     public boolean isShortPayment;
     public String currency = "";
     public long amount;
     public long fee;
-    private boolean isSeal;
 
     public RecordHead read(Decoder in) {
         isPayment = in.skipIf(ShortRecords.PAYMENT);

@@ -322,4 +322,39 @@ public sealed interface Command {
             List<Notice> notices) implements Command {
         public static final int MOST_NOTICES = 16;
     }
+
+    /** Begins the next {@link Era}, which ends with the last record of these sums, unless that may not leave yet. */
+    @Tag(250)
+    @Since(6)
+    record Freeze(Turnover turnover) implements Command {}
+
+    /** Thaws some of the frozen era's open holds and watched payments. It replies {@link Reply.More} until it has seen all. */
+    @Tag(251)
+    @Since(6)
+    record ThawWatched() implements Command {}
+
+    /**
+     * Lists the frozen era's volume, which another replica has read back, and raises the floor to its end.
+     *
+     * @param closingSums what the audit starts from. The shard only keeps them
+     */
+    @Tag(252)
+    @Since(6)
+    record Evict(Volume volume, byte[] closingSums) implements Command {}
+
+    /** Says that a listed volume has been copied to this location. */
+    @Tag(253)
+    @Since(6)
+    record Relocate(Volume volume) implements Command {}
+
+    /**
+     * Brings back a page of an archived transaction's rows, unless it is back already.
+     *
+     * @param from how many rows the earlier pages had
+     * @param record present in the last page, until which nothing shows
+     */
+    @Tag(254)
+    @Since(6)
+    record Thaw(Digest volume, long position, int from, List<Subject.Row> rows,
+            byte @Nullable [] record) implements Command {}
 }

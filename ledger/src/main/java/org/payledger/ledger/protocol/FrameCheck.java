@@ -10,6 +10,7 @@ import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.model.Turnover;
 
 /**
  * What a leader checks before it logs a frame of commands, since one that threw when applied would stop every replica
@@ -142,10 +143,10 @@ public final class FrameCheck {
             case Command.Pass pass -> time(pass.since());
             case Command.Restate restate -> key(restate.key());
             case Command.Adopt adopt -> parcel(adopt.claim());
-            case Command.KeepTurnover keep -> {
-                require(keep.turnover().position() > 0, "a position");
-                time(keep.turnover().time());
-                keep.turnover().rows().forEach(row -> List.of(row.debits(), row.credits()).forEach(FrameCheck::sum));
+            case Command.KeepTurnover keep -> turnover(keep.turnover());
+            case Command.Freeze freeze -> turnover(freeze.turnover());
+            case Command.Thaw thaw -> thaw.rows().forEach(row -> require(row.key().length > 0, "a row's key"));
+            case Command.ThawWatched _,Command.Evict _,Command.Relocate _ -> {
             }
             case Command.Refer refer -> shard(refer.referral().shard());
             case Command.Flag _,Command.Withdraw _,Command.ForgetReferral _,Command.Rest _,Command.Tick _,Command.Expire _,Command.ReportElapsedTime _,Command.CloseCase _,Command.SetRegister _ ->
@@ -154,6 +155,12 @@ public final class FrameCheck {
             case Command.Notify _,Command.NotifyKey _,Command.NotifyUnknown _,Command.Unpark _,Command.Own _ ->
                 throw new MalformedException(command.getClass().getSimpleName() + " belongs only in old logs");
         }
+    }
+
+    private static void turnover(Turnover turnover) {
+        require(turnover.position() > 0, "a position");
+        time(turnover.time());
+        turnover.rows().forEach(row -> List.of(row.debits(), row.credits()).forEach(FrameCheck::sum));
     }
 
     private static void evidence(List<Evidence> evidence) {

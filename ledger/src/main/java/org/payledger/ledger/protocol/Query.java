@@ -23,6 +23,7 @@ public sealed interface Query {
         return switch (this) {
             case Homes _,Indexed _,Summing _,Entries _,EarlierEntries _,Records _,Cases _,ParkedNotices _,Referrals _,Claims _,Packed _,FormerHomes _,ImpliedClaims _,MilestonesOf _,RivalResults _,NextToDiscard _,RivalRows _ ->
                 true;
+            case Aided aided -> aided.subjects().length > Aided.SMALL_BYTES || aided.inner().bulky();
             default -> false;
         };
     }
@@ -272,4 +273,24 @@ public sealed interface Query {
     @Tag(233)
     @Since(6)
     record ChargeFile(TransactionId payment, String charge) implements Query {}
+
+    /** What is next to leave the nodes, if history stays on them for so long. It is answered by a {@link Reply.Eviction}. */
+    @Tag(250)
+    @Since(6)
+    record Evictable(long hotMicros) implements Query {}
+
+    /**
+     * A query again, with what its {@link Reply.Archived} asked for.
+     *
+     * @param subjects each {@link Subject}, one after another. All come from these volumes
+     */
+    @Tag(251)
+    @Since(6)
+    record Aided(byte[] query, List<Volume> volumes, byte[] subjects) implements Query {
+        private static final int SMALL_BYTES = 16 << 10;
+
+        public Query inner() {
+            return Frames.QUERIES.decode(query);
+        }
+    }
 }

@@ -343,4 +343,22 @@ public sealed interface Reply {
     @Tag(232)
     @Since(6)
     record Filed(Register row, boolean everForced) implements Reply {}
+
+    /**
+     * Nothing was done or recorded, since the call needs a transaction that has left the nodes.
+     *
+     * @param positions that one's, and then those that a query is likely to need next
+     * @param volumes that hold them
+     */
+    @Tag(250)
+    @Since(6)
+    record Archived(List<Long> positions, List<Volume> volumes) implements Reply {}
+
+    /**
+     * @param frozen the era that is on its way to the archive
+     * @param dueTime if there is none, where the next should end, or 0 if it is too early for one
+     */
+    @Tag(251)
+    @Since(6)
+    record Eviction(long floor, @Nullable Era frozen, long dueTime) implements Reply {}
 }

@@ -12,6 +12,7 @@ import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.keys.LiveClaims;
 import org.payledger.ledger.shard.state.Effort;
+import org.payledger.ledger.store.StoreReader;
 
 /**
  * Those of a frame's queries whose answers reach callers, or move to another shard. Each has the same answer on every replica with the same
@@ -95,6 +96,7 @@ public final class ComparedQueries {
             case Query.Indexed _,Query.Summing _,Query.ChargeIndex _,Query.ChargeFile _ -> true;
             case Query.Entries _,Query.EarlierEntries _,Query.Records _,Query.Cases _,Query.GetRegister _ -> true;
             case Query.Claims _,Query.Packed _,Query.FormerHomes _ -> true;
+            case Query.Aided aided -> isCompared(aided.inner());
             default -> false;
         };
     }

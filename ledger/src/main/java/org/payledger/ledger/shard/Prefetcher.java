@@ -22,6 +22,7 @@ import org.payledger.ledger.shard.payments.KeyReuse;
 import org.payledger.ledger.shard.payments.OverduePayments;
 import org.payledger.ledger.shard.state.GuardedStore;
 import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.HotReader;
 import org.payledger.ledger.shard.state.OwnedSlots;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -35,7 +36,7 @@ public final class Prefetcher {
     private static final int SMALL_ENTRY_BYTES = 4 << 10;
 
     private final Shard shard;
-    private final StoreReader store;
+    private final HotReader store;
     private final GuardedStore guard;
     private final Header header;
     private final OwnedSlots ownedSlots;
@@ -49,7 +50,7 @@ public final class Prefetcher {
     /** A copy of a shard never needs one. */
     private @Nullable ReadSet readSet;
 
-    Prefetcher(Shard shard, StoreReader store, GuardedStore guard, Header header, OwnedSlots ownedSlots,
+    Prefetcher(Shard shard, HotReader store, GuardedStore guard, Header header, OwnedSlots ownedSlots,
             Journal journal, Moves moves, Debts debts, Holds holds, OverduePayments overdue, KeyReuse reuse) {
         this.ownedSlots = ownedSlots;
         this.shard = shard;
@@ -82,7 +83,7 @@ public final class Prefetcher {
         Outlook fixed = outlook.forWorker(debts.any());
         Function<StoreReader, Shard> copies = shard.copies();
         return view -> {
-            List<Command> unforeseen = new ReadSet(view, fixed, true).fetch(missing);
+            List<Command> unforeseen = new ReadSet(new HotReader(view), fixed, true).fetch(missing);
             if (unforeseen.isEmpty()) return;
             Shard copy = copies.apply(view);
             begin.accept(copy);

@@ -40,6 +40,7 @@ import org.payledger.ledger.shard.keys.NamedRows;
 import org.payledger.ledger.shard.payments.KeyReuse;
 import org.payledger.ledger.shard.payments.ParkedNotices;
 import org.payledger.ledger.shard.payments.Payments;
+import org.payledger.ledger.shard.state.HotReader;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -82,7 +83,7 @@ final class ReadSet {
     private boolean spansOnDisk;
 
     /** @param mayWait whether it may read from disk, to follow one row to the next */
-    ReadSet(StoreReader store, Outlook outlook, boolean mayWait) {
+    ReadSet(HotReader store, Outlook outlook, boolean mayWait) {
         this.store = store;
         this.outlook = outlook;
         rows = new NamedRows(store, mayWait);

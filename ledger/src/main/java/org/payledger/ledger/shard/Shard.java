@@ -10,6 +10,7 @@ import org.payledger.codec.Encoder;
 import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.Case;
+import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.KeyHash;
@@ -34,6 +35,7 @@ import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Referral;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.SuccessNotice;
+import org.payledger.ledger.protocol.Volume;
 import org.payledger.ledger.shard.accounts.Account;
 import org.payledger.ledger.shard.accounts.AccountBook;
 import org.payledger.ledger.shard.accounts.AccountReads;
@@ -70,9 +72,12 @@ import org.payledger.ledger.shard.recovery.Fences;
 import org.payledger.ledger.shard.recovery.ImpliedClaims;
 import org.payledger.ledger.shard.recovery.LostClaims;
 import org.payledger.ledger.shard.recovery.RivalResults;
+import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.ledger.shard.state.Effort;
+import org.payledger.ledger.shard.state.Evicted;
 import org.payledger.ledger.shard.state.GuardedStore;
 import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.HotStore;
 import org.payledger.ledger.shard.state.Overlay;
 import org.payledger.ledger.shard.state.OwnedSlots;
 import org.payledger.ledger.shard.state.Registers;
@@ -125,6 +130,8 @@ public final class Shard {
     private final ImpliedClaims implied;
     private final KeyedOrders keyed;
     private final AccountReads accounts;
+    private final Catalogue catalogue;
+    private final Eviction eviction;
     private final Backfill backfill;
     private final BackfillWait backfillWait;
     private final KeyedCommand keyedCommand = new KeyedCommand();
@@ -136,22 +143,20 @@ public final class Shard {
 
     /** @param genesis the slot map that the ledger was made with, also for a shard that is added later */
     public Shard(int number, LedgerRules rules, SlotMap genesis, Store rows) {
-        this(number, rules, genesis, rows, new GuardedStore(rows));
+        this(number, rules, genesis, new HotStore(rows));
         postings.debts.recall();
         holds.recall();
     }
 
     /** A copy fetches nothing ahead, so it need not recall what it would take for that. */
-    private Shard(int number, LedgerRules rules, SlotMap genesis, Store rows, GuardedStore guarded) {
-        store = guarded;
-        opener = view -> {
-            Store overlay = new Overlay(view);
-            return new Shard(number, rules, genesis, overlay, new GuardedStore(overlay));
-        };
+    private Shard(int number, LedgerRules rules, SlotMap genesis, HotStore rows) {
+        store = new GuardedStore(rows);
+        catalogue = rows.catalogue;
+        opener = view -> new Shard(number, rules, genesis, new HotStore(new Overlay(view)));
         header = new Header(store, rules);
         keyLifeMicros = rules.keyLifeMicros();
         ownedSlots = new OwnedSlots(number, genesis, store, header);
-        journal = new Journal(number, store, header);
+        journal = new Journal(number, store, rows, header);
         recount = new Recount(rows, header);
         book = new AccountBook(store, header, ownedSlots);
         turnovers = new Turnovers(store, journal, book);
@@ -185,6 +190,8 @@ public final class Shard {
         keyed = new KeyedOrders(header, ownedSlots, journal, keys, orders, early, moves, lost, passed);
         keyedNotices = new KeyedNotices(header, journal, keyed, payments, early, cases, oldParked, reuse);
         accounts = new AccountReads(ownedSlots, book, history, holds, lost);
+        eviction = new Eviction(store, rows, rules, header, journal, turnovers, holds, overdue,
+                () -> lost.isSound() && backfill.recordsLeft() == null);
         replies = new Replies(header, journal, payments, holds);
         prefetcher = new Prefetcher(this, rows, store, header, ownedSlots, journal, moves, postings.debts, holds,
                 overdue, reuse);
@@ -427,7 +434,23 @@ public final class Shard {
         journal.sealIfDue();
     }
 
+    /** A command reads the transactions that it names before it changes anything, so one that lacks any can simply come again. */
     private Reply applyNext(Decoder in) {
+        long before = journal.lastPosition();
+        try {
+            Reply reply = applyInPlace(in);
+            // A mending can give an old transaction a new claim. Only a leader reads the record of a replay otherwise.
+            if (reply instanceof Reply.Located(long position, _) && position <= catalogue.floor())
+                journal.head(position);
+            return reply;
+        } catch (Evicted evicted) {
+            Checks.invariant(journal.lastPosition() == before, "no command is left half done", evicted);
+            journal.executing(KeyHash.NO_PREFIX);
+            return catalogue.replyTo(evicted);
+        }
+    }
+
+    private Reply applyInPlace(Decoder in) {
         if (keyedCommand.read(in)) return apply(keyedCommand);
         return success.read(in) ? payments.notify(success) : apply(Frames.COMMANDS.read(in));
     }
@@ -515,6 +538,11 @@ public final class Shard {
             }
             case Command.ForgetKeys(long before) -> horizons.forgetBefore(before);
             case Command.KeepTurnover keep -> turnovers.keep(keep);
+            case Command.Freeze freeze -> eviction.freeze(freeze);
+            case Command.ThawWatched _ -> eviction.thawWatched();
+            case Command.Evict evict -> eviction.evict(evict);
+            case Command.Relocate(Volume volume) -> eviction.relocate(volume);
+            case Command.Thaw thaw -> eviction.thaw(thaw);
             case Command.FlagOverdue flag -> overdue.flag(flag);
             case Command.Remember remember -> moves.remember(remember.uses());
             case Command.StepBackfill step -> backfill.step(step);
@@ -554,7 +582,10 @@ public final class Shard {
             if (lost.isSound() && accounts.outlineWhole(in, replies.out())) return;
             Query query = Frames.QUERIES.read(in);
             if (store.guarded && query.bulky()) throw new GuardedStore.WouldWait(true);
-            replies.addToQuery(query.asOf() > header.clock ? new Reply.Behind() : answer(query));
+            reply(query);
+        } catch (Evicted evicted) {
+            replies.out().truncate(written);
+            replies.addToQuery(catalogue.replyTo(evicted));
         } catch (MalformedException | NullPointerException | IndexOutOfBoundsException | ClassCastException e) {
             in.rewind(start);
             // This throws again if it is the frame that is wrong.
@@ -562,6 +593,12 @@ public final class Shard {
             replies.out().truncate(written);
             replies.addToQuery(new Reply.Failed(kind + " failed on shard " + ownedSlots.shard + ": " + e.getClass()));
         }
+    }
+
+    private void reply(Query query) {
+        if (query instanceof Query.Aided aided) eviction.aid(aided, this::reply);
+        else
+            replies.addToQuery(query.asOf() > header.clock ? new Reply.Behind() : answer(query));
     }
 
     private Reply answer(Query query) {
@@ -587,6 +624,8 @@ public final class Shard {
                     ? Reply.LATER
                     : journal.index.find(indexed, journal);
             case Query.Summing summing -> turnovers.sum(summing);
+            case Query.Evictable evictable -> eviction.next(evictable);
+            case Query.Aided _ -> throw new IllegalStateException("only its inner query is answered");
             case Query.Timeline timeline -> journal.timeline(timeline);
             case Query.Recount asked -> recount.answer(asked);
             case Query.Status _ -> new Reply.Status(status());

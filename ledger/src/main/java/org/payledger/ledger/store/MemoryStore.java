@@ -1,5 +1,6 @@
 package org.payledger.ledger.store;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -15,6 +16,7 @@ public final class MemoryStore implements Store {
 
     private final Map<Table, NavigableMap<byte[], Row>> tables = new EnumMap<>(Table.class);
     private final List<byte[]> journal = new ArrayList<>();
+    private long floor;
     private long nowMicros;
     private long expiredBeforeMicros;
 
@@ -38,6 +40,7 @@ public final class MemoryStore implements Store {
 
     @Override
     public byte[] read(long position) {
+        if (position <= floor) throw new IllegalStateException("position " + position + " has been evicted");
         return journal.get(Math.toIntExact(position - 1));
     }
 
@@ -61,6 +64,15 @@ public final class MemoryStore implements Store {
     public void advance(long nowMicros, long expiredBeforeMicros, long lifeMicros) {
         this.nowMicros = nowMicros;
         this.expiredBeforeMicros = expiredBeforeMicros;
+    }
+
+    @Override
+    public void evict(long position) {
+        floor = position;
+        byte[] first = Arrays.copyOfRange(ByteBuffer.allocate(Long.BYTES).putLong(floor + 1).array(), 2, Long.BYTES);
+        tables.forEach((table, rows) -> {
+            if (table.isByPosition()) rows.headMap(first).clear();
+        });
     }
 
     private boolean live(Table table, Row row) {

@@ -30,4 +30,10 @@ public interface Store extends StoreReader {
      * @param lifeMicros how long such rows usually stay
      */
     void advance(long nowMicros, long expiredBeforeMicros, long lifeMicros);
+
+    /**
+     * Says that the journal's records up to a position, and their {@linkplain Table#isByPosition rows}, are never read or
+     * written again. They may vanish whenever the store likes. It need not remember this once it is closed.
+     */
+    default void evict(long floor) {}
 }

@@ -35,7 +35,9 @@ public enum Table {
     /** A reference or a charge to each of its transactions, and a time to the journal's sums by then, from cluster version 6. Inserted once, read by range. */
     INDEXES(false),
     /** A processor's account and charge to its payment, or to its file while it has none, from cluster version 6. Half the gets miss. */
-    CHARGES(false);
+    CHARGES(false),
+    /** A position to the record and rows of an old transaction that is still in use, from cluster version 6. */
+    THAWED(false);
 
     private final boolean expires;
 
@@ -46,5 +48,10 @@ public enum Table {
     /** Whether rows leave by age, as {@link Store#advance} describes. Such rows are never deleted singly. */
     public boolean expires() {
         return expires;
+    }
+
+    /** Whether each key starts with a journal position of six bytes, so that the row {@linkplain Store#evict leaves} with that record. */
+    public boolean isByPosition() {
+        return this == STATES || this == PAYMENT_PARTS;
     }
 }

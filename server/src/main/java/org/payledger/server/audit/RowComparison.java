@@ -71,6 +71,7 @@ final class RowComparison {
             tables.remove(Table.KEY_FINDINGS);
             tables.remove(Table.INDEXES);
             tables.remove(Table.CHARGES);
+            tables.remove(Table.THAWED);
         }
         dissent = new Dissent(peers, shard, site.holders(shard), origins);
     }

@@ -215,6 +215,15 @@ final class Forest {
         }
     }
 
+    void evict(long floor) {
+        reader.requireOpen();
+        upkeep.ordered.add(() -> {
+            for (Tree tree : trees)
+                tree.evict(tree.shape.firstKeyAbove(floor));
+            return Workers.DONE;
+        });
+    }
+
     /** Lets the reader see what background work has done. */
     private void catchUp() {
         if (layersHeld) return;

@@ -124,6 +124,11 @@ final class LsmStore implements DurableStore {
     }
 
     @Override
+    public void evict(long floor) {
+        forest.evict(floor);
+    }
+
+    @Override
     public long checkpointIndex() {
         return checkpointIndex;
     }

@@ -24,6 +24,7 @@ final class Merge implements Job {
     private final Tree tree;
     private final boolean oldest;
     private final boolean whole;
+    private final byte[] firstKey;
     private final long rows;
     private final long arrivedBefore;
     private @Nullable RunDraft draft;
@@ -34,8 +35,10 @@ final class Merge implements Job {
     /**
      * @param oldest whether the inputs include the tree's oldest run
      * @param whole see {@link MergePolicy.Span}
+     * @param firstKey lower ones are left out
      */
-    Merge(Tree tree, List<Run> inputs, boolean oldest, boolean whole) {
+    Merge(Tree tree, List<Run> inputs, boolean oldest, boolean whole, byte[] firstKey) {
+        this.firstKey = firstKey;
         this.whole = whole;
         this.tree = tree;
         this.inputs = inputs;
@@ -79,7 +82,7 @@ final class Merge implements Job {
     }
 
     private boolean mergeSome(RunDraft into) throws IOException {
-        if (merged == null) merged = Run.merged(inputs);
+        if (merged == null) merged = Run.merged(inputs, firstKey);
         rowsDone += tree.shape.rowsPerStep();
         return into.copy(merged, tree.shape.rowsPerStep(), oldest);
     }

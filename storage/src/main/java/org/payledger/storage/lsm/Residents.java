@@ -34,7 +34,7 @@ final class Residents {
         long counted = 0;
         boolean loaded = false;
         try (var _ = tree.directory.readers.visit()) {
-            Cursor rows = Run.merged(List.of(tree.peek().runs));
+            Cursor rows = Run.merged(List.of(tree.peek().runs), Bytes.NONE);
             for (Prefetch window = new Prefetch(); table.load(rows, key, window);) {
                 if (table.keys() % ROWS_PER_CHECK != 0) continue;
                 // Other stores may be loading too.

@@ -108,9 +108,9 @@ final class Run extends Counted {
         return cursor;
     }
 
-    /** All rows of some runs, which are listed newest first. */
-    static Cursor merged(List<Run> runs) {
-        return new MergingCursor(runs.stream().map(run -> run.cursor(Bytes.NONE, BlockCache.NONE)).toList());
+    /** The rows from a key on, of some runs which are listed newest first. */
+    static Cursor merged(List<Run> runs, byte[] from) {
+        return new MergingCursor(runs.stream().map(run -> run.cursor(from, BlockCache.NONE)).toList());
     }
 
     @Override

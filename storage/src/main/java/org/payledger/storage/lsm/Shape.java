@@ -67,14 +67,23 @@ record Shape(String name, Use use, boolean expires) {
         return ALL.stream().filter(shape -> shape.name.equals(name)).findFirst().orElseThrow();
     }
 
-    /** Refunds, disputes and charges pile up for ever, and old ones are seldom read. */
+    /** Refunds, disputes, charges and thawed transactions pile up, and old ones are seldom read. */
     boolean pilesUp() {
-        return name.equals(Table.CHARGES.name()) || name.equals(Table.PAYMENT_PARTS.name());
+        return name.equals(Table.CHARGES.name()) || name.equals(Table.PAYMENT_PARTS.name())
+                || name.equals(Table.THAWED.name());
     }
 
     /** Whether most rows are written under a key that has not just been looked for. */
     boolean isWrittenUnread() {
         return use == Use.PERIODIC || use == Use.RECENT || use == Use.RANGES;
+    }
+
+    /** The least key that is still needed once the journal has been evicted up to a position. */
+    byte[] firstKeyAbove(long floor) {
+        if (use == Use.LOG) return JournalPage.key(floor + 1);
+        if (!Table.valueOf(name).isByPosition()) return Bytes.NONE;
+        return Arrays.copyOfRange(ByteBuffer.allocate(Long.BYTES).putLong(floor + 1).array(), Character.BYTES,
+                Long.BYTES);
     }
 
     boolean hasSummary() {

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.lsm.MergePolicy.Span;
@@ -37,6 +38,8 @@ final class Tree {
     private @Nullable Seal seal;
     private long flushedRows;
     private Retention retention = Retention.UNKNOWN;
+    /** Lower keys have been evicted. */
+    private byte[] firstKey = Bytes.NONE;
 
     /** @param summaries all that were found for it. Those that it has no use for are deleted. */
     Tree(Shape shape, LsmStorage storage, List<Run> runs, List<SummaryFile> summaries, StoreDirectory directory,
@@ -104,10 +107,31 @@ final class Tree {
         startMerges();
     }
 
+    /** Drops the runs that hold only lower keys. Merges leave such keys out from now on. */
+    void evict(byte[] first) {
+        if (first.length == 0) return;
+        synchronized (this) {
+            firstKey = first;
+            List<Run> kept = Stream.of(layers.runs).filter(run -> run.info.highestPrefix() >= firstPrefix()).toList();
+            if (kept.size() < layers.runs.length) publish(layers.frozen, layers.cache, kept);
+        }
+        startMerges();
+    }
+
+    private long firstPrefix() {
+        return Bytes.prefix(firstKey, 0, firstKey.length);
+    }
+
+    /** Such a run is worth writing again. A segment of the journal stays whole, and soon goes whole. */
+    private boolean isMostlyEvicted(RunInfo run) {
+        return shape.use() != Shape.Use.LOG
+                && firstPrefix() > (run.lowestPrefix() >> 1) + (run.highestPrefix() >> 1) + 1;
+    }
+
     /** Puts a merge's output, if it had any rows, in place of its inputs. */
     synchronized void replace(List<Run> inputs, @Nullable Run output) {
         List<Run> runs = new ArrayList<>(List.of(layers.runs));
-        // The inputs are missing only if they expired meanwhile, or a flush wrote the whole table.
+        // The inputs are missing only if they expired or were evicted meanwhile, or a flush wrote the whole table.
         int from = Collections.indexOfSubList(runs, inputs);
         if (from < 0) return;
         runs.subList(from, from + inputs.size()).clear();
@@ -252,9 +276,11 @@ final class Tree {
             if (to == from) continue;
             Span span = seals.gather(from, to, retention);
             if (span.size() == 0) span = MergePolicy.choose(shape, infos.subList(from, to), retention).after(from);
+            if (span.size() == 0 && isMostlyEvicted(infos.get(to - 1))) span = new Span(to - 1, to, false);
             behind |= span.size() > BACKLOG_FAN_INS * shape.use().fanIn;
             if (merges.size() == MAX_MERGES || span.size() == 0) continue;
-            merges.add(new Merge(this, runs.subList(span.from(), span.to()), span.to() == runs.size(), span.whole()));
+            merges.add(new Merge(this, runs.subList(span.from(), span.to()), span.to() == runs.size(), span.whole(),
+                    shape.use() == Shape.Use.LOG ? Bytes.NONE : firstKey));
         }
         backlogged = behind;
         return List.copyOf(merges.subList(before, merges.size()));

@@ -125,7 +125,7 @@ public final class OldKeys {
         long all = rows + real.stream().mapToLong(run -> run.info.rows()).sum();
         Path file = directory.resolve("claims-" + UUID.randomUUID() + RunInfo.SUFFIX);
         try (var writer = new RunWriter(CLAIMS, CLAIMS.layout(all, whole, false), file, all, null)) {
-            Cursor claims = new MergingCursor(List.of(Run.merged(real), new RandomClaims(rows, micros)));
+            Cursor claims = new MergingCursor(List.of(Run.merged(real, Bytes.NONE), new RandomClaims(rows, micros)));
             for (Row row = claims.next(); row != null; row = claims.next())
                 writer.add(row);
             return Objects.requireNonNull(writer.finish(micros));

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Encoder;
@@ -138,7 +139,7 @@ public final class Calls {
                     fail(sent, 0, failure);
                     return;
                 }
-                int settled = deliver(shard, replies, sent);
+                int settled = deliver(shard, replies, sent, new SentFrame(Calls.this, shard, access, calls));
                 if (settled == sent.length) return;
                 if (access == ShardPort.Access.READ && settled > 0) {
                     send(Frames.withoutQueries(calls, settled), Arrays.copyOfRange(sent, settled, sent.length));
@@ -156,11 +157,16 @@ public final class Calls {
     /** For the shards that a forced quorum has touched. */
     private final Map<Integer, Command.Pass> passes = new HashMap<>();
     private @Nullable Outbox[] outboxes = {};
+    private VolumePort archive = VolumePort.NONE;
     private long clock;
 
     public Calls(ShardPort port, Supplier<SlotMap> map) {
         this.port = port;
         this.map = map;
+    }
+
+    public void readHistoryFrom(VolumePort volumes) {
+        archive = volumes;
     }
 
     /** The latest time of any shard that has replied. */
@@ -327,8 +333,21 @@ public final class Calls {
         filled.clear();
     }
 
-    /** Returns how many calls have been answered or have failed. The shard has left out the rest. */
-    private int deliver(int shard, byte[] frame, Receiver[] waiting) {
+    /** Sends so many calls as a frame of their own, and gives the reply to the last as it is. */
+    CompletableFuture<Reply> sendAlone(int shard, ShardPort.Access access, Encoder frame, int count) {
+        FutureReply[] waiting = Stream.generate(FutureReply::new).limit(count).toArray(FutureReply[]::new);
+        return port.send(shard, access, Frames.finish(frame, clock)).thenCompose(replies -> {
+            if (deliver(shard, replies, waiting, null) < count) throw new Unavailable("the answer was too large", true);
+            return waiting[count - 1];
+        });
+    }
+
+    /**
+     * Returns how many calls have been answered, have failed or are being recalled. The shard has left out the rest.
+     *
+     * @param sent null if a {@link Reply.Archived} is to be delivered like any other
+     */
+    private int deliver(int shard, byte[] frame, Receiver[] waiting, @Nullable SentFrame sent) {
         ReplyReader replies = new ReplyReader();
         int next = 0;
         try {
@@ -339,9 +358,12 @@ public final class Calls {
                 Long password = replies.takePassword();
                 if (password != null) learn(shard, password);
                 RuntimeException failure = replies.failure();
-                if (failure == null) waiting[next].receive(kind, replies);
+                if (failure != null) waiting[next].fail(failure);
+                else if (sent != null && kind == ReplyReader.Kind.OTHER
+                        && replies.reply() instanceof Reply.Archived lack)
+                    sent.recall(next, lack, archive, waiting[next]);
                 else
-                    waiting[next].fail(failure);
+                    waiting[next].receive(kind, replies);
             }
         } catch (RuntimeException failure) {
             fail(waiting, next, failure);

@@ -35,6 +35,10 @@ public final class Unavailable extends CompletionException {
                 + " until then no slots move, and no notification is matched to a payment by its key", false);
     }
 
+    public static Unavailable ofArchive(String reason) {
+        return new Unavailable("the request needs history that only the archive has, and " + reason, false);
+    }
+
     public static Unavailable outdated() {
         return new Unavailable(OUTDATED, false);
     }

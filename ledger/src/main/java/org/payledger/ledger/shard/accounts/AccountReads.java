@@ -12,6 +12,7 @@ import org.payledger.ledger.protocol.Outline;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.state.Effort;
+import org.payledger.ledger.shard.state.Evicted;
 import org.payledger.ledger.shard.state.OwnedSlots;
 import org.payledger.ledger.shard.state.Recovery;
 import org.payledger.ledger.shard.state.RowKeys;
@@ -22,6 +23,7 @@ public final class AccountReads {
     /** How many more rows a query may look at, since most may be of accounts that were opened after its time. */
     private static final int ROWS_PER_QUERY = 2000;
     private static final int LINKS_PER_QUERY = 5000;
+    private static final int ROWS_FORESEEN = 128;
 
     private static final int OUTLINE_OF = Codec.tagOf(Query.OutlineOf.class);
     private static final int OUTLINED = Codec.tagOf(Reply.Outlined.class);
@@ -92,7 +94,7 @@ public final class AccountReads {
                     next = row.key();
                     break;
                 }
-                HomeView view = view(book.peek(row), query.asOf());
+                HomeView view = viewAmong(page.rows(), row, query.asOf());
                 if (view == null) continue;
                 views.add(view);
                 links += view.links().size();
@@ -119,6 +121,15 @@ public final class AccountReads {
     public Reply earlierEntries(Query.EarlierEntries query) {
         Account part = book.find(query.account());
         return part == null ? new Reply.Transactions(List.of(), false) : history.earlierEntries(part, query);
+    }
+
+    private @Nullable HomeView viewAmong(List<Rows.Row<AccountRow>> page, Rows.Row<AccountRow> row, long asOf) {
+        try {
+            return view(book.peek(row), asOf);
+        } catch (Evicted evicted) {
+            throw evicted.foreseeing(page.stream().limit((long) page.indexOf(row) + ROWS_FORESEEN),
+                    each -> view(book.peek(each), asOf));
+        }
     }
 
     private @Nullable HomeView view(Account home, long asOf) {

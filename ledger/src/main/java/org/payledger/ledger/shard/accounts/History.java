@@ -1,8 +1,10 @@
 package org.payledger.ledger.shard.accounts;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Encoder;
 import org.payledger.codec.Exact;
@@ -13,6 +15,7 @@ import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.journal.Journal;
 import org.payledger.ledger.shard.journal.TransactionPage;
 import org.payledger.ledger.shard.state.Effort;
+import org.payledger.ledger.shard.state.Evicted;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
 import org.payledger.ledger.store.Store;
@@ -26,7 +29,7 @@ public final class History {
     private static final int ENTRIES_PER_MARK = 32;
     private static final long LAST_POSITION = (1L << 48) - 1;
 
-    private record Mark(long position, Exact balance) {}
+    private record Mark(long time, long position, Exact balance) {}
 
     private final Rows<Exact> marks;
     private final Journal journal;
@@ -59,7 +62,7 @@ public final class History {
         if (account.lastTime <= time) return account.balance();
         Mark mark = marksAfter(account, time, LAST_POSITION, 1).getFirst();
         Exact balance = mark.balance;
-        for (Recorded later : walkBack(account.id(), mark.position, 0, recorded -> recorded.time() > time)) {
+        for (Recorded later : walkBack(account.id(), mark.position, 0, time, LAST_POSITION)) {
             balance = balance.subtract(Exact.valueOf(later.transaction().entryOf(account.id()).amount()));
         }
         return balance;
@@ -68,33 +71,39 @@ public final class History {
     /** See {@link Reply.Trace#hash}. */
     long trace(@Nullable Account part, Query.BalanceAt.Tracing tracing, long asOf) {
         long position = tracing.wholeShard() ? journal.lastUpTo(asOf) : part == null ? 0 : lastUpTo(part, asOf);
-        if (position == 0) return 0;
-        Recorded last = journal.read(position);
-        return last.time() <= tracing.after()
-                ? 0
-                : Hashes.mix(Hashes.mix(Hashes.mix(last.time()) + position) + last.shard());
+        if (position == 0 || journal.isEvictedBefore(position, tracing.after())) return 0;
+        long time = journal.timeOf(position);
+        return time <= tracing.after() ? 0 : Hashes.mix(Hashes.mix(Hashes.mix(time) + position) + journal.shard);
     }
 
     /** The position of the account's last entry that is not later than a time, or 0. */
     private long lastUpTo(Account account, long time) {
         if (account.lastTime <= time) return account.lastPosition;
         long mark = marksAfter(account, time, LAST_POSITION, 1).getFirst().position;
-        List<Recorded> later = walkBack(account.id(), mark, 0, recorded -> recorded.time() > time);
+        List<Recorded> later = walkBack(account.id(), mark, 0, time, LAST_POSITION);
         return later.isEmpty() ? mark : before(account.id(), later.getFirst());
     }
 
     Reply entries(Account account, Query.Entries query) {
         long afterPosition = Math.min(query.afterPosition(), LAST_POSITION);
         TransactionPage page = new TransactionPage(query.limit(), query.fullBytes(), effort());
-        long walked = 0;
-        for (Mark mark : marksAfter(account, query.afterTime(), afterPosition, query.limit() / ENTRIES_PER_MARK + 2)) {
-            for (Recorded next : walkBack(account.id(), mark.position, walked, recorded -> recorded.time() > query
-                    .afterTime() || (recorded.time() == query.afterTime() && recorded.position() > afterPosition))) {
-                if (next.time() > query.asOf()) return page.reply();
-                page.add(next);
-                if (page.full()) return page.reply();
+        List<Mark> ahead = marksAfter(account, query.afterTime(), afterPosition, query.limit() / ENTRIES_PER_MARK + 2);
+        IntFunction<List<Recorded>> stretch = index -> walkBack(account.id(), ahead.get(index).position,
+                index == 0 ? 0 : ahead.get(index - 1).position, query.afterTime(), afterPosition);
+        try {
+            for (int index = 0; index < ahead.size(); index++) {
+                for (Recorded next : stretch.apply(index)) {
+                    if (next.time() > query.asOf()) return page.reply();
+                    page.add(next);
+                    if (page.full()) return page.reply();
+                }
             }
-            walked = mark.position;
+        } catch (Evicted evicted) {
+            throw evicted.foreseeing(
+                    IntStream.range(1, ahead.size()).filter(index -> ahead.get(index - 1).time <= query.asOf()).boxed(),
+                    index -> {
+                        var _ = stretch.apply(index);
+                    });
         }
         return page.reply();
     }
@@ -104,13 +113,39 @@ public final class History {
         long beforePosition = Math.min(query.beforePosition(), LAST_POSITION);
         TransactionPage page = new TransactionPage(query.limit(), query.share().fullBytes(), effort());
         long position = marksAfter(account, time, beforePosition, 1).getFirst().position;
-        while (position > 0 && !page.full()) {
-            Recorded next = journal.read(position);
-            if (next.time() <= query.after()) break;
-            if (next.time() < time || (next.time() == time && position < beforePosition)) page.add(next);
-            position = before(account.id(), next);
+        try {
+            while (position > 0 && !page.full() && !journal.isEvictedBefore(position, query.after())) {
+                Recorded next = journal.read(position);
+                if (next.time() <= query.after()) break;
+                if (next.time() < time || (next.time() == time && position < beforePosition)) page.add(next);
+                position = before(account.id(), next);
+            }
+        } catch (Evicted evicted) {
+            List<Mark> behind = marksBefore(account, query.after(), time, query.limit() / ENTRIES_PER_MARK + 1);
+            throw evicted.foreseeing(behind.reversed().stream(), mark -> {
+                long at = mark.position;
+                for (int step = 0; step < ENTRIES_PER_MARK && at > 0; step++)
+                    at = before(account.id(), journal.read(at));
+            });
         }
         return page.reply();
+    }
+
+    /** Up to {@code count} of the last marks between two times. Rows can be sought only forwards. */
+    private List<Mark> marksBefore(Account account, long after, long before, int count) {
+        List<Mark> found = List.of();
+        for (long low = after, high = before; low < high && found.size() < count;) {
+            long middle = low + (high - low) / 2;
+            List<Mark> some = marksAfter(account, middle, 0, count + 1).stream().filter(mark -> mark.time < before)
+                    .toList();
+            if (some.size() > count) {
+                low = middle + 1;
+            } else {
+                high = middle;
+                found = some;
+            }
+        }
+        return found;
     }
 
     /** Up to {@code count} marks from a moment on. The latest entry serves as the last mark. */
@@ -120,18 +155,19 @@ public final class History {
             byte[] prefix = RowKeys.marks(account.id());
             found.addAll(
                     marks.page(RowKeys.timed(prefix, time, position), key -> RowKeys.startsWith(key, prefix), count)
-                            .map(row -> new Mark(RowKeys.positionOf(row.key()), row.value())));
+                            .map(row -> new Mark(ByteBuffer.wrap(row.key()).getLong(prefix.length),
+                                    RowKeys.positionOf(row.key()), row.value())));
         }
-        if (found.size() < count) found.add(new Mark(account.lastPosition, account.balance()));
+        if (found.size() < count) found.add(new Mark(account.lastTime, account.lastPosition, account.balance()));
         return found;
     }
 
-    /** The account's entries from a position back to just above another, or to the first unwanted; oldest first. */
-    private List<Recorded> walkBack(String account, long from, long above, Predicate<Recorded> wanted) {
+    /** The account's entries from a position back to just above another, as far as they follow a time and position; oldest first. */
+    private List<Recorded> walkBack(String account, long from, long above, long afterTime, long afterPosition) {
         List<Recorded> found = new ArrayList<>();
-        for (long position = from; position > above;) {
+        for (long position = from; position > above && !journal.isEvictedBefore(position, afterTime);) {
             Recorded recorded = journal.read(position);
-            if (!wanted.test(recorded)) break;
+            if (recorded.time() < afterTime || (recorded.time() == afterTime && position <= afterPosition)) break;
             found.add(recorded);
             position = before(account, recorded);
         }

@@ -37,6 +37,7 @@ final class HoldWalk {
         Rows.Page<Rows.Present> page = deadlines.page(progress.next, row -> row[0] < RowKeys.HOLDS_BY_ACCOUNT[0],
                 Math.min(limit, ROWS_PER_PAGE));
         for (Rows.Row<Rows.Present> row : page.rows()) {
+            if (journal.isArchived(RowKeys.positionOf(row.key()))) continue;
             Recorded hold = journal.read(RowKeys.positionOf(row.key()));
             if (journal.track(hold).sequel() == null) visitor.accept(hold);
         }

@@ -190,6 +190,13 @@ public final class Holds {
                 : tracked;
     }
 
+    /** {@linkplain Journal#keepHot Keeps} a page of the open holds. Returns where to go on, or empty. A deadline only ever moves further on. */
+    public byte[] keepHot(byte[] cursor, int limit) {
+        Rows.Page<Rows.Present> page = deadlines.page(cursor, key -> key[0] < RowKeys.HOLDS_BY_ACCOUNT[0], limit);
+        page.rows().forEach(row -> journal.keepHot(RowKeys.positionOf(row.key())));
+        return page.next();
+    }
+
     public void expireDue() {
         if (header.follows(RuleVersion.V0_4)) {
             catchUpIndex();
@@ -210,8 +217,9 @@ public final class Holds {
         for (Rows.Row<Rows.Present> due : page.rows()) {
             allowance--;
             deadlines.delete(due.key());
+            // A deadline that was put off outlives its hold. An open hold is never archived.
+            if (journal.isArchived(RowKeys.positionOf(due.key()))) continue;
             Recorded hold = journal.read(RowKeys.positionOf(due.key()));
-            // A deadline that was put off outlives its hold.
             if (journal.track(hold).sequel() != null) continue;
             long left = ages().microsLeft(hold);
             if (left > 0) {

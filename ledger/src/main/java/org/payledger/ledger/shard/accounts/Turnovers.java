@@ -96,6 +96,7 @@ public final class Turnovers {
 
     public Reply keep(Command.KeepTurnover command) {
         Turnover turnover = command.turnover();
+        if (turnover.position() < journal.floor()) return Reply.OK;
         if (journal.isLost(turnover.position(), turnover.time())) return Reply.OUTDATED;
         if (latest(turnover.time()).position() < turnover.position()) kept.put(key(turnover.time()), turnover);
         command.charges().forEach(charge -> journal.index.add(SearchBy.CHARGE, charge.id(), charge.paymentTime(),

@@ -2,12 +2,14 @@ package org.payledger.ledger.shard.journal;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.state.Evicted;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
 import org.payledger.ledger.store.Store;
@@ -31,12 +33,17 @@ public final class Index {
                 ? RowKeys.timed(prefix, query.afterTime() + 1, 0)
                 : RowKeys.timed(prefix, query.afterTime(), query.afterPosition() + 1);
         TransactionPage page = new TransactionPage(query.limit(), Frames.FULL_PAGE_BYTES, journal.effort());
-        for (Rows.Row<Rows.Present> row : rows.page(first, key -> RowKeys.startsWith(key, prefix), query.limit())
-                .rows()) {
-            Recorded recorded = journal.read(RowKeys.positionOf(row.key()));
-            if (recorded.time() > query.asOf()) break;
-            page.add(recorded);
-            if (page.full()) break;
+        List<Long> positions = rows.page(first, key -> RowKeys.startsWith(key, prefix), query.limit())
+                .map(row -> RowKeys.positionOf(row.key()));
+        try {
+            for (long position : positions) {
+                Recorded recorded = journal.read(position);
+                if (recorded.time() > query.asOf()) break;
+                page.add(recorded);
+                if (page.full()) break;
+            }
+        } catch (Evicted evicted) {
+            throw evicted.foreseeing(positions.stream(), journal::read);
         }
         return page.reply();
     }

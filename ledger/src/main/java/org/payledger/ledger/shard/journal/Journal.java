@@ -4,6 +4,7 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
@@ -21,13 +22,17 @@ import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Era;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.PaymentOrder;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.SuccessNotice;
+import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.ledger.shard.state.Effort;
+import org.payledger.ledger.shard.state.Evicted;
 import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.HotStore;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
 import org.payledger.ledger.shard.state.RuleVersion;
@@ -47,11 +52,13 @@ public final class Journal {
     /** The {@link Sequel} of a payment that has only succeeded, up to where it says how much later that was. */
     private static final byte[] SUCCEEDED = succeeded();
 
+    public final int shard;
     public final Index index;
 
     private final RecentPaymentCache pending = new RecentPaymentCache();
-    private final int shard;
+
     private final Store store;
+    private final HotStore hot;
     private final Header header;
     private final Rows<Sequel> sequels;
     private final PaymentRows paymentRows;
@@ -66,7 +73,8 @@ public final class Journal {
     private boolean runStarted;
     private long keyPrefix = KeyHash.NO_PREFIX;
 
-    public Journal(int shard, Store store, Header header) {
+    public Journal(int shard, Store store, HotStore hot, Header header) {
+        this.hot = hot;
         this.shard = shard;
         this.store = store;
         this.header = header;
@@ -77,6 +85,31 @@ public final class Journal {
 
     public long lastPosition() {
         return store.lastPosition();
+    }
+
+    /** See {@link Catalogue#floor}. */
+    public long floor() {
+        return hot.catalogue.floor();
+    }
+
+    /** Whether reading a transaction in a log entry would throw {@link Evicted}. */
+    public boolean isArchived(long position) {
+        return hot.isArchived(position);
+    }
+
+    /** Keeps a transaction on the nodes if it is about to leave them, since ticks will read it. */
+    public void keepHot(long position) {
+        hot.thaw(position);
+    }
+
+    /** Whether a record is in a volume that ends before a time, which tells that it is earlier without reading it. */
+    public boolean isEvictedBefore(long position, long time) {
+        return position <= floor() && hot.catalogue.volumeOf(position).era().time() < time;
+    }
+
+    /** That of the record at the floor needs no archive. */
+    public long timeOf(long position) {
+        return position == floor() ? hot.catalogue.floorTime() : head(position).time;
     }
 
     /** Says which key's order is being executed from now on, or with {@link KeyHash#NO_PREFIX} that none is. */
@@ -250,7 +283,8 @@ public final class Journal {
 
     /** Whether a notice's payment is known to be untouched without reading the store. */
     public boolean isPending(SuccessNotice notice) {
-        return notice.shard == shard && pending.has(notice.position, notice.stamp, notice.keyPrefix);
+        return notice.shard == shard && notice.position > floor()
+                && pending.has(notice.position, notice.stamp, notice.keyPrefix);
     }
 
     /** See {@link RecentPaymentCache#limit}. */
@@ -298,9 +332,14 @@ public final class Journal {
         if (first == null) return new Reply.Transactions(List.of(), false);
         if (isLost(rest.afterPosition(), rest.afterTime())) return Reply.ABSENT;
         TransactionPage page = new TransactionPage(rest.limit(), Frames.FULL_PAGE_BYTES, effort());
-        for (long position : positionsAbout(first, rest.afterPosition(), rest.limit() + 1)) {
-            if (page.full()) return page.reply();
-            page.add(read(position));
+        List<Long> positions = positionsAbout(first, rest.afterPosition(), rest.limit() + 1);
+        try {
+            for (long position : positions) {
+                if (page.full()) return page.reply();
+                page.add(read(position));
+            }
+        } catch (Evicted evicted) {
+            throw evicted.foreseeing(positions.stream(), this::read);
         }
         return page.lastReply();
     }
@@ -330,24 +369,31 @@ public final class Journal {
 
     /** Whether a restore or a forced quorum has lost the record that had this position and time. */
     public boolean isLost(long position, long time) {
-        return position > lastPosition() || (position > 0 && head(position).time != time);
+        return position > lastPosition() || (position > 0 && timeOf(position) != time);
     }
 
     /** Replies that the place is absent if a restore or a forced quorum has lost it. */
     public Reply after(long position, long time, int limit) {
         if (isLost(position, time)) return Reply.ABSENT;
         TransactionPage page = new TransactionPage(limit, Frames.FULL_PAGE_BYTES, effort());
-        for (long at = position > 0 ? position : lastUpTo(time); at < lastPosition() && !page.full(); at++) {
-            Recorded recorded = read(at + 1);
-            if (!(recorded.cause() instanceof Cause.Seal)) page.add(recorded);
+        long start = position > 0 ? position : lastUpTo(time);
+        try {
+            for (long at = start; at < lastPosition() && !page.full(); at++) {
+                Recorded recorded = read(at + 1);
+                if (!(recorded.cause() instanceof Cause.Seal)) page.add(recorded);
+            }
+        } catch (Evicted evicted) {
+            throw evicted.foreseeing(LongStream.rangeClosed(start + 1, Math.min(start + limit, lastPosition())).boxed(),
+                    this::read);
         }
         return page.reply();
     }
 
     /** The position of the last record that is not later than a time, or 0. */
     public long lastUpTo(long time) {
-        long low = 0;
-        for (long high = lastPosition(); low < high;) {
+        Era era = floor() > 0 && time < hot.catalogue.floorTime() ? hot.catalogue.eraAfter(time) : null;
+        long low = era == null ? floor() : era.first() - 1;
+        for (long high = era == null ? lastPosition() : era.last(); low < high && time > 0;) {
             long middle = (low + high + 1) >>> 1;
             if (head(middle).time <= time) {
                 low = middle;

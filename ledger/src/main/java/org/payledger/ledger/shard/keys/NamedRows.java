@@ -6,10 +6,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.shard.state.HotReader;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Keys;
 import org.payledger.ledger.store.Slice;
-import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 
 /** The rows that a {@code ReadSet} has named, and the look-ups by which it gets from one row to the next. */
@@ -24,7 +24,7 @@ public final class NamedRows {
     /** Whether the way from one row to the next has led to the disk, since this was last cleared. */
     public boolean blocked;
 
-    private final StoreReader store;
+    private final HotReader store;
     private final boolean mayWait;
     private final Keys[] keys = new Keys[Table.values().length];
     private final Slice found = new Slice();
@@ -32,7 +32,7 @@ public final class NamedRows {
     private byte[] copy = new byte[64];
 
     /** @param mayWait whether it may read from disk */
-    public NamedRows(StoreReader store, boolean mayWait) {
+    public NamedRows(HotReader store, boolean mayWait) {
         this.store = store;
         this.mayWait = mayWait;
         for (Table table : TABLES)
@@ -98,10 +98,10 @@ public final class NamedRows {
         return claim == null ? null : ClaimRow.CODEC.decode(claim);
     }
 
-    /** A record, or null if there is none or it may not be waited for. */
+    /** A record, or null if there is none here or it may not be waited for. */
     public byte @Nullable [] record(long position) {
         if (position < 1 || position > store.lastPosition()) return null;
-        if (mayWait || store.prefetchRecord(position)) return store.read(position);
+        if (mayWait || store.prefetchRecord(position)) return store.isArchived(position) ? null : store.read(position);
         blocked = true;
         return null;
     }

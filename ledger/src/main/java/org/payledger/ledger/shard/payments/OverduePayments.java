@@ -63,7 +63,8 @@ public final class OverduePayments {
     public Reply flag(Command.FlagOverdue command) {
         if (command.upTo() > journal.lastPosition()) return Reply.ABSENT;
         for (long position : command.positions()) {
-            if (isSilent(position)) cases.raise(journal.read(position), PaymentCase.OVERDUE);
+            if (position > journal.floor() && isSilent(position))
+                cases.raise(journal.read(position), PaymentCase.OVERDUE);
         }
         header.overduePosition = Math.max(header.overduePosition, command.upTo());
         return Reply.OK;
@@ -88,6 +89,14 @@ public final class OverduePayments {
         }
     }
 
+    /** {@linkplain Journal#keepHot Keeps} a page of the payments that wait for a slow charge. Returns where to go on, or empty. */
+    public byte[] keepHot(byte[] cursor, int limit) {
+        Rows.Page<Rows.Present> page = slow.page(cursor.length == 0 ? SLOW : cursor,
+                key -> key[0] == SLOW[0] || key[0] == LATER[0], limit);
+        page.rows().forEach(row -> journal.keepHot(RowKeys.positionOf(row.key())));
+        return page.next();
+    }
+
     private Rows.Page<Rows.Present> first(byte[] prefix, int limit) {
         return slow.page(prefix, key -> key[0] == prefix[0], limit);
     }
@@ -108,6 +117,7 @@ public final class OverduePayments {
             boolean believable = (began - header.clock) / SLOW_CHARGE_FACTOR <= rules.pendingMicros();
             if (began > payment.time() && believable && !isLongAgo(began)) {
                 slow.put(RowKeys.timed(LATER, began, payment.position()), new Rows.Present());
+                journal.keepHot(payment.position());
                 return;
             }
         }
@@ -121,6 +131,7 @@ public final class OverduePayments {
         if (isSlow(after)) {
             if (isSlow(before) && !after.triesAgain()) return;
             slow.put(key, new Rows.Present());
+            journal.keepHot(payment.position());
             closeTries(payment, endedCharges(payment));
         } else if (isSlow(before)) {
             slow.delete(key);

@@ -242,7 +242,7 @@ public final class Payments {
     /** A payment's latest transactions nearly always name its few parts, which saves a scan. */
     private List<PaymentPart> partsOf(long payment, int count, List<Long> recent) {
         if (count == 0) return List.of();
-        if (count > recent.size()) return rows.parts(payment);
+        if (count > recent.size() || payment <= journal.floor()) return rows.parts(payment);
         List<Fact> named = new ArrayList<>();
         for (long later : recent) {
             switch (journal.read(payment + later).cause()) {

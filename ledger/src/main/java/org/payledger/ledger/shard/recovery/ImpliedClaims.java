@@ -74,6 +74,7 @@ public final class ImpliedClaims {
                 }
                 continue;
             }
+            if (keys.forgotten(time) && journal.isArchived(row.value().position())) continue;
             long position = row.value().position();
             int slot = row.value() instanceof KeyResult.Tagged tagged ? tagged.slot() : KeyHash.untaggedSlot(key);
             if (position > firstWithPrefix && !query.doubt().covers(slot)) continue;

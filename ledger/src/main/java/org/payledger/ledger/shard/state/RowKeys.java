@@ -59,6 +59,10 @@ public final class RowKeys {
     public static final byte[] UNINDEXED = {'I'};
     public static final byte[] PASSED_CLAIMS = {'P'};
     public static final byte[] WAITED_FAILURES = {'f'};
+    static final byte[] FLOOR = {'V', 'f'};
+    static final byte[] VOLUMES = {'V', 'v'};
+    public static final byte[] CLOSING_SUMS = {'V', 'c'};
+    public static final byte[] WATCHED_THAWED = {'V', 'w'};
 
     public static final int SLOT_BYTES = 2;
     public static final int KEY_BYTES = 18;
@@ -157,6 +161,12 @@ public final class RowKeys {
     public static long positionOf(byte[] key) {
         ByteBuffer buffer = ByteBuffer.wrap(key, key.length - POSITION_BYTES, POSITION_BYTES);
         return (long) buffer.getChar() << 32 | Integer.toUnsignedLong(buffer.getInt());
+    }
+
+    /** The position that a key starts with. */
+    public static long leadingPosition(byte[] key, int offset) {
+        return (long) (char) CHARS.get(key, offset) << 32 | (long) (char) CHARS.get(key, offset + 2) << 16
+                | (char) CHARS.get(key, offset + 4);
     }
 
     /** A prefix, then a time, then a position. */

@@ -1,0 +1,133 @@
+package org.payledger.ledger.gateway.calls;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.payledger.codec.Encoder;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.Subject;
+import org.payledger.ledger.protocol.Volume;
+
+/**
+ * Sees one call through that a shard has answered with {@link Reply.Archived}. A command's transaction is thawed, through the
+ * log. A query is asked again together with all that it has needed so far, and changes nothing. So no replica waits for the archive.
+ */
+final class Recall {
+    /** Beyond this, a query brings only what it cannot do without. */
+    private static final int FORESEEN_BYTES = 1 << 20;
+    private static final int MOST_BYTES = 6 << 20;
+    /** A transaction's rows come along unasked up to this size. Beyond a page, even a query has them thawed. */
+    private static final int FEW_ROW_BYTES = 256;
+    private static final int MOST_READ_AHEAD = 2048;
+    private static final int READ_AHEAD_GROWTH = 8;
+
+    private final Calls calls;
+    private final VolumePort archive;
+    private final int shard;
+    private final byte[] call;
+    private final Function<byte[], CompletableFuture<Reply>> sender;
+    private final Map<Long, Subject> brought = new LinkedHashMap<>();
+    private final Set<Volume> sources = new LinkedHashSet<>();
+    private long broughtBytes;
+
+    /** @param sender sends one call as the first was sent */
+    Recall(Calls calls, VolumePort archive, int shard, byte[] call, Function<byte[], CompletableFuture<Reply>> sender) {
+        this.calls = calls;
+        this.archive = archive;
+        this.shard = shard;
+        this.call = call;
+        this.sender = sender;
+    }
+
+    CompletableFuture<Reply> command(Reply.Archived first) {
+        return until(first, lack -> fetch(lack, lack.positions().subList(0, 1))
+                .thenCompose(found -> thaw(lack, found.getFirst())).thenApply(_ -> call));
+    }
+
+    CompletableFuture<Reply> query(Reply.Archived first) {
+        return until(first,
+                lack -> fetch(lack, wanted(lack)).thenCompose(found -> bring(lack, found)).thenApply(_ -> aided()));
+    }
+
+    private CompletableFuture<Reply> until(Reply.Archived first,
+            Function<Reply.Archived, CompletableFuture<byte[]>> nextCall) {
+        Reply[] last = {first};
+        return Futures.loop(first, lack -> nextCall.apply(lack).thenCompose(sender).thenApply(reply -> {
+            last[0] = reply;
+            return reply instanceof Reply.Archived more ? Optional.of(more) : Optional.empty();
+        })).thenApply(_ -> last[0]);
+    }
+
+    /** A query that goes through the journal in order gets ever more of what follows. */
+    private List<Long> wanted(Reply.Archived lack) {
+        long needed = lack.positions().getFirst();
+        if (broughtBytes >= FORESEEN_BYTES) return List.of(needed);
+        long inOrder = LongStream.iterate(needed - 1, brought::containsKey, position -> position - 1).count();
+        long last = Math.min(needed + Math.min(MOST_READ_AHEAD, READ_AHEAD_GROWTH * inOrder),
+                lack.volumes().getFirst().era().last());
+        return Stream.concat(lack.positions().stream(), LongStream.rangeClosed(needed, last).boxed()).distinct()
+                .filter(position -> position == needed || !brought.containsKey(position)).toList();
+    }
+
+    /** The first of the result is the one that is needed, since it is the first of the first volume. */
+    private CompletableFuture<List<Subject>> fetch(Reply.Archived lack, List<Long> positions) {
+        return Futures
+                .all(lack.volumes(),
+                        volume -> archive.read(volume, positions.stream().filter(volume.era()::covers).toList()))
+                .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
+    }
+
+    private CompletableFuture<Boolean> bring(Reply.Archived lack, List<Subject> found) {
+        Subject needed = found.getFirst();
+        Subject before = brought.get(needed.position());
+        // The shard has passed over what was brought, so it no longer lists that volume.
+        if (before != null && before.rows() != null) throw Unavailable.outdated();
+        if (before != null && needed.rowBytes() > Frames.FULL_PAGE_BYTES) return thaw(lack, needed);
+        if (broughtBytes > MOST_BYTES) throw Unavailable.ofArchive("it needs too much of that at once");
+        sources.addAll(lack.volumes());
+        add(needed, before != null);
+        for (int i = 1; i < found.size() && broughtBytes < FORESEEN_BYTES; i++)
+            add(found.get(i), false);
+        return completedFuture(true);
+    }
+
+    private void add(Subject whole, boolean withRows) {
+        Subject subject = withRows || whole.rowBytes() <= FEW_ROW_BYTES
+                ? whole
+                : new Subject(whole.position(), whole.record(), null);
+        brought.put(subject.position(), subject);
+        broughtBytes += subject.record().length + subject.rowBytes();
+    }
+
+    private byte[] aided() {
+        var out = new Encoder(256);
+        brought.values().forEach(subject -> Subject.CODEC.write(out, subject));
+        return Frames.QUERIES.encode(new Query.Aided(call, List.copyOf(sources), out.take()));
+    }
+
+    private CompletableFuture<Boolean> thaw(Reply.Archived lack, Subject subject) {
+        List<Subject.Row> rows = Objects.requireNonNull(subject.rows());
+        return Futures.loop(0, from -> {
+            int to = from;
+            for (int bytes = 0; to < rows.size() && bytes < Frames.FULL_PAGE_BYTES / 2; to++)
+                bytes += rows.get(to).bytes();
+            Optional<Integer> next = to == rows.size() ? Optional.empty() : Optional.of(to);
+            return calls.write(shard, new Command.Thaw(lack.volumes().getFirst().digest(), subject.position(), from,
+                    rows.subList(from, to), next.isEmpty() ? subject.record() : null))
+                    .thenApply(Unavailable::unlessOutdated).thenApply(_ -> next);
+        });
+    }
+}

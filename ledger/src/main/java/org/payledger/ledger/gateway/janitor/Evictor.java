@@ -1,0 +1,44 @@
+package org.payledger.ledger.gateway.janitor;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.payledger.ledger.gateway.calls.Calls;
+import org.payledger.ledger.gateway.calls.Futures;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Era;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+
+/** Takes a shard's next era to the archive, if one is due. Nothing goes wrong if several run at once, or if one stops halfway. */
+public record Evictor(Calls calls, int shard) {
+    /**
+     * Completes with whether the floor has risen.
+     *
+     * @param archivist writes an era's volume, and completes only once another replica has read it back
+     */
+    public CompletableFuture<Boolean> run(long hotMicros, Function<Era, CompletableFuture<Command.Evict>> archivist) {
+        return calls.read(shard, new Query.Evictable(hotMicros)).thenCompose(this::freezeIfDue)
+                .thenCompose(reply -> reply instanceof Reply.Eviction(_, Era era, _) && era != null
+                        ? thawWatched().thenCompose(_ -> archivist.apply(era))
+                                .thenCompose(evict -> calls.write(shard, evict))
+                        : completedFuture(reply))
+                .thenApply(reply -> reply instanceof Reply.Ok);
+    }
+
+    private CompletableFuture<Reply> freezeIfDue(Reply next) {
+        if (!(next instanceof Reply.Eviction(_, _, long dueTime)) || dueTime == 0) return completedFuture(next);
+        // If a page is not enough, the janitor has yet to sum the journal that far.
+        return calls.read(shard, new Query.Summing(dueTime, null))
+                .thenCompose(reply -> reply instanceof Reply.Summed summed && summed.whole()
+                        ? calls.write(shard, new Command.Freeze(summed.turnover()))
+                        : completedFuture(next));
+    }
+
+    private CompletableFuture<Boolean> thawWatched() {
+        return Futures.loop(true, _ -> calls.write(shard, new Command.ThawWatched())
+                .thenApply(reply -> reply instanceof Reply.More ? Optional.of(true) : Optional.empty()));
+    }
+}

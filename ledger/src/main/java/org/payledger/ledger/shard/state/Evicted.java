@@ -1,0 +1,41 @@
+package org.payledger.ledger.shard.state;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Ends a read that needs a transaction which has left the nodes. That is neither absent nor lost. */
+public final class Evicted extends RuntimeException {
+    private static final int MOST_POSITIONS = 256;
+
+    private final Set<Long> positions = new LinkedHashSet<>();
+
+    Evicted(long position) {
+        super(null, null, false, false);
+        positions.add(position);
+    }
+
+    /** Tries the reads that would have come next, so that what they lack is fetched together with this. */
+    public <T> Evicted foreseeing(Stream<T> later, Consumer<T> read) {
+        later.takeWhile(_ -> positions.size() < MOST_POSITIONS).forEach(each -> {
+            try {
+                read.accept(each);
+            } catch (Evicted more) {
+                positions.addAll(more.positions);
+            }
+        });
+        return this;
+    }
+
+    /** The one that was needed comes first. */
+    public List<Long> positions() {
+        return List.copyOf(positions);
+    }
+
+    @Override
+    public String getMessage() {
+        return "the records at " + positions + " are only in the archive";
+    }
+}

@@ -1,0 +1,70 @@
+package org.payledger.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+final class EvictedRowsTest {
+    private static final int ERA = 300_000;
+
+    private final Random random = new Random(1);
+    @TempDir
+    private Path directory;
+
+    @Test
+    void theFilesStopGrowingAndKeepEverythingAboveTheFloor() {
+        try (DurableStore store = Storage.create(8 << 20).open(directory.resolve("store"))) {
+            List<Long> sizes = new ArrayList<>();
+            for (int era = 0; era < 10; era++) {
+                writeEra(store);
+                store.evict(era * (long) ERA);
+                sizes.add(store.usage().diskBytes());
+            }
+            assertThat(sizes).allMatch(size -> size < 3 * sizes.getFirst());
+            assertWhole(store, 9L * ERA);
+        }
+    }
+
+    @Test
+    void aCrashAfterAnEvictionLeavesTheLastCheckpointWhole() {
+        Storage storage = Storage.create(8 << 20);
+        try (DurableStore store = storage.open(directory.resolve("store"))) {
+            writeEra(store);
+            store.checkpoint(1, directory.resolve("checkpoint")).join();
+            writeEra(store);
+            store.evict(2L * ERA - 1);
+        }
+        try (DurableStore store = storage.open(directory.resolve("store"))) {
+            assertThat(store.lastPosition()).isEqualTo(ERA);
+            assertWhole(store, 0);
+        }
+    }
+
+    private void writeEra(Store store) {
+        for (int i = 0; i < ERA; i++) {
+            byte[] record = new byte[20];
+            random.nextBytes(record);
+            byte[] key = RowKeys.position(store.append(record));
+            store.put(Table.STATES, key, record);
+            store.put(Table.PAYMENT_PARTS, Arrays.copyOf(key, 9), record);
+        }
+    }
+
+    private static void assertWhole(Store store, long floor) {
+        assertThat(LongStream.rangeClosed(floor + 1, store.lastPosition()).filter(position -> {
+            byte[] key = RowKeys.position(position);
+            return !Arrays.equals(store.read(position), store.get(Table.STATES, key))
+                    || !Arrays.equals(store.read(position), store.get(Table.PAYMENT_PARTS, Arrays.copyOf(key, 9)));
+        })).isEmpty();
+    }
+}
