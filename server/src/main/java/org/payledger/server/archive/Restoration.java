@@ -52,7 +52,7 @@ public record Restoration(String location, RestorePoint point, List<String> revo
         } else if (shard < point.cuts().size()) {
             SharedFiles.ofBackups(store).fetchAll(point.cuts().get(shard).manifest(), into, listener.copied());
         }
-        RestoredShard.prepare(shard, into, point.rules(), point.timeMicros(), revoked, random.split());
+        RestoredShard.prepare(shard, point.shards(), into, point.rules(), point.timeMicros(), revoked, random.split());
     }
 
     private void replay(ShardArchive archive, RestorePoint.Route route, Path into, Replay.Workshop workshop)

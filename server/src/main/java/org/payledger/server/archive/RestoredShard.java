@@ -7,6 +7,7 @@ import java.util.random.RandomGenerator;
 import org.payledger.codec.Codec;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Register;
+import org.payledger.ledger.shard.moves.MilestoneBook;
 import org.payledger.ledger.shard.recovery.LostClaims;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.RowKeys;
@@ -32,11 +33,12 @@ public final class RestoredShard {
     /**
      * Rewrites a checkpoint's directory, which is empty for a shard that held nothing. It works beside it.
      *
+     * @param shards how many held anything
      * @param timeMicros the backup's
      * @param revoked the hashes of API keys that are known to have been revoked, even after that time
      * @param random names the files that it writes
      */
-    public static void prepare(int shard, Path checkpoint, LedgerRules rules, long timeMicros, List<String> revoked,
+    public static void prepare(int shard, int shards, Path checkpoint, LedgerRules rules, long timeMicros, List<String> revoked,
             RandomGenerator random)
             throws IOException {
         Path work = checkpoint.resolveSibling(checkpoint.getFileName() + ".work");
@@ -45,6 +47,7 @@ public final class RestoredShard {
             // This throws if the backup is of a later cluster version.
             Header.advanceClock(store, rules, timeMicros);
             LostClaims.restartCount(store);
+            MilestoneBook.forgetForcingsFrom(shards, store);
             LostClaims.noteRestore(store, timeMicros);
             if (shard == 0) {
                 turnApiKeysOff(store, revoked);

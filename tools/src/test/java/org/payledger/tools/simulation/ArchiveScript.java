@@ -8,6 +8,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.payledger.server.archive.ArchiveStatus;
 import org.payledger.server.archive.Restoration;
 import org.payledger.server.archive.RestorePlanner;
@@ -105,6 +106,11 @@ final class ArchiveScript implements AutoCloseable {
 
     /** The balance in a cluster that is restored to a point. */
     long balanceAt(RestorePoint point) {
+        return balanceAt(point, _ -> {});
+    }
+
+    /** The same, once something has been done to that cluster. */
+    long balanceAt(RestorePoint point, Consumer<Cluster> first) {
         var simulation = new Simulation(2);
         var random = new SplittableRandom(3);
         try (var diary = new Diary(simulation.scheduler(), _ -> {})) {
@@ -116,6 +122,7 @@ final class ArchiveScript implements AutoCloseable {
                         return directory;
                     });
             restored.ids().forEach(restored::start);
+            first.accept(restored);
             return new Traffic(restored).callers.await(new ReadAccount("ann", null)).as(Views.Account.class).balance();
         }
     }

@@ -2,6 +2,8 @@ package org.payledger.tools.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.server.archive.RestorePoint;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.ReadAccount;
 import org.payledger.tools.chaos.history.Operation.Transfer;
@@ -29,6 +32,29 @@ final class ForcedGrowthTest {
             IntStream.range(0, 3).forEach(shard -> cluster.order(0, shard, List.of(1, 2)));
             script.runFor(15);
             assertThat(script.callers.await(new ReadAccount("ann", null)).status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void aLedgerThatIsRestoredWithoutAForcedShardThatHadNoSlotsCanBeForcedAndMended() throws IOException {
+        try (var archive = new ArchiveScript(Plan.calm())) {
+            Cluster cluster = archive.cluster;
+            archive.script.change(0, map -> map.withShards(3));
+            cluster.demand("the first move",
+                    () -> archive.script.node(0).map().moving() != null && !cluster.leadersOf(2).isEmpty());
+            archive.script.kill(1, 2);
+            archive.script.force(0, 0, 1, 2);
+            long time = archive.depositAndShip();
+            RestorePoint point = archive.planner().at(time).point();
+            assertThat(point.shards()).as("the shards that hold anything").isLessThan(3);
+
+            assertThat(archive.balanceAt(point, restored -> {
+                restored.demand("a cluster that is well", restored::isWell);
+                List.of(1, 2).forEach(id -> restored.machine(id).kill());
+                restored.scheduler.runFor(Duration.ofSeconds(8));
+                IntStream.range(0, 3).forEach(shard -> restored.order(0, shard, List.of(1, 2)));
+                restored.demand("the mending", restored::isMended);
+            })).isOne();
         }
     }
 

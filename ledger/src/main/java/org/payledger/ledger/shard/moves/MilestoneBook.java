@@ -38,6 +38,14 @@ public final class MilestoneBook {
         this.header = header;
     }
 
+    /** Prepares a backup's rows for a ledger in which the shards from a number on start empty, and so were never forced. */
+    public static void forgetForcingsFrom(int shard, Store store) {
+        Rows<Forcings> rows = new Rows<>(store, Table.REGISTERS, Forcings.class);
+        Forcings known = rows.get(RowKeys.FORCINGS);
+        if (known == null) return;
+        rows.put(RowKeys.FORCINGS, new Forcings(known.all.stream().filter(each -> each.shard() < shard).toList()));
+    }
+
     /** Ledger time alone would not tell two leaders' entries apart, since it ignores a date that is behind it. */
     public void beginEntry(long dateMicros, @Nullable Stopwatch stopwatch) {
         long leader = stopwatch == null ? 0 : Hashes.mix(Hashes.mix(stopwatch.run()) + stopwatch.micros());
