@@ -74,8 +74,7 @@ for its lineage first (`Lookout`), and waits beside one that overrules its own o
 The operator now erases a replica only while no running replica of the present lineage can be asked, or once its status asks for that. An abandoned copy returns in 11% of the seeds.
 The third rule is gone. One seed in 2,150 then ended in the listed 503 (62000724), which `Stranding` accepts only if orders have parted and the ledger lists it. It judges the answers, since the books cannot be read.
 
-Two things are left. An earlier survivor whose order a wrong clock dated later looks exactly like the present one. And a returning node's cluster map still outranks the present one if its shard 0 was forced more often.
-That lost nothing in the seeds, and we did not script it with a growth.
+An earlier survivor whose order a wrong clock dated later still looks exactly like the present one. One that was forced more often [used to spread its map](bugs/earlier-survivor-spreads-its-map.md).
 
 The rest is a true pair. Every voter returns after a loss of power, and no other node answers. Either nothing happened meanwhile, and the manual promises that the shard serves,
 or a node that is now out of reach was forced. The voters' disks are the same in both.

@@ -1279,7 +1279,7 @@ components:
             required: [version, members, placements]
             additionalProperties: true
             properties:
-              version: {type: integer}
+              version: {type: integer, format: int64}
               members:
                 type: array
                 items:
@@ -1439,7 +1439,7 @@ components:
         version: {type: string}
         cluster_version: {type: integer, description: The version whose rules and formats are switched on.}
         node: {type: integer, description: The node that answered.}
-        map_version: {type: integer}
+        map_version: {type: integer, format: int64}
         settled: {type: boolean, description: Whether every node and replica and slot is in its place.}
         nodes:
           type: array

@@ -56,6 +56,9 @@ public interface Replica<A> {
 
     Origin origin();
 
+    /** When the group's quorum was last forced, by the survivor's clock, or 0. */
+    long forcedAtMicros();
+
     /** Says that this copy has been found the same as every other replica, so that it is its own origin from now on. */
     void compared(Origin copy);
 

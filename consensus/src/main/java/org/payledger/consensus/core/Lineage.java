@@ -17,6 +17,11 @@ public record Lineage(int forcedQuorums, long id, long fromIndex) {
         return dateMicros << 10 | (nonce & 1023);
     }
 
+    /** The date of its order, by the survivor's clock. */
+    public long dateMicros() {
+        return id >> 10;
+    }
+
     public boolean overrules(Lineage other) {
         return forcedQuorums != other.forcedQuorums ? forcedQuorums > other.forcedQuorums : id > other.id;
     }

@@ -163,6 +163,11 @@ final class LocalReplica<A> implements Replica<A> {
     }
 
     @Override
+    public long forcedAtMicros() {
+        return lineage.dateMicros();
+    }
+
+    @Override
     public void compared(Origin copy) {
         loop.execute(() -> {
             if (run == null || !origin.equals(copy)) return;

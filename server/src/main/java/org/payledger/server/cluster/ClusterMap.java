@@ -44,7 +44,6 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
     private static final int MAX_REPLICAS_PER_NODE = 256;
 
     static final Codec<ClusterMap> CODEC = Codec.of(ClusterMap.class);
-    private static final long VERSIONS_PER_FORCED_QUORUM = 1_000_000_000;
     private static final Placement UNFOUNDED = new Placement(List.of(), null, List.of());
 
     public ClusterMap {
@@ -380,25 +379,14 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
                 archive);
     }
 
-    /**
-     * This map, with a version beyond all that a forced quorum of shard 0 has overruled. The lost nodes may return with
-     * such maps, which must not pass for this one or for a later one.
-     */
-    ClusterMap after(int forcedQuorums) {
-        long least = leastVersionAfter(forcedQuorums);
-        return version >= least
-                ? this
-                : new ClusterMap(format, cluster, least, replicas, rules, genesis, slots, moving, members, placements,
-                        archive);
+    /** This map at the start of an {@link Era}, or of the one after its own if a wrong clock has made that no earlier. */
+    ClusterMap beginning(long era) {
+        return new ClusterMap(format, cluster, Era.firstVersion(Math.max(era, era() + 1)), replicas, rules, genesis,
+                slots, moving, members, placements, archive);
     }
 
-    /** How often shard 0 had been forced when this map was written. */
-    long forcedQuorums() {
-        return version / VERSIONS_PER_FORCED_QUORUM;
-    }
-
-    static long leastVersionAfter(int forcedQuorums) {
-        return forcedQuorums * VERSIONS_PER_FORCED_QUORUM;
+    long era() {
+        return Era.of(version);
     }
 
     ClusterMap with(Member member) {

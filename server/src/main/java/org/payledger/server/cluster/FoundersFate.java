@@ -24,7 +24,7 @@ record FoundersFate(BackgroundGateway gateway) {
      * forced quorum on shard 0 may have lost the answer.
      */
     static boolean mayBeDismissed(ClusterMap map, int shard) {
-        return map.version() < ClusterMap.leastVersionAfter(1)
+        return !Era.followsAForcedQuorum(map.version())
                 && map.isFounding(shard)
                 && map.holdersOf(shard).stream().allMatch(node -> map.member(node).state() == Member.State.DRAINING);
     }

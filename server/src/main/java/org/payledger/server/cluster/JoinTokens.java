@@ -41,8 +41,8 @@ public record JoinTokens(ClusterContext node) {
         }
     }
 
-    /** @param forcedQuorums those of shard 0 when it was made. A later one may have lost its use or its revocation */
-    private record Terms(String hash, long expiresMicros, long forcedQuorums, String seal, boolean revoked) {}
+    /** @param era that of the map when it was made. A later forced quorum may have lost its use or its revocation */
+    private record Terms(String hash, long expiresMicros, long era, String seal, boolean revoked) {}
 
     /** The name by which a token is revoked, which is no secret. */
     public static String idOf(String token) {
@@ -54,7 +54,7 @@ public record JoinTokens(ClusterContext node) {
         return node.register().latest().thenCompose(map -> {
             if (map.clusterVersion() < Gateway.VERSION_6)
                 throw new Refused("nodes join with tokens only once `payledger cluster finalize` has been run");
-            var terms = new Terms(Secrets.hash(token), node.gossip().clockMicros() + lifeMicros, map.forcedQuorums(),
+            var terms = new Terms(Secrets.hash(token), node.gossip().clockMicros() + lifeMicros, map.era(),
                     seal, false);
             return node.register().gateway
                     .call(ledger -> ledger.compareAndSet(registerOf(idOf(token)), 0, CODEC.encode(terms)))
@@ -68,7 +68,7 @@ public record JoinTokens(ClusterContext node) {
             if (read.version() == 0) throw new Refused("this cluster has made no token with that id");
             Terms old = CODEC.decode(read.value());
             if (old.revoked) return Chore.DONE;
-            byte[] revoked = CODEC.encode(new Terms(old.hash, old.expiresMicros, old.forcedQuorums, "", true));
+            byte[] revoked = CODEC.encode(new Terms(old.hash, old.expiresMicros, old.era, "", true));
             return node.register().gateway.call(ledger -> ledger.compareAndSet(registerOf(id), read.version(), revoked))
                     .thenCompose(_ -> revoke(id));
         });
@@ -114,7 +114,7 @@ public record JoinTokens(ClusterContext node) {
             throw new Refused("the token has been used, by node " + earlier.id() + " at " + earlier.url());
         }
         if (node.gossip().clockMicros() > terms.expiresMicros) throw new Refused("the token has expired");
-        if (map.forcedQuorums() != terms.forcedQuorums)
+        if (map.era() != terms.era)
             throw new Refused("shard 0 has been forced since the token was made, and may have forgotten its use");
         if (!applicant.supports.includes(map.clusterVersion()))
             throw new Refused("the cluster is at version " + map.clusterVersion() + ", and the new node supports "

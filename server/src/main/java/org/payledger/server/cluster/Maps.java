@@ -9,7 +9,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.server.config.ConfigFiles;
@@ -37,10 +37,11 @@ public final class Maps {
     private final AtomicInteger clusterVersion;
     private final AtomicLong registeredVersion = new AtomicLong();
     private volatile @Nullable Member self;
-    private volatile IntSupplier forcedQuorums = () -> 0;
-    /** The counts of forced quorums at which the register was last read, and at which the map was last recovered. */
-    private volatile int readAfter;
-    private volatile int recoveredAfter;
+    private volatile LongSupplier order = () -> Era.FIRST;
+    /** The orders after which the register was last read, and after which the map was last recovered. */
+    private volatile long readAfter;
+    private volatile long recoveredAfter;
+    private volatile long recoveredVersion;
     private volatile boolean forgotten;
     private volatile boolean whole;
 
@@ -166,24 +167,26 @@ public final class Maps {
         listeners.add(listener);
     }
 
-    /** Names the count of shard 0's forced quorums while this node is its only voter, and otherwise 0. */
-    public void overruleAfter(IntSupplier forced) {
-        forcedQuorums = forced;
+    /** Names the {@link Era} of shard 0's latest order while this node is its only voter, and otherwise the first. */
+    public void overruleAfter(LongSupplier era) {
+        order = era;
     }
 
     /** Whether the register still holds a map from before this node's forced quorum, by which no other node may act. */
     public boolean isRegisterOverruled() {
-        return registeredVersion.get() < ClusterMap.leastVersionAfter(forcedQuorums.getAsInt());
+        long era = order.getAsLong();
+        long registered = registeredVersion.get();
+        return era != Era.FIRST && (recoveredAfter == era ? registered < recoveredVersion : Era.of(registered) != era);
     }
 
     /** Whether this node's forced quorum still waits for the {@link MapRecovery}, so that the map must not change. */
     boolean isRecovering() {
-        return isRegisterOverruled() && recoveredAfter != forcedQuorums.getAsInt();
+        return isRegisterOverruled() && recoveredAfter != order.getAsLong();
     }
 
     /** Whether shard 0 may have given up slots that neither its forced replica nor this map remembers. */
     public boolean areSlotsInDoubt() {
-        return isRecovering() && (readAfter != forcedQuorums.getAsInt() || !current().areSlotsEven());
+        return isRecovering() && (readAfter != order.getAsLong() || !current().areSlotsEven());
     }
 
     /**
@@ -191,10 +194,12 @@ public final class Maps {
      * bring back.
      */
     boolean recovered(ClusterMap map) {
-        int forced = forcedQuorums.getAsInt();
-        if (current().version() != map.version()) return false;
-        offer(map.after(forced));
-        recoveredAfter = forced;
+        long era = order.getAsLong();
+        if (era == Era.FIRST || current().version() != map.version()) return false;
+        ClusterMap first = map.beginning(era);
+        offer(first);
+        recoveredVersion = first.version();
+        recoveredAfter = era;
         return true;
     }
 
@@ -206,7 +211,7 @@ public final class Maps {
                 throw new Unavailable("a forced quorum has overruled this node's cluster map", false);
             registeredVersion.accumulateAndGet(map.version(), Math::max);
         }
-        readAfter = forcedQuorums.getAsInt();
+        readAfter = order.getAsLong();
         if (!isRegisterOverruled()) whole = true;
         return current();
     }

@@ -28,6 +28,7 @@ import org.payledger.server.cluster.Census;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterContext;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Era;
 import org.payledger.server.cluster.Finalization;
 import org.payledger.server.cluster.FullStop;
 import org.payledger.server.cluster.Gossip;
@@ -110,7 +111,7 @@ public final class Node {
                 maps::clusterVersion, loops, digests, environment.registry());
         digests.serve(hosts);
         maps.belongTo(network.self());
-        maps.overruleAfter(() -> forcedQuorumsAsSoleVoter(network.self()));
+        maps.overruleAfter(() -> eraAsSoleVoter(network.self()));
         routing = new Routing(network, loops, shard -> shard == 0 && maps.areSlotsInDoubt() ? null : served(shard),
                 shard -> shard == 0 && maps.isRegisterOverruled() ? null : served(shard), environment.chart());
         background = new BackgroundGateway(gatewayOn(loop), loop);
@@ -285,11 +286,13 @@ public final class Node {
         return first == null ? null : first.replica().status();
     }
 
-    private int forcedQuorumsAsSoleVoter(int self) {
-        ReplicaStatus status = firstShard();
-        return status != null && status.forcedQuorums() > 0 && status.members().equals(List.of(self))
-                ? status.forcedQuorums()
-                : 0;
+    private long eraAsSoleVoter(int self) {
+        ShardHost first = hosts.get(0);
+        if (first == null) return Era.FIRST;
+        ReplicaStatus status = first.replica().status();
+        return status.forcedQuorums() > 0 && status.members().equals(List.of(self))
+                ? Era.ofOrder(status.forcedQuorums(), first.replica().forcedAtMicros())
+                : Era.FIRST;
     }
 
     private Optional<EntryClock.EntryDate> dateOfEntry(int shard, List<Integer> voters, boolean forced, boolean first) {

@@ -227,6 +227,11 @@ class ShardHostTest {
         }
 
         @Override
+        public long forcedAtMicros() {
+            return 0;
+        }
+
+        @Override
         public Origin origin() {
             return Origin.own(0);
         }

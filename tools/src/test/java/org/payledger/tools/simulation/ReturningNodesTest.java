@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.payledger.server.cluster.ClusterMap;
 import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Transfer;
@@ -67,6 +68,45 @@ final class ReturningNodesTest {
         script.start(0);
         script.awaitWell();
         assertThat(script.callers.await(deposit("order")).replayed()).isTrue();
+    }
+
+    @Test
+    void anEarlierSurvivorThatWasForcedMoreOftenDoesNotSpreadItsMap() {
+        forceOneNodeTwiceAndThenAnother();
+        script.start(1);
+        ClusterMap grown = script.change(2, map -> cluster.adding(map, 3, null));
+        script.runFor(5);
+
+        cluster.invariants.forgetStates(0, 1);
+        script.start(0);
+        script.runFor(10);
+        assertThat(cluster.running()).hasSize(3)
+                .allSatisfy(node -> assertThat(node.map().members()).isEqualTo(grown.members()));
+    }
+
+    @Test
+    void aForcedQuorumOverrulesTheMapOfAnEarlierOneThatWrongClocksDatedLater() {
+        script.kill(1, 2);
+        cluster.machine(0).shiftClock(Duration.ofDays(2));
+        script.forceWithMap(0, 0);
+        script.runFor(2);
+        cluster.machine(0).shiftClock(Duration.ofDays(-2));
+        script.start(1, 2);
+        script.awaitWell();
+        ClusterMap known = script.recorded;
+        script.kill(2);
+        script.change(0, map -> cluster.adding(map, 3, null));
+        script.runFor(2);
+
+        script.kill(0, 1);
+        script.recorded = known;
+        script.start(2);
+        script.forceWithMap(2, 0);
+        script.runFor(2);
+        script.start(0, 1);
+        script.runFor(5);
+        assertThat(cluster.running()).hasSize(3)
+                .allSatisfy(node -> assertThat(node.map().members()).isEqualTo(known.members()));
     }
 
     @Test
