@@ -16,7 +16,7 @@ import org.payledger.storage.DamagedStore;
 
 /**
  * One node's continuous audit and scrub, with no thread or budget of time. Where the audit would block, the simulation runs
- * on. Replicas are not compared with their peers, since the answers come from threads.
+ * on. Copies are compared with their peers by a {@link SimulatedComparison}.
  */
 public final class SimulatedAudit {
     private static final long NO_HURRY_NANOS = Duration.ofDays(1).toNanos();

@@ -2,10 +2,13 @@ package org.payledger.tools.simulation;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.random.RandomGenerator;
 import org.payledger.server.audit.SimulatedAudit;
+import org.payledger.server.audit.SimulatedComparison;
 import org.payledger.simulator.disk.Crash;
 
 /** Runs the nodes' audits among the faults. They must stay quiet on right books, and they have rotten replicas rebuilt. */
@@ -18,6 +21,9 @@ final class Audits {
 
     Audits(Cluster cluster) {
         this.cluster = cluster;
+        // On a full machine a comparison can take minutes.
+        RandomGenerator random = cluster.scheduler.random().split();
+        compareCopiesEvery(Duration.ofMillis(250L << random.nextInt(8)));
     }
 
     /** Once a loss has been mended, the books must be right again. */
@@ -42,6 +48,31 @@ final class Audits {
         audits.forEach((node, audit) -> cluster.diary.require(
                 cluster.invariants.mayBeRotten(node.id) || audit.findings().isEmpty(),
                 "The audit is quiet on right books", () -> audit.findings().getFirst().sentence()));
+    }
+
+    private void compareCopiesEvery(Duration period) {
+        cluster.scheduler.after(period, () -> {
+            for (NodeProcess node : cluster.running()) {
+                node.hosts().stream().filter(host -> host.replica().origin().isCopy())
+                        .forEach(host -> compare(node, host.number()));
+            }
+            compareCopiesEvery(period);
+        });
+    }
+
+    private void compare(NodeProcess copy, int shard) {
+        List<Integer> ids = copy.map().holdersOf(shard);
+        var holders = cluster.running().stream().filter(node -> ids.contains(node.id))
+                .map(node -> new SimulatedComparison.Holder(node.id, node.auditSite(),
+                        task -> cluster.scheduler.after(0, () -> {
+                            if (node.isUp()) task.run();
+                        })))
+                .toList();
+        if (ids.size() < 2 || holders.size() < ids.size() || !ids.contains(copy.id)
+                || !copy.node().cluster().gossip().unheardAmong(ids).isEmpty())
+            return;
+        new SimulatedComparison(shard, holders, () -> cluster.diary.reached.add(Rare.COPY_COMPARED))
+                .begin(copy.auditSite());
     }
 
     private CompletableFuture<?> await(NodeProcess node, CompletableFuture<?> answer) {

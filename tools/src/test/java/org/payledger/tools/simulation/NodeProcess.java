@@ -197,7 +197,11 @@ final class NodeProcess {
     }
 
     SimulatedAudit newAudit(UnaryOperator<CompletableFuture<?>> await) {
-        return new SimulatedAudit(id, new AuditSite(maps, node().hosts(), node().background()), await);
+        return new SimulatedAudit(id, auditSite(), await);
+    }
+
+    AuditSite auditSite() {
+        return new AuditSite(maps, node().hosts(), node().background());
     }
 
     CompletableFuture<ClusterMap> finalizeUpgrade(int version) {

@@ -1,0 +1,64 @@
+package org.payledger.server.audit;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.Executor;
+import org.payledger.ledger.store.Table;
+import org.payledger.simulator.disk.Crash;
+import org.payledger.storage.DamagedStore;
+import org.payledger.storage.StoreView;
+
+/**
+ * Frees a shard's copies as a {@link RowComparison} does, which needs threads. Every holder takes a view at one ledger time, and the
+ * copies count in their own right if all have the same rows.
+ */
+public final class SimulatedComparison {
+    private static final long LEAD_MICROS = 50_000;
+
+    /** @param worker runs a task off the node's loops, unless the node has stopped */
+    public record Holder(int node, Site site, Executor worker) {}
+
+    private final int shard;
+    private final List<Holder> holders;
+    private final Runnable whenAlike;
+    private final Origins origins = new Origins();
+    private final List<List<String>> hashes = new ArrayList<>();
+
+    public SimulatedComparison(int shard, List<Holder> holders, Runnable whenAlike) {
+        this.shard = shard;
+        this.holders = holders;
+        this.whenAlike = whenAlike;
+    }
+
+    /** One that meets a fault comes to nothing. */
+    public void begin(Site asker) {
+        asker.ask(gateway -> gateway.status(shard)).thenAccept(status -> holders.forEach(holder -> {
+            origins.note(holder.node, holder.site.origin(shard));
+            holder.worker.execute(() -> holder.site.viewAt(shard, status.clock() + LEAD_MICROS,
+                    view -> holder.worker.execute(() -> take(holder, view))));
+        }));
+    }
+
+    private void take(Holder holder, StoreView view) {
+        List<String> ranges = new ArrayList<>();
+        try (view) {
+            for (Table table : Table.values()) {
+                for (byte[] from = {}; from != null;) {
+                    var summary = new RowRange(table, from, null).summarize(view, holder.site.rules(), false, false);
+                    ranges.add(HexFormat.of().formatHex(summary.hash()));
+                    from = summary.next();
+                }
+            }
+        } catch (DamagedStore | UncheckedIOException | CancellationException | Crash _) {
+            return;
+        }
+        hashes.add(ranges);
+        if (hashes.size() < holders.size() || !hashes.stream().allMatch(ranges::equals)) return;
+        origins.steadyCopies().forEach((node, copy) -> holders.stream().filter(each -> each.node == node)
+                .forEach(each -> each.worker.execute(() -> each.site.compared(shard, copy))));
+        whenAlike.run();
+    }
+}
