@@ -385,7 +385,7 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
                 slots, moving, members, placements, archive);
     }
 
-    long era() {
+    public long era() {
         return Era.of(version);
     }
 

@@ -94,6 +94,7 @@ public final class Node {
     private final Chore movingSlots;
     private final Maintenance maintenance;
     private volatile boolean stopping;
+    private volatile long ledEra;
 
     /** Opens the node's replicas. Its peers hear from it once it has {@linkplain #join joined} them. */
     public Node(Environment environment) {
@@ -290,9 +291,11 @@ public final class Node {
         ShardHost first = hosts.get(0);
         if (first == null) return Era.FIRST;
         ReplicaStatus status = first.replica().status();
-        return status.forcedQuorums() > 0 && status.members().equals(List.of(self))
-                ? Era.ofOrder(status.forcedQuorums(), first.replica().forcedAtMicros())
-                : Era.FIRST;
+        if (status.forcedQuorums() == 0 || !status.members().equals(List.of(self))) return Era.FIRST;
+        long era = Era.ofOrder(status.forcedQuorums(), first.replica().forcedAtMicros());
+        if (status.leader() == self) ledEra = era;
+        // A survivor that has been given up reads its rival's register like any other node.
+        return status.leader() == self || (ledEra == era && maps.current().era() <= era) ? era : Era.FIRST;
     }
 
     private Optional<EntryClock.EntryDate> dateOfEntry(int shard, List<Integer> voters, boolean forced, boolean first) {
