@@ -364,3 +364,9 @@ went with that code. One that a client follows the named gateways through a chan
 
 `ReadsTest.followsCursorsPastAnEmptyPageAndKeepsLargeBalancesExact` now lists one partition of one, with the same pages and assertions, since
 the whole listing is read as four partitions. Two new tests beside it cover the whole listing.
+
+## The simulated operator and an archive of a rival
+
+The operator no longer has a replica take the archive's copy when wrong clocks have dated an abandoned survivor's order after the present one's. The archive then holds a lineage that
+[looks exactly like the later](indistinguishable-histories.md#lost-nodes-that-return-with-their-data), so the present survivor's files are set aside and every order is declined until they are put back. The operator already erased such a survivor's own disk.
+Seed 71000045 of the losses showed it, just before this change.

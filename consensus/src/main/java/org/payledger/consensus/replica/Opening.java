@@ -93,8 +93,10 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
     }
 
     Opened open(Plan plan, StateMachine<?> machine) throws IOException {
-        prepare(plan);
         ReplicaDirectory directory = site.directory();
+        // The plan may take an unread order away with the other files.
+        boolean ordered = directory.orders().isGiven();
+        prepare(plan);
         ReplicaFiles files = ReplicaFiles.open(site);
         try {
             boolean sure = files.consult(site, generation, nonce, nowMicros, startedAtMicros);
@@ -113,7 +115,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
                 directory.note(files.log().state().lineage());
             }
             restore(machine, checkpoint, plan instanceof Plan.Retry);
-            if (directory.orders().drop()) {
+            if (directory.orders().drop() || ordered) {
                 // Its peers may have gone on since then, and be down now.
                 LOG.error("Group {} declines to force a quorum: the order was given before it started", site.group());
                 directory.orders().answer(ForceOrder.VOID);

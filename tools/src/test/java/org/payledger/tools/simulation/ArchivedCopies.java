@@ -27,7 +27,7 @@ final class ArchivedCopies {
         try {
             Asked open = asked.get(shard);
             if (open == null) {
-                if (random.nextBoolean()) return true;
+                if (random.nextBoolean() || cluster.lineages.hasARivalThatLooksLater(shard)) return true;
                 NodeProcess node = cluster.process(copies.get(random.nextInt(copies.size())).node());
                 var request = new CopyRequest(NodeProcess.directoryOn(node.machine.disk()), shard);
                 request.make(cluster.map());

@@ -173,6 +173,14 @@ final class Lineages {
         return presentLineage(copy.shard()).anyMatch(present -> present.overrules(own) || own.disputes(present));
     }
 
+    /** Whether wrong clocks have made an abandoned lineage look like the present one's successor. The archive may hold it. */
+    boolean hasARivalThatLooksLater(int shard) {
+        List<Name> names = branches.keySet().stream().filter(name -> name.shard == shard).toList();
+        return names.stream().filter(name -> Objects.equals(branches.get(name), latest.get(shard)))
+                .anyMatch(present -> names.stream().map(Name::lineage)
+                        .anyMatch(rival -> rival.overrules(present.lineage) && !rival.disputes(present.lineage)));
+    }
+
     /** Whether a copy waits for an operator, since it would overrule the present lineage. */
     boolean isDisputed(Holder copy) {
         return presentLineage(copy.shard()).anyMatch(present -> logOf(copy).lineage().disputes(present));

@@ -9,11 +9,16 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.payledger.consensus.Consensus;
+import org.payledger.consensus.ForceOrder;
+import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.Extent;
 import org.payledger.server.archive.ShardArchive;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.shipping.CopyRequest;
 import org.payledger.simulator.Machine;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.Pay;
@@ -233,6 +238,27 @@ final class ShippingTest {
             assertThat(archive.cluster.leadersOf(0)).isEmpty();
             archive.script.start(1);
             assertThat(archive.script.balance("ann")).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void anOrderThatIsSetAsideWithAnOverruledReplicaIsAnswered() throws IOException {
+        try (var archive = new ArchiveScript(Plan.calm())) {
+            archive.script.kill(1, 2);
+            archive.script.force(0, 0);
+            archive.depositAndShip();
+            archive.script.kill(0);
+            archive.script.start(2);
+            archive.script.runFor(8);
+            NodeDirectory directory = NodeProcess.directoryOn(archive.cluster.machine(2).disk());
+            new CopyRequest(directory, 0).make(archive.script.recorded);
+            assertThat(archive.cluster.scheduler.runUntil(
+                    () -> archive.cluster.status(2, 0).orElseThrow().phase() == Phase.CATCHING_UP,
+                    Duration.ofSeconds(10))).isTrue();
+
+            archive.cluster.order(2, 0, List.of(0, 1));
+            archive.script.runFor(2);
+            assertThat(Consensus.answerToOrder(directory.consensus(), 0)).contains(ForceOrder.VOID);
         }
     }
 
