@@ -38,7 +38,8 @@ public final class RestoredShard {
      * @param revoked the hashes of API keys that are known to have been revoked, even after that time
      * @param random names the files that it writes
      */
-    public static void prepare(int shard, int shards, Path checkpoint, LedgerRules rules, long timeMicros, List<String> revoked,
+    public static void prepare(int shard, int shards, Path checkpoint, LedgerRules rules, long timeMicros,
+            List<String> revoked,
             RandomGenerator random)
             throws IOException {
         Path work = checkpoint.resolveSibling(checkpoint.getFileName() + ".work");
