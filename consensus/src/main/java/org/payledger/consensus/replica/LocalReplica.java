@@ -171,6 +171,7 @@ final class LocalReplica<A> implements Replica<A> {
     public void compared(Origin copy) {
         loop.execute(() -> {
             if (run == null || !origin.equals(copy)) return;
+            LOG.info("The new copy of group {} has been compared, and now confirms answers", site.group());
             origin = Origin.own(site.self());
             jobs.perform(Loop.Workers.URGENT, () -> site.directory().origin().forget(site.self(), copy), () -> {});
         });

@@ -156,21 +156,27 @@ public final class Auditor implements AutoCloseable {
         watches.forEach(this::compare);
     }
 
-    private void compare(int shard, Watch watch) {
+    /** Returns whether the next step is due at once. */
+    private boolean compare(int shard, Watch watch) {
         try {
             try (StoreView view = site.view(shard).join()) {
                 watch.compareWith(peers, view);
             }
             watch.compareRows(peers, ROWS_BUDGET.dividedBy(Math.max(1, watches.size())));
+            return watch.isHurried();
         } catch (RuntimeException e) {
             LOG.debug("Could not compare shard {} with its peers", shard, e);
+            return false;
         }
     }
 
     private void compareCopies() {
-        watches.forEach((shard, watch) -> {
-            if (isUncompared(shard)) compare(shard, watch);
-        });
+        for (boolean hurried = true; hurried && !comparisons.isShutdown();) {
+            hurried = false;
+            for (var each : watches.entrySet()) {
+                if (isUncompared(each.getKey())) hurried |= compare(each.getKey(), each.getValue());
+            }
+        }
     }
 
     private static ScheduledExecutorService thread(String name) {

@@ -3,6 +3,7 @@ package org.payledger.server.audit;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,16 @@ final class Origins {
     boolean areMajority(Collection<Integer> nodes, int replicas) {
         Majority majority = new Majority(replicas);
         return nodes.stream().anyMatch(node -> majority.add(origins.getOrDefault(node, Origin.own(node)).node()));
+    }
+
+    /** One of some nodes that is known to be of another origin than a copy. */
+    Optional<Integer> strangerTo(int copy, Collection<Integer> nodes) {
+        Origin own = origins.get(copy);
+        return nodes.stream().filter(node -> {
+            Origin other = origins.get(node);
+            // A copy that names itself does not know its source.
+            return own != null && own.node() != copy && other != null && other.node() != own.node();
+        }).findFirst();
     }
 
     /** The copies, by node, if every replica has kept one state throughout. */

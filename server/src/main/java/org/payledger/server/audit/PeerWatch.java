@@ -2,6 +2,7 @@ package org.payledger.server.audit;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Origin;
@@ -33,22 +34,27 @@ final class PeerWatch {
     private boolean everCompared;
     /** A difference that outlasted one comparison may last long, and is no reason to hurry again. */
     private boolean repeating;
+    /** The copy that has differed from the one replica with which it was compared. */
+    private @Nullable Origin contradicted;
 
     PeerWatch(Site site, Findings findings) {
         this.site = site;
         this.findings = findings;
     }
 
+    /** Whether a comparison is under way that would free this replica, which is a copy. */
+    boolean isHurried() {
+        return comparison != null && !repeating && tried != null && tried.isCopy();
+    }
+
     void step(Peers peers, Duration budget) {
-        // A copy needs the word of all that the comparison began with, and a replaced node leaves just after the copy is made.
-        if (comparison != null && tried != null && tried.isCopy()
-                && !site.holders(findings.shard()).containsAll(holders)) {
+        Origin origin = site.origin(findings.shard());
+        if (comparison != null && origin != null && origin.isCopy() && !canFree(comparison, origin)) {
             comparison = null;
             tried = null;
         }
         if (comparison == null) {
             boolean due = System.nanoTime() - dueNanos >= 0 && (!everCompared || site.leads(findings.shard()));
-            Origin origin = site.origin(findings.shard());
             boolean copied = origin != null && origin.isCopy() && site.holders(findings.shard()).contains(peers.self())
                     && (!origin.equals(tried) || System.nanoTime() - copyDueNanos >= 0);
             if (!due && !copied && !findings.hasHad(Finding.Kind.DIVERGENCE)) return;
@@ -57,12 +63,14 @@ final class PeerWatch {
             tried = origin;
             mark = findings.mark();
             repeating = findings.hasHad(Finding.Kind.DIVERGENCE);
+            if (copied && !repeating && !Objects.equals(origin, contradicted)) comparison.preferStranger();
         }
-        boolean freesCopy = !repeating && tried != null && tried.isCopy();
+        boolean freesCopy = isHurried();
         boolean ended = comparison
                 .advance(freesCopy || (!repeating && comparison.hasOutvoted()) ? HURRIED_STEP : budget);
-        if (freesCopy && !comparison.uncompared().isEmpty()) {
-            // Only a comparison of all the replicas frees it, so the next begins at once.
+        if (comparison.differsFromStranger()) contradicted = tried;
+        if (freesCopy && (!comparison.uncompared().isEmpty() || comparison.differsFromStranger())) {
+            // This one can no longer free it, so the next begins at once.
             copyDueNanos = System.nanoTime();
             dueNanos = copyDueNanos;
             comparison = null;
@@ -70,11 +78,16 @@ final class PeerWatch {
         }
         if (!ended) return;
         comparison.rebuildOutvoted(false);
-        boolean whole = comparison.uncompared().isEmpty();
+        boolean whole = comparison.isOfAll() && comparison.uncompared().isEmpty();
         if (whole) findings.clearUnconfirmed(mark, Set.of(Finding.Kind.DIVERGENCE));
         everCompared |= whole;
         copyDueNanos = System.nanoTime() + COPY_RETRY.toNanos();
         dueNanos = System.nanoTime() + (whole ? PERIOD : RETRY).toNanos();
         comparison = null;
+    }
+
+    /** One of all the replicas needs all that it began with, and a replaced node leaves just after the copy is made. */
+    private boolean canFree(RowComparison begun, Origin copy) {
+        return copy.equals(tried) && (!begun.isOfAll() || site.holders(findings.shard()).containsAll(holders));
     }
 }

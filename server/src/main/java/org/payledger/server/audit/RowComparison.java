@@ -21,6 +21,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.Origin;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.RuleVersion;
@@ -56,6 +58,12 @@ final class RowComparison {
     private final Set<Integer> told = new TreeSet<>();
     private final Map<Integer, Long> failingSinceNanos = new HashMap<>();
     private byte[] cursor = FIRST;
+    /** This replica's summary of the range at the cursor, which it makes while the others read the range before. */
+    private @Nullable CompletableFuture<RowRange.Summary> ahead;
+    private boolean seeksStranger;
+    /** The one replica with which a copy is being compared, if it leaves the others out. */
+    private @Nullable Integer stranger;
+    private boolean differsFromStranger;
     /** How far ahead of the shard's clock a step's time is, which is how long there is to tell every replica. */
     private Duration lead = FIRST_LEAD;
 
@@ -76,6 +84,24 @@ final class RowComparison {
         dissent = new Dissent(peers, shard, site.holders(shard), origins);
     }
 
+    /**
+     * Call it before the first step, on a copy. A match with one replica of another origin shows that the copy has none of its source's
+     * faults, so it leaves out the rest if it finds one. The source is usually the leader, which has the least time for this.
+     */
+    void preferStranger() {
+        seeksStranger = true;
+    }
+
+    /** Whether every replica that could be was in it. */
+    boolean isOfAll() {
+        return stranger == null;
+    }
+
+    /** If so, it has ended and blamed nobody, since two replicas cannot tell which is right. */
+    boolean differsFromStranger() {
+        return differsFromStranger;
+    }
+
     /** Whether some replica is to be rebuilt, unless the rest of the comparison says otherwise. */
     boolean hasOutvoted() {
         return dissent.isOutvoted();
@@ -83,7 +109,10 @@ final class RowComparison {
 
     /** See {@link Dissent#settle}. It does nothing if the comparison ended early. */
     void rebuildOutvoted(boolean inspected) {
-        if (tables.isEmpty()) dissent.settle(inspected);
+        if (!tables.isEmpty()) return;
+        Origin copy = origins.steadyCopies().get(peers.self());
+        if (isOfAll()) dissent.settle(inspected);
+        else if (copy != null) site.compared(shard, copy);
     }
 
     /** The nodes that were left out. If this node is among them, the comparison has ended early. */
@@ -93,9 +122,9 @@ final class RowComparison {
 
     /** Takes a step, which reads for about a given time. Returns whether the comparison has ended. */
     boolean advance(Duration budget) {
-        List<Integer> holders = site.holders(shard).stream().filter(node -> !uncompared.contains(node)).toList();
+        List<Integer> holders = site.holders(shard).stream().filter(node -> !uncompared.contains(node) && isWanted(node)).toList();
         if (holders.size() < 2 || !holders.contains(peers.self())) {
-            if (holders.size() > 1) uncompared.add(peers.self());
+            if (holders.size() > 1 || !isOfAll()) uncompared.add(peers.self());
             return true;
         }
         failed.clear();
@@ -111,7 +140,11 @@ final class RowComparison {
             if (now - failingSinceNanos.computeIfAbsent(node, _ -> now) > PATIENCE.toNanos()) uncompared.add(node);
         }
         if (!failed.isEmpty()) LockSupport.parkNanos(RETRY_PAUSE.toNanos());
-        return tables.isEmpty();
+        return tables.isEmpty() || differsFromStranger;
+    }
+
+    private boolean isWanted(int node) {
+        return stranger == null || node == stranger || node == peers.self();
     }
 
     private void step(List<Integer> holders, Duration budget) {
@@ -119,20 +152,25 @@ final class RowComparison {
         long time = site.ask(gateway -> gateway.status(shard)).join().clock() + lead.toNanos() / 1000
                 + ThreadLocalRandom.current().nextLong(SPREAD_MICROS);
         try {
-            askEach(holders, new Question.Hold(shard, time), Question.Held.class).forEach((node, held) -> {
+            Map<Integer, Question.Held> holding = askEach(holders, new Question.Hold(shard, time), Question.Held.class);
+            holding.forEach((node, held) -> {
                 origins.note(node, held.origin());
                 if (held.inTime()) return;
                 failed.add(node);
                 if (lead.compareTo(LONGEST_LEAD) < 0) lead = lead.multipliedBy(2);
             });
-            List<Integer> others = holders.stream().filter(node -> node != peers.self()).toList();
+            if (seeksStranger && stranger == null)
+                stranger = origins.strangerTo(peers.self(), holding.keySet()).orElse(null);
+            failed.removeIf(node -> !isWanted(node));
+            List<Integer> others = holders.stream().filter(node -> node != peers.self() && isWanted(node)).toList();
             // The first range also waits for the time to come, which costs nothing.
             if (failed.isEmpty()) compareRange(time, others);
-            for (long end = System.nanoTime() + budget.toNanos(); failed.isEmpty() && !tables.isEmpty()
+            for (long end = System.nanoTime() + budget.toNanos(); failed.isEmpty() && !tables.isEmpty() && !differsFromStranger
                     && System.nanoTime() - end < 0;) {
                 compareRange(time, others);
             }
         } finally {
+            ahead = null;
             holders.forEach(node -> peers.ask(node, new Question.Release(shard, time), Question.Held.class));
         }
     }
@@ -140,13 +178,15 @@ final class RowComparison {
     /** Moves on only if every replica has answered. */
     private void compareRange(long time, List<Integer> others) {
         Table table = tables.element();
-        RowRange.Summary own = peers.ask(peers.self(),
-                new Question.Rows(shard, time, new RowRange(table, cursor, null), true, false), RowRange.Summary.class)
-                .join();
+        seeksStranger = false;
+        RowRange.Summary own = (ahead != null ? ahead : summarizeOwn(time, table, cursor)).join();
+        ahead = own.next() == null ? null : summarizeOwn(time, table, own.next());
         RowRange range = new RowRange(table, cursor, own.next());
         if (askEach(others, new Question.Rows(shard, time, range, false, false), RowRange.Summary.class).values()
                 .stream()
                 .anyMatch(other -> other.next() != null || !Arrays.equals(other.hash(), own.hash()))) {
+            differsFromStranger = !isOfAll();
+            if (differsFromStranger) return;
             Map<Integer, RowRange.Summary> listed = askEach(
                     Stream.concat(Stream.of(peers.self()), others.stream()).toList(),
                     new Question.Rows(shard, time, range, false, true), RowRange.Summary.class);
@@ -158,6 +198,11 @@ final class RowComparison {
         failingSinceNanos.clear();
         cursor = Objects.requireNonNullElse(own.next(), FIRST);
         if (own.next() == null) tables.remove();
+    }
+
+    private CompletableFuture<RowRange.Summary> summarizeOwn(long time, Table table, byte[] from) {
+        return peers.ask(peers.self(), new Question.Rows(shard, time, new RowRange(table, from, null), true, false),
+                RowRange.Summary.class);
     }
 
     /** Blames each replica whose row no majority shares. */

@@ -170,6 +170,11 @@ final class Watch implements AutoCloseable {
         scrubDueNanos = System.nanoTime();
     }
 
+    /** See {@link PeerWatch#isHurried}. On the thread that compares. */
+    boolean isHurried() {
+        return rows.isHurried();
+    }
+
     /** On the thread that compares. */
     void compareRows(Peers peers, Duration budget) {
         rows.step(peers, budget);

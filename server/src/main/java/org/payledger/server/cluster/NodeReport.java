@@ -91,7 +91,7 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
             if (!isCaughtUp()) return this;
             return new Replica(shard, leads() ? phase : Phase.CATCHING_UP, appliedIndex, diskBytes,
                     requireNonNullElse(problem,
-                            "it is a new copy, and has yet to be compared with all the other replicas"),
+                            "it is a new copy, and has yet to be compared with the other replicas"),
                     voters, forcedQuorums, benched, unheard);
         }
 

@@ -78,6 +78,46 @@ class ReplicaComparisonTest extends DamageScript {
     }
 
     @Test
+    void aCopyThatMatchesAReplicaOfAnotherOriginIsFreedWithoutItsSource() {
+        Rig.Node node = rig.nodes.get(1);
+        node.copies.put(0, new Origin(2, 7));
+        rig.nodes.get(2).down = true;
+
+        new PeerWatch(node, node.findings(0)).step(node.peers, Duration.ofMinutes(1));
+        assertThat(node.copies).isEmpty();
+    }
+
+    @Test
+    void aCopyThatDiffersFromAnotherOriginStaysACopyAndHasItsSourceComparedToo() {
+        Row row = someRowOf(Table.SPANS);
+        Rig.Node copy = rig.nodes.get(1);
+        copy.copies.put(row.shard(), new Origin(0, 7));
+        for (int node : List.of(0, 1))
+            change(node, row.shard(), store -> store.put(Table.REGISTERS, RowKeys.account("nobody"), row.value()));
+
+        Findings findings = copy.findings(row.shard());
+        PeerWatch watch = new PeerWatch(copy, findings);
+        for (int step = 0; step < 2; step++)
+            watch.step(copy.peers, Duration.ofMinutes(1));
+        assertThat(findings.all()).map(Finding::node).contains(0, 1, 2);
+        assertThat(copy.copies).isNotEmpty();
+        assertThat(rig.nodes).allMatch(node -> node.rebuilt.isEmpty());
+    }
+
+    @Test
+    void aComparisonFromBeforeACopyDoesNotHoldUpThatOfTheCopy() {
+        Rig.Node node = rig.nodes.get(2);
+        PeerWatch watch = new PeerWatch(node, node.findings(0));
+        watch.step(node.peers, Duration.ZERO);
+        node.copies.put(0, new Origin(0, 7));
+
+        watch.step(node.peers, Duration.ZERO);
+        while (watch.isHurried())
+            watch.step(node.peers, Duration.ZERO);
+        assertThat(node.copies).isEmpty();
+    }
+
+    @Test
     void aCopyIsFreedThoughTheDeadReplicaThatItReplacesLeavesDuringTheComparison() {
         Rig.Node node = rig.nodes.get(1);
         PeerWatch watch = new PeerWatch(node, node.findings(0));

@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import org.payledger.ledger.store.Table;
@@ -12,8 +13,8 @@ import org.payledger.storage.DamagedStore;
 import org.payledger.storage.StoreView;
 
 /**
- * Frees a shard's copies as a {@link RowComparison} does, which needs threads. Every holder takes a view at one ledger time, and the
- * copies count in their own right if all have the same rows.
+ * Frees a copy as a {@link RowComparison} does, which needs threads. It takes a view at the same ledger time as a replica of another
+ * origin, or else as all the others, and counts in its own right if they have the same rows.
  */
 public final class SimulatedComparison {
     private static final long LEAD_MICROS = 50_000;
@@ -22,24 +23,26 @@ public final class SimulatedComparison {
     public record Holder(int node, Site site, Executor worker) {}
 
     private final int shard;
-    private final List<Holder> holders;
+    private final List<Holder> holders = new ArrayList<>();
     private final Runnable whenAlike;
     private final Origins origins = new Origins();
     private final List<List<String>> hashes = new ArrayList<>();
 
-    public SimulatedComparison(int shard, List<Holder> holders, Runnable whenAlike) {
+    public SimulatedComparison(int shard, Runnable whenAlike) {
         this.shard = shard;
-        this.holders = holders;
         this.whenAlike = whenAlike;
     }
 
     /** One that meets a fault comes to nothing. */
-    public void begin(Site asker) {
-        asker.ask(gateway -> gateway.status(shard)).thenAccept(status -> holders.forEach(holder -> {
-            origins.note(holder.node, holder.site.origin(shard));
-            holder.worker.execute(() -> holder.site.viewAt(shard, status.clock() + LEAD_MICROS,
-                    view -> holder.worker.execute(() -> take(holder, view))));
-        }));
+    public void begin(Holder copy, List<Holder> inReach) {
+        inReach.forEach(holder -> origins.note(holder.node, holder.site.origin(shard)));
+        Optional<Integer> stranger = origins.strangerTo(copy.node, inReach.stream().map(Holder::node).toList());
+        if (stranger.isEmpty() && inReach.size() < copy.site.holders(shard).size()) return;
+        inReach.stream().filter(each -> each.node == copy.node || each.node == stranger.orElse(each.node))
+                .forEach(holders::add);
+        copy.site.ask(gateway -> gateway.status(shard)).thenAccept(status -> holders.forEach(
+                holder -> holder.worker.execute(() -> holder.site.viewAt(shard, status.clock() + LEAD_MICROS,
+                        view -> holder.worker.execute(() -> take(holder, view))))));
     }
 
     private void take(Holder holder, StoreView view) {

@@ -62,17 +62,17 @@ final class Audits {
 
     private void compare(NodeProcess copy, int shard) {
         List<Integer> ids = copy.map().holdersOf(shard);
-        var holders = cluster.running().stream().filter(node -> ids.contains(node.id))
-                .map(node -> new SimulatedComparison.Holder(node.id, node.auditSite(),
-                        task -> cluster.scheduler.after(0, () -> {
-                            if (node.isUp()) task.run();
-                        })))
-                .toList();
-        if (ids.size() < 2 || holders.size() < ids.size() || !ids.contains(copy.id)
-                || !copy.node().cluster().gossip().unheardAmong(ids).isEmpty())
-            return;
-        new SimulatedComparison(shard, holders, () -> cluster.diary.reached.add(Rare.COPY_COMPARED))
-                .begin(copy.auditSite());
+        if (ids.size() < 2 || !ids.contains(copy.id)) return;
+        List<Integer> unheard = copy.node().cluster().gossip().unheardAmong(ids);
+        new SimulatedComparison(shard, () -> cluster.diary.reached.add(Rare.COPY_COMPARED)).begin(holder(copy),
+                cluster.running().stream().filter(node -> ids.contains(node.id) && !unheard.contains(node.id))
+                        .map(this::holder).toList());
+    }
+
+    private SimulatedComparison.Holder holder(NodeProcess node) {
+        return new SimulatedComparison.Holder(node.id, node.auditSite(), task -> cluster.scheduler.after(0, () -> {
+            if (node.isUp()) task.run();
+        }));
     }
 
     private CompletableFuture<?> await(NodeProcess node, CompletableFuture<?> answer) {

@@ -309,6 +309,8 @@ public final class ReplyVerifier {
             // Only the first followers' times count, or the wait for one that is silent would feed itself.
             if (verdict == Verdict.CONFIRMED && poll.hasHeard(order.isEmpty() ? self : order.getFirst()))
                 usualNanos += (Math.min(loop.nanoTime() - answeredAt, PATIENCE_NANOS) - usualNanos) / 16;
+            if (verdict == Verdict.ONLY_COPIES && !lacksSecondSource)
+                LOG.warn("Shard {} refuses requests, since only copies of this replica answer", shard);
             if (verdict == Verdict.CONFIRMED || verdict == Verdict.ONLY_COPIES)
                 lacksSecondSource = verdict == Verdict.ONLY_COPIES;
             // A dispute over digests has its own remedy.
