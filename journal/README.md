@@ -91,6 +91,7 @@ its test. Those that are still open say so.
 | [Scenarios](scenarios.md) | Scripted accidents, since random faults missed 0.3.0's losses |
 | [Simulating whole nodes](whole-node-simulation.md) | Production nodes on faulty machines, judged by the fault test's model |
 | [Giving up data](giving-up-data.md) | When a node may force a quorum, discard damaged files or drop a voter |
+| [Freeing a copy](freeing-a-copy.md) | A new copy is compared with one replica of another origin, and not with its leader |
 | [Replicas' digests](replica-digests.md) | Stopping a replica that has diverged |
 | [Each promise and its check](promises-and-checks.md) | What checks each promise, and a bug that it has caught |
 | [One judge](one-judge.md) | One model for the fault test and both simulations, and the bugs that it catches |

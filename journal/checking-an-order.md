@@ -143,7 +143,7 @@ A refusal from before cluster version 5 counts only on the shard that has its cl
 that the other shards have made since the tail began, so an old copy takes longer.
 
 The survivor of a [forced quorum](../docs/operating/runbook.md#lost-quorum) may have an old map. So it takes any later map that it finds, until it has heard from the leader of every other shard. Meanwhile the map cannot change, no other node can use
-shard 0, and `status` names the shards that are awaited. If slots were being moved, shard 0 answers nothing. Then the map's version jumps by a billion, so that no lost node's map can replace it.
+shard 0, and `status` names the shards that are awaited. If slots were being moved, shard 0 answers nothing. Then the map's version jumps to [a million times the order's date in seconds](bugs/earlier-survivor-spreads-its-map.md), so that no lost node's map can replace it.
 
 - If the survivor was leaving while new shards waited to start, it must also hear from a node that was staying and has kept its disk, and from most of those shards' founders, unless they held shard 0. A lost one may answer
   from an empty disk. They all may, if every node answers that was not being drained.

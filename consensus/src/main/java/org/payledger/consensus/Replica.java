@@ -59,7 +59,7 @@ public interface Replica<A> {
     /** When the group's quorum was last forced, by the survivor's clock, or 0. */
     long forcedAtMicros();
 
-    /** Says that this copy has been found the same as every other replica, so that it is its own origin from now on. */
+    /** Says that this copy has been found the same as a replica of another origin, or as all others. It is then its own origin. */
     void compared(Origin copy);
 
     /** How long the quickest of its log's latest writes took, over a second or more. It is 0 until that is known. */

@@ -76,7 +76,7 @@ public final class Auditor implements AutoCloseable {
                 watches.values().stream().flatMap(watch -> watch.allFindings().stream()).toList());
     }
 
-    /** Whether this node's replica is a copy that confirms nothing yet, since it has not been compared with all the others. */
+    /** Whether this node's replica is a copy that confirms nothing yet, since it has not been compared. */
     public boolean isUncompared(int shard) {
         Origin origin = site.origin(shard);
         return origin != null && origin.isCopy() && site.holders(shard).size() > 1

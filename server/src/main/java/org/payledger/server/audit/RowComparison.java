@@ -122,7 +122,8 @@ final class RowComparison {
 
     /** Takes a step, which reads for about a given time. Returns whether the comparison has ended. */
     boolean advance(Duration budget) {
-        List<Integer> holders = site.holders(shard).stream().filter(node -> !uncompared.contains(node) && isWanted(node)).toList();
+        List<Integer> holders = site.holders(shard).stream()
+                .filter(node -> !uncompared.contains(node) && isWanted(node)).toList();
         if (holders.size() < 2 || !holders.contains(peers.self())) {
             if (holders.size() > 1 || !isOfAll()) uncompared.add(peers.self());
             return true;
@@ -165,7 +166,8 @@ final class RowComparison {
             List<Integer> others = holders.stream().filter(node -> node != peers.self() && isWanted(node)).toList();
             // The first range also waits for the time to come, which costs nothing.
             if (failed.isEmpty()) compareRange(time, others);
-            for (long end = System.nanoTime() + budget.toNanos(); failed.isEmpty() && !tables.isEmpty() && !differsFromStranger
+            for (long end = System.nanoTime() + budget.toNanos(); failed.isEmpty() && !tables.isEmpty()
+                    && !differsFromStranger
                     && System.nanoTime() - end < 0;) {
                 compareRange(time, others);
             }
