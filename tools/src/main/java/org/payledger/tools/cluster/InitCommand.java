@@ -63,7 +63,8 @@ public final class InitCommand implements Callable<Integer> {
         out.println(map.member(0).peer().isLoopback()
                 ? "Start them with `payledger up --dir " + directory.root() + "`."
                 : "Copy each directory to its machine, once, and run `payledger node --dir DIRECTORY` there.");
-        out.println("Clients need " + directory.accessFile() + (security.tls() ? " and ca.pem." : "."));
+        out.println("The admin key is in " + directory.accessFile() + ". Give each service the URLs"
+                + (security.tls() ? ", ca.pem" : "") + " and a key from `payledger keys create`.");
         if (map.archive() == null) out.println(ArchiveOptions.NO_ARCHIVE);
         out.flush();
     }
