@@ -1,7 +1,7 @@
 import org.payledger.client.*;
 import org.payledger.client.model.*;
 
-/** Times the Java client's calls, one at a time, for other-calls.sh. It uses only what every release's client has. */
+/** Times the Java client's calls, one at a time, for other-calls.sh. */
 final Map<String, List<Long>> nanos = new LinkedHashMap<>();
 
 void main(String[] arguments) throws IOException {
@@ -13,6 +13,7 @@ void main(String[] arguments) throws IOException {
     for (int round = 0; round < 200; round++) {
         if (round == 100) nanos.clear();
         write(ledger, customer, merchant);
+        takeCard(ledger, merchant);
         read(ledger, customer, merchant);
     }
     for (int round = 0; round < 3; round++) {
@@ -39,6 +40,19 @@ void write(LedgerClient ledger, String customer, String merchant) {
     time("payment by id", () -> ledger.payment(payment).orElseThrow());
     time("payment by key", () -> ledger.paymentByKey(key).orElseThrow());
     time("timeline", () -> ledger.timeline(payment).getFirst());
+}
+
+void takeCard(LedgerClient ledger, String merchant) {
+    String key = UUID.randomUUID().toString();
+    var order = NewPayment.byCard("bench", merchant, 1000, 59, "USD").withReference(key);
+    String payment = await("card payment", () -> ledger.pay(key, order)).id();
+    await("its charge", () -> ledger.report(Notification.succeeded("evt_" + key, payment).ofCharge("ch_" + key, 1000)));
+    time("payments by reference", () -> ledger.paymentsWithReference(key).iterator().next());
+    time("payments by charge", () -> ledger.paymentsWithCharge("ch_" + key).iterator().next());
+    time("first answer of a key", () -> ledger.firstAnswer(key).orElseThrow());
+    await("payout of what is available", () -> ledger.transfer(key + "p",
+            new NewTransfer(merchant, "funding:USD", 1L << 50, "USD").asMuchAsAvailable()));
+    time("trial balance", () -> ledger.trialBalance(null, null).getFirst());
 }
 
 void read(LedgerClient ledger, String customer, String merchant) {

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Times every call but the main job's, over HTTP, through the Java client and as a command, on a new local cluster. The
 # ledger has SIZE times 100,000 customers and 300,000 payments. Each line is an interface, a call and its median in ms.
-# Needs jq and an unpacked release, which may be an earlier one.
+# Needs jq and an unpacked release.
 #
 #   tools/drills/other-calls.sh /opt/payledger 10
 set -euo pipefail
@@ -45,8 +45,12 @@ timed show 5 show --key orderRUN
 timed snapshot 5 snapshot
 timed "statement, 1,000 rows" 5 statement "$merchant" --limit 1000
 timed "statement, all rows" 3 statement "$merchant" --limit 100000000
+timed "statement, all rows as CSV" 3 statement "$merchant" --format csv
+timed trial-balance 5 trial-balance
+timed "payments by reference" 5 payments --reference orderRUN
 timed "payments, all rows" 3 payments --merchant "$merchant" --limit 100000000
 timed "export entries" 1 export entries
+timed "export balances as a workbook" 1 export balances -o "$dir/balances.xlsx"
 { echo id,kind,currency && seq -f 'imported%.0f,customer,USD' $((size * 100000)); } >"$dir/accounts.csv"
 timed "account import" 1 account import "$dir/accounts.csv"
 timed verify 1 verify

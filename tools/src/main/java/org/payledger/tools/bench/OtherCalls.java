@@ -55,9 +55,22 @@ final class OtherCalls {
             String merchant = population.id(workload.customers());
             String before = call("snapshot", Request.post("/v1/snapshots", new byte[0]), has("as_of")).path("as_of")
                     .asString();
+            takeCard(merchant);
             write(customer, merchant);
             read(customer, merchant, before);
         }
+    }
+
+    private void takeCard(String merchant) {
+        String key = UUID.randomUUID().toString();
+        String payment = call("card payment", Request.keyed("/v1/payments", key, json(Map.of("processor", "bench",
+                "merchant", merchant, "amount", 1000, "fee", 59, "currency", workload.currency(), "reference", key))),
+                is("reference", key)).path("id").asString();
+        Predicate<JsonNode> findsIt = answer -> is("id", payment).test(answer.path("data").path(0));
+        call("payments by reference", Request.get("/v1/payments?reference=" + key), findsIt);
+        call("transactions by reference", Request.get("/v1/transactions?reference=" + key), findsIt);
+        call("first answer of a key", Request.get("/v1/keys?key=" + key),
+                answer -> is("id", payment).test(answer.path("body")));
     }
 
     private void write(String customer, String merchant) {
@@ -96,10 +109,12 @@ final class OtherCalls {
         call("past merchant balance", Request.get("/v1/accounts/" + merchant + "?as_of=" + before), is("id", merchant));
         page("customer statement", "/v1/accounts/" + customer + "/entries?");
         page("merchant statement, 1,000 rows", "/v1/accounts/" + merchant + "/entries?");
+        page("the same, newest first", "/v1/accounts/" + merchant + "/entries?order=desc&");
         page("merchant statement from a time", "/v1/accounts/" + merchant + "/entries?from=" + before + "&");
         page("merchant payments, 1,000 rows", "/v1/payments?merchant=" + merchant + "&");
         page("balances, 1,000 rows", "/v1/balances?as_of=" + before + "&");
         page("feed, 1,000 rows", "/v1/feed/0?");
+        call("trial balance", Request.get("/v1/trial_balance?from=" + before), has("as_of"));
     }
 
     private void page(String name, String path) {
