@@ -1,5 +1,6 @@
 package org.payledger.storage.lsm;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.Arrays;
 
 /**
@@ -13,10 +14,12 @@ final class KeyList extends Counted {
     private static final int CHUNK_ITEMS = ChunkPool.SMALL_BYTES / Long.BYTES;
     /** Placing a new key among sorted ones costs about as much as sorting this many afresh. */
     private static final int INSERTION_COST = 16;
+    private static final int VISITS_PER_SORTED_KEY = 16;
 
     private final Chunks chunks;
     private final Entries entries;
     private final KeySort.Pool sorters;
+    private final AtomicLong unsortedVisits = new AtomicLong();
     private int size;
     private volatile int[] known = {};
 
@@ -63,10 +66,26 @@ final class KeyList extends Counted {
         int[] old = known;
         if (old.length >= count) return old;
         int from = count - old.length > count / INSERTION_COST ? 0 : old.length;
-        int[] fresh = sorters.sort(entries, count - from, i -> item(from + i));
+        int[] fresh = sorted(from, count);
         int[] all = from == 0 ? fresh : merge(old, fresh);
         known = all;
         return all;
+    }
+
+    /**
+     * The addresses of the first keys, in key order, for a scan that will go through the rest of {@code count} itself. All
+     * are sorted once such scans have taken about as long as that would.
+     */
+    int[] mostlySorted(int count) {
+        int[] old = known;
+        if (unsortedVisits.addAndGet(Math.max(0, count - old.length)) <= (long) VISITS_PER_SORTED_KEY * count) return old;
+        unsortedVisits.set(0);
+        return sorted(count);
+    }
+
+    /** The addresses of the keys from one index to just before another, in key order. */
+    int[] sorted(int from, int to) {
+        return sorters.sort(entries, to - from, i -> item(from + i));
     }
 
     /** The addresses of some items, in key order. */

@@ -1,5 +1,6 @@
 package org.payledger.storage.lsm;
 
+import java.util.List;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,8 @@ final class MemtableCursor implements Cursor {
 
     private final Entries entries;
     private final KeyList keys;
+    /** It leaves out the list's keys before this one. */
+    private final int first;
     private final int count;
     private final long mark;
     private final byte[] from;
@@ -21,18 +24,35 @@ final class MemtableCursor implements Cursor {
     private int[] window = {};
     private int index;
     private int loaded;
-    private int wantedKeys;
+    private int wantedKeys = FIRST_WINDOW_KEYS;
     private boolean whole;
     private int lastAddress = Entries.NONE;
 
     /** @param toTheEnd whether every row will be read, so that windows would be wasted work */
     MemtableCursor(Changes rows, long mark, byte[] from, boolean toTheEnd) {
+        this(rows, 0, mark, from);
+        if (toTheEnd || keys.unsorted(count) <= FIRST_WINDOW_KEYS) wantedKeys = count;
+    }
+
+    /**
+     * For a thread that has the time to sort the list now and then: one cursor on the keys that have been sorted, and one on the
+     * newer ones. Choosing a window goes through every key, which would make a listing's time grow with their square.
+     */
+    static List<Cursor> forView(Changes rows, long mark, byte[] from) {
+        int[] sorted = rows.keys().mostlySorted(rows.count());
+        MemtableCursor older = new MemtableCursor(rows, 0, mark, from);
+        older.whole = true;
+        older.enter(sorted);
+        return List.of(older, new MemtableCursor(rows, Math.min(sorted.length, rows.count()), mark, from));
+    }
+
+    private MemtableCursor(Changes rows, int first, long mark, byte[] from) {
+        this.first = first;
         this.mark = mark;
         this.from = from;
         entries = rows.memtable().entries;
         keys = rows.keys();
         count = rows.count();
-        wantedKeys = toTheEnd || keys.unsorted(count) <= FIRST_WINDOW_KEYS ? count : FIRST_WINDOW_KEYS;
     }
 
     @Override
@@ -56,10 +76,14 @@ final class MemtableCursor implements Cursor {
     }
 
     private void widen() {
-        int[] some = wantedKeys < count / WIDENING ? select() : null;
+        int[] some = wantedKeys < (count - first) / WIDENING ? select() : null;
         whole |= some == null;
-        window = some == null ? keys.sorted(count) : some;
         wantedKeys *= WIDENING;
+        enter(some != null ? some : first == 0 ? keys.sorted(count) : keys.sorted(first, count));
+    }
+
+    private void enter(int[] sorted) {
+        window = sorted;
         loaded = 0;
         if (lastAddress == Entries.NONE) {
             index = keys.lowerBound(window, 0, from);
@@ -71,20 +95,20 @@ final class MemtableCursor implements Cursor {
 
     /**
      * The keys whose first bytes lie between the start's and the lowest in a sample, which makes about as many as wanted.
-     * Null if there are so many that it pays to sort all, since that order is kept.
+     * Null if there are so many that it pays to sort all.
      */
     private int @Nullable [] select() {
         long low = KeyList.digitOf(Bytes.prefix(from, 0, from.length));
         long high = Long.MAX_VALUE;
-        for (int i = wantedKeys - 1; i < count; i += wantedKeys) {
+        for (int i = first + wantedKeys - 1; i < count; i += wantedKeys) {
             if (keys.item(i) >= low) high = Math.min(high, keys.item(i) | Integer.MAX_VALUE);
         }
         long[] chosen = new long[wantedKeys];
         int taken = 0;
-        for (int i = 0; i < count; i++) {
+        for (int i = first; i < count; i++) {
             long item = keys.item(i);
             if (Long.compareUnsigned(item - low, high - low) > 0) continue;
-            if (taken > count / WIDENING) return null;
+            if (taken > (count - first) / WIDENING) return null;
             if (taken == chosen.length) chosen = Arrays.copyOf(chosen, 2 * taken);
             chosen[taken++] = item;
         }

@@ -16,7 +16,9 @@ final class RunCursor extends Row implements Cursor {
     }
 
     /** Moves to the row of a key, if the run has one. The key must start its array. */
+    @SuppressWarnings("ReferenceEquality")
     boolean find(Run run, Probe probe) {
+        waiting &= run == blocks.run();
         blocks.switchTo(run);
         seek(probe.bytes, probe.length, probe.prefix);
         return waiting && compareKey(probe.bytes, 0, probe.length) == 0;
@@ -24,8 +26,11 @@ final class RunCursor extends Row implements Cursor {
 
     /** Moves to just before the first row whose key is at least the given one. Reads only one block. */
     void seek(byte[] from, int length, long prefix) {
-        enter(blocks.run().index.blockOf(from, length, prefix));
+        int wanted = blocks.run().index.blockOf(from, length, prefix);
+        // Keys that are sought in order then decode each row once.
+        boolean isAhead = waiting && wanted == block && compareKey(from, 0, length) < 0;
         waiting = false;
+        if (!isAhead) enter(wanted);
         while (!waiting && at < blocks.end) {
             decode();
             long own = prefix();

@@ -216,8 +216,11 @@ final class TreeReader {
 
     private Cursor cursor(byte[] from) {
         List<Cursor> sources = new ArrayList<>();
-        sources.add(new MemtableCursor(pin == null ? Changes.of(active, active.changed()) : pin.changes, mark, from,
-                false));
+        if (pin == null) {
+            sources.add(new MemtableCursor(Changes.of(active, active.changed()), mark, from, false));
+        } else {
+            sources.addAll(MemtableCursor.forView(pin.changes, mark, from));
+        }
         for (Changes frozen : layers.frozen)
             sources.add(new MemtableCursor(frozen, mark, from, false));
         long prefix = Bytes.prefix(from, 0, from.length);

@@ -48,6 +48,34 @@ class MemtableTest {
         memtable.release();
     }
 
+    @Property(tries = 30)
+    void aViewSeesItsRowsHoweverManyOfTheKeysHaveBeenSorted(@ForAll long seed) {
+        Random random = new Random(seed);
+        LsmStorage storage = new LsmStorage(1 << 20, Long.MAX_VALUE, random);
+        UndoLog undo = new UndoLog(storage.chunks);
+        Memtable memtable = new Memtable(storage, undo, seed % 2 == 0, 0, Memtable::recycle);
+        Probe probe = new Probe(Probe.Placing.of(Shape.ALL.get(Table.ACCOUNTS.ordinal()), storage.secret));
+        NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+        for (int round = 0; round < 12; round++) {
+            long mark = undo.openMark();
+            Changes then = Changes.of(memtable, memtable.changed());
+            NavigableMap<byte[], byte[]> marked = new TreeMap<>(rows);
+            for (int i = 1 << random.nextInt(12); i > 0; i--) {
+                byte[] key = key(random, 0, 256);
+                byte[] value = key(random, 0, 256);
+                memtable.put(probe.set(key, 0, key.length), value, 0, value.length);
+                rows.put(key, value);
+            }
+            if (round % 5 == 4) memtable.changed().sorted(memtable.changed().size());
+            for (int scans = random.nextInt(40); scans > 0; scans--) {
+                byte[] from = key(random, 0, 256);
+                assertScan(new MergingCursor(MemtableCursor.forView(then, mark, from)), marked.tailMap(from, true),
+                        1 << random.nextInt(12));
+            }
+        }
+        memtable.release();
+    }
+
     /** A node with many shards has hundreds of this size, and no budget counts what they leave unused. */
     @Example
     void aMemtableTakesHugePagesOnlyBeyondAFewMegabytes() {

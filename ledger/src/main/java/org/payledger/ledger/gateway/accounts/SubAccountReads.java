@@ -69,6 +69,7 @@ public final class SubAccountReads {
 
     /** @param home as of the same time */
     public CompletableFuture<Exact> balanceAt(HomeView home, long asOf) {
+        if (home.links().isEmpty()) return completedFuture(home.balance());
         return Futures.all(home.links(), link -> {
             Link.Frozen frozen = link.frozen();
             return frozen != null && frozen.time() <= asOf

@@ -97,9 +97,9 @@ public final class AccountBook {
     }
 
     /** The account of a row that a scan has found, to be read until the next is looked for. */
-    Account peek(Rows.Row<AccountRow> row) {
+    Account peek(Rows.Row<byte[]> row) {
         Account account = spare(row.key(), RowKeys.SLOT_BYTES, row.key().length - RowKeys.SLOT_BYTES);
-        account.load(new Decoder(rows.codec().encode(row.value())));
+        account.load(in.reset(row.value(), 0, row.value().length));
         return account;
     }
 

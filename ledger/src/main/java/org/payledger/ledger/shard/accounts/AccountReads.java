@@ -87,9 +87,9 @@ public final class AccountReads {
         // The first rows are nearly always enough.
         for (int count : new int[]{Math.min(query.limit(), ROWS_PER_QUERY), ROWS_PER_QUERY}) {
             if (next.length == 0 || views.size() == query.limit()) break;
-            Rows.Page<AccountRow> page = book.rows.page(next, key -> RowKeys.slotOf(key) < end, count);
+            Rows.Page<byte[]> page = book.rows.page(next, key -> RowKeys.slotOf(key) < end, count, stored -> stored);
             next = page.next();
-            for (Rows.Row<AccountRow> row : page.rows()) {
+            for (Rows.Row<byte[]> row : page.rows()) {
                 if (views.size() == query.limit() || links >= LINKS_PER_QUERY || effort.isSpent()) {
                     next = row.key();
                     break;
@@ -123,7 +123,7 @@ public final class AccountReads {
         return part == null ? new Reply.Transactions(List.of(), false) : history.earlierEntries(part, query);
     }
 
-    private @Nullable HomeView viewAmong(List<Rows.Row<AccountRow>> page, Rows.Row<AccountRow> row, long asOf) {
+    private @Nullable HomeView viewAmong(List<Rows.Row<byte[]>> page, Rows.Row<byte[]> row, long asOf) {
         try {
             return view(book.peek(row), asOf);
         } catch (Evicted evicted) {

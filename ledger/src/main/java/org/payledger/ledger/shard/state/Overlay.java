@@ -36,6 +36,7 @@ public final class Overlay implements Store {
         NavigableMap<byte[], Optional<byte[]>> ahead = new TreeMap<>(rows(table).tailMap(from, true));
         boolean[] going = {true};
         view.scan(table, from, (key, value) -> {
+            if (ahead.isEmpty()) return visitor.visit(key, value);
             ahead.putIfAbsent(key, Optional.of(value));
             going[0] = drain(ahead.headMap(key, true), visitor);
             return going[0];

@@ -72,7 +72,12 @@ public record Rows<V>(Store store, Table table, Codec<V> codec, Encoder encoder,
 
     /** Up to {@code limit} rows, or fewer large ones, from a key to the first that is not {@code within}. */
     public Page<V> page(byte[] from, Predicate<byte[]> within, int limit) {
-        List<Row<V>> rows = new ArrayList<>();
+        return page(from, within, limit, codec::decode);
+    }
+
+    /** The same, with another way to read the stored values. */
+    public <T> Page<T> page(byte[] from, Predicate<byte[]> within, int limit, Function<byte[], T> reader) {
+        List<Row<T>> rows = new ArrayList<>();
         byte[][] next = {RowKeys.FIRST};
         int[] bytes = {0};
         store.scan(table, from, (key, value) -> {
@@ -82,7 +87,7 @@ public record Rows<V>(Store store, Table table, Codec<V> codec, Encoder encoder,
                 return false;
             }
             bytes[0] += value.length;
-            return rows.add(new Row<>(key, codec.decode(value)));
+            return rows.add(new Row<>(key, reader.apply(value)));
         });
         return new Page<>(rows, next[0]);
     }
