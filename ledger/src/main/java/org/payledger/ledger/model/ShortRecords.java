@@ -38,6 +38,14 @@ public final class ShortRecords implements ShortForm.Reader {
                 new Entry(Accounts.fees(currency), currency, fee, in.readLong())), prefix);
     }
 
+    /** The position of the payment that a record at a position must be read with, or 0 if it needs none. */
+    public static long paymentOf(byte[] record, long position) {
+        Decoder in = new Decoder(record);
+        if (!in.skipIf(SUCCESS)) return 0;
+        in.readFixed();
+        return position - in.readLong();
+    }
+
     /** The transaction at a position, in any form. A success takes the rest of its payment's id from that record. */
     public static Transaction read(LongFunction<byte[]> journal, long position) {
         Decoder in = new Decoder(journal.apply(position));

@@ -375,11 +375,12 @@ public final class Journal {
     /** Replies that the place is absent if a restore or a forced quorum has lost it. */
     public Reply after(long position, long time, int limit) {
         if (isLost(position, time)) return Reply.ABSENT;
-        TransactionPage page = new TransactionPage(limit, Frames.FULL_PAGE_BYTES, effort());
         long start = position > 0 ? position : lastUpTo(time);
+        ReadAhead records = new ReadAhead(store, floor(), start, limit);
+        TransactionPage page = new TransactionPage(limit, Frames.FULL_PAGE_BYTES, effort());
         try {
             for (long at = start; at < lastPosition() && !page.full(); at++) {
-                Recorded recorded = read(at + 1);
+                Recorded recorded = new Recorded(shard, at + 1, ShortRecords.read(records, at + 1));
                 if (!(recorded.cause() instanceof Cause.Seal)) page.add(recorded);
             }
         } catch (Evicted evicted) {
