@@ -138,7 +138,7 @@ final class Desk implements AutoCloseable {
                 yield progress(order.shard(), inspection(order.job(), order.shard()));
             }
             case Question.Claims(long job, int shard, byte[] resultKeys) -> {
-                inspection(job, shard).match(resultKeys);
+                inspection(job, shard).takeClaims(resultKeys);
                 yield progress(shard, inspection(job, shard));
             }
             case Question.SendResults(long job, int shard, List<Integer> checkers) -> {

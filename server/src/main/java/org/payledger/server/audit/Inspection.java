@@ -155,7 +155,7 @@ final class Inspection {
         start(workers, () -> {
             catchUp();
             mended = fromView(LostClaims::wereSearchedFor);
-            send(Table.CLAIMS, KeyCheck.packer(shard, order.slots()), order.checkers(),
+            send(Table.CLAIMS, keys.packer(shard, order.slots()), order.checkers(),
                     (to, claims) -> new Question.Claims(job, to, claims));
         });
     }
@@ -208,14 +208,20 @@ final class Inspection {
         keys.takeBack(position);
     }
 
-    void match(byte[] resultKeys) {
-        inView(view -> keys.match(view, resultKeys));
+    void takeClaims(byte[] parcels) {
+        keys.add(parcels);
     }
 
     void conclude(long latestHorizon, Executor workers) {
-        start(workers, () -> keys.forEachUnclaimed(positions -> inView(
-                view -> keys.name(view, positions, surelyRetainedAfter(Math.max(keyHorizon, latestHorizon)),
-                        findings))));
+        start(workers, () -> {
+            keys.forEachPileOfClaims(claims -> {
+                Courtesy step = new Courtesy();
+                inView(view -> keys.match(view, claims));
+                step.rest(step.contention());
+            });
+            keys.forEachUnclaimed(positions -> inView(view -> keys.name(view, positions,
+                    surelyRetainedAfter(Math.max(keyHorizon, latestHorizon)), findings)));
+        });
     }
 
     /**

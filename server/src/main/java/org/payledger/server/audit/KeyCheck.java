@@ -1,5 +1,6 @@
 package org.payledger.server.audit;
 
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -28,6 +29,8 @@ import org.payledger.ledger.store.Table;
  * transaction. So it is enough that some claim leads to every keyed transaction: a second payment would be left over.
  * Only a mending can give a key more claims, which {@link RepeatedKeys} sees through.
  * This notes the position of each transaction whose key is retained, and of each that a claim leads to, in {@link Piles}.
+ * Claims come in the order of their hashes, and results are stored in that of their times. So claims are first piled by time too,
+ * or each would cost a read of the disk.
  */
 final class KeyCheck implements AutoCloseable {
     private static final Codec<KeyResult> RESULT = Codec.of(KeyResult.class);
@@ -37,6 +40,9 @@ final class KeyCheck implements AutoCloseable {
     /** The notes on a page of so many bits of positions share a pile. */
     private static final int PAGE_BITS = 16;
     private static final int NOTES_PER_PILE = 1 << 22;
+    /** The claims of so many bits of microseconds share a pile. */
+    private static final int PERIOD_BITS = 20;
+    private static final int CLAIMS_PER_PILE = 1 << 17;
     private static final int MAX_NAMED = 100;
     /** A note is a position above one of the three kinds below. */
     private static final int NOTE_BITS = 2;
@@ -46,6 +52,7 @@ final class KeyCheck implements AutoCloseable {
 
     private final long retainedAfter;
     private final Piles notes;
+    private final Piles claims;
     private long keyed;
     private int named;
 
@@ -54,14 +61,24 @@ final class KeyCheck implements AutoCloseable {
         this.retainedAfter = retainedAfter;
         notes = new Piles(scratch, Long.BYTES, NOTES_PER_PILE,
                 note -> note.getLong(note.position()) >>> (NOTE_BITS + PAGE_BITS));
+        claims = new Piles(scratch.resolveSibling(scratch.getFileName() + "-claims"), SENT_BYTES, CLAIMS_PER_PILE,
+                claim -> claim.getLong(claim.position()) >>> PERIOD_BITS);
     }
 
-    /** Makes a parcel of each claim that a shard owns: the key of the result that it allows, for the executing shard. */
-    static RowParcels.Packer packer(int shard, SlotMap slots) {
+    /**
+     * Makes a parcel of each claim that a shard owns: the key of the result that it allows, for the executing shard.
+     * One whose row is its result on this shard is struck off at once.
+     */
+    RowParcels.Packer packer(int shard, SlotMap slots) {
         return (key, value) -> {
             int slot = RowKeys.slotOf(key);
             if (slot != KeyHash.UNKNOWN_SLOT && slots.shardOf(slot) != shard) return null;
-            Claim claim = ClaimRow.CODEC.decode(value).claim();
+            ClaimRow row = ClaimRow.CODEC.decode(value);
+            Claim claim = row.claim();
+            if (claim.shard() == shard && row.position() > 0) {
+                note(row.position(), CLAIMED);
+                return null;
+            }
             return new RowParcels.Parcel(claim.shard(), ByteBuffer.allocate(SENT_BYTES)
                     .put(RowKeys.result(claim.time(), RowKeys.digestOf(key))).putChar((char) slot).array());
         };
@@ -85,7 +102,22 @@ final class KeyCheck implements AutoCloseable {
         return keyed;
     }
 
-    /** Strikes off the transactions that these claims led to. Several threads may call it. */
+    /** Takes parcels of claims, one after another. Several threads may call it. */
+    void add(byte[] parcels) {
+        for (ByteBuffer in = ByteBuffer.wrap(parcels); in.hasRemaining();)
+            claims.add(in);
+    }
+
+    /** Gives the claims that have been added, for {@link #match}, with those of about the same time together. */
+    void forEachPileOfClaims(Consumer<byte[]> visitor) {
+            claims.forEachPile(pile -> {
+                var parcels = new ByteArrayOutputStream();
+                pile.forEach(claim -> parcels.write(claim.array(), claim.arrayOffset() + claim.position(), SENT_BYTES));
+                visitor.accept(parcels.toByteArray());
+            });
+    }
+
+    /** Strikes off the transactions that these claims led to. */
     void match(StoreReader view, byte[] resultKeys) {
         long[] positions = IntStream.range(0, resultKeys.length / SENT_BYTES)
                 .mapToObj(i -> Arrays.copyOfRange(resultKeys, i * SENT_BYTES, (i + 1) * SENT_BYTES))
@@ -151,5 +183,6 @@ final class KeyCheck implements AutoCloseable {
     @Override
     public void close() {
         notes.close();
+        claims.close();
     }
 }

@@ -11,7 +11,7 @@ import org.payledger.ledger.store.StoreReader;
 
 /**
  * Checks the stored past balances, which it is shown in key order: each is the one before it plus the entries between
- * the two. Those entries lie far apart in the journal, so it checks only a {@link Sample}.
+ * the two. Those entries lie far apart in the journal, so it checks only a {@link Sample} of those that {@link RunningBalances} has not proved.
  */
 final class Marks {
     private static final Codec<Exact> BALANCE = Codec.of(Exact.class);
@@ -19,18 +19,20 @@ final class Marks {
     private static final int SUFFIX_BYTES = 1 + 8 + 6;
 
     private final Sample sample;
+    private final RunningBalances balances;
     private final Findings findings;
     private String account = "";
     private long previousPosition;
     private Exact previousBalance = Exact.ZERO;
 
-    Marks(Findings findings, Sample sample) {
+    Marks(Findings findings, Sample sample, RunningBalances balances) {
+        this.balances = balances;
         this.sample = sample;
         this.findings = findings;
     }
 
     void check(StoreReader view, byte[] key, byte[] value) {
-        String owner = new String(key, 0, Math.max(0, key.length - SUFFIX_BYTES), StandardCharsets.UTF_8);
+        String owner = new String(key, 0, idLength(key), StandardCharsets.UTF_8);
         if (!owner.equals(account)) {
             account = owner;
             previousPosition = 0;
@@ -39,7 +41,7 @@ final class Marks {
         long position = RowKeys.positionOf(key);
         Exact stored = AccountRows.decode(BALANCE, account, value, findings);
         // While a balance is known to be wrong nothing is left out, since this pass may clear that finding.
-        if (stored != null && (sample.includes(view, position) || findings.hasHad(Finding.Kind.BALANCE))) {
+        if (stored != null && !balances.proves(key, previousPosition) && (sample.includes(view, position) || findings.hasHad(Finding.Kind.BALANCE))) {
             stored = compare(view, position, stored);
         }
         previousPosition = position;
@@ -66,6 +68,11 @@ final class Marks {
                             + expected);
         }
         return expected;
+    }
+
+    /** The length of the account's id, with which a mark's key begins. */
+    static int idLength(byte[] key) {
+        return Math.max(0, key.length - SUFFIX_BYTES);
     }
 
     private @Nullable Entry entryOf(Recorded recorded) {

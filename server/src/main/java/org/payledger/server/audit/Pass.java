@@ -23,6 +23,8 @@ final class Pass {
     private static final int RECORDS_PER_CLOCK_READING = 1024;
     /** Bounds the memory that naming takes. */
     private static final int MAX_NAMED_SLOTS = 64;
+    /** A node has no more passes at work than cores. */
+    private static final long RUNNING_BALANCES_BYTES = Runtime.getRuntime().maxMemory() / 8 / Runtime.getRuntime().availableProcessors();
 
     private final Findings findings;
     private final Rights rights;
@@ -33,6 +35,7 @@ final class Pass {
     private final BitSet suspects = new BitSet(SlotMap.SLOTS);
     private Tallies tallies = new Tallies(suspects::get);
     private final StoredAccount stored;
+    private final RunningBalances balances;
     private @Nullable JournalReader second;
     private long seenPosition = -1;
     private boolean filesChecked;
@@ -49,7 +52,8 @@ final class Pass {
         this.files = files;
         stored = new StoredAccount(findings);
         Sequels sequels = new Sequels(findings, sample);
-        this.sweep = new Sweep(findings, sequels, sample);
+        balances = new RunningBalances(sample.wholeUpTo(), RUNNING_BALANCES_BYTES, this::position);
+        this.sweep = new Sweep(new Marks(findings, sample, balances), sequels);
         this.first = new JournalReader(findings, (view, position, time, cause) -> {
             sequels.checkRecord(view, position, cause);
             observer.observe(view, position, time, cause);
@@ -89,7 +93,8 @@ final class Pass {
 
     private boolean checkBalances(StoreReader view, long deadlineNanos) {
         if (second == null) {
-            if (!read(first, view, sketch, deadlineNanos)) return false;
+            if (!balances.load(view, deadlineNanos)) return false;
+            if (!read(first, view, balances.beside(sketch), deadlineNanos)) return false;
             compareSlots(view, deadlineNanos);
             if (nextSlot < SlotMap.SLOTS) return false;
             if (suspects.isEmpty()) return true;
@@ -132,6 +137,10 @@ final class Pass {
             return true;
         });
         if (!late[0] && nextSlot < SlotMap.SLOTS) endSlotsBefore(SlotMap.SLOTS);
+    }
+
+    private long position() {
+        return first.position();
     }
 
     private void beginSlot() {

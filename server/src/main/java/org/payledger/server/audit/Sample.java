@@ -18,6 +18,10 @@ final class Sample {
         this.wholeUpTo = wholeUpTo;
     }
 
+    long wholeUpTo() {
+        return wholeUpTo;
+    }
+
     boolean includes(StoreReader view, long position) {
         return position <= wholeUpTo || random.nextLong(view.lastPosition() + 1) < records;
     }

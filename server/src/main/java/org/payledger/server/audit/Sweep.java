@@ -18,9 +18,9 @@ final class Sweep {
     private byte[] cursor = FIRST;
     private long rows;
 
-    Sweep(Findings findings, Sequels sequels, Sample sample) {
+    Sweep(Marks marks, Sequels sequels) {
         this.sequels = sequels;
-        marks = new Marks(findings, sample);
+        this.marks = marks;
     }
 
     /**

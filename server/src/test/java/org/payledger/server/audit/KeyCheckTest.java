@@ -33,7 +33,8 @@ final class KeyCheckTest {
                 if (!unclaimed.contains(position)) claims.put(result).putChar((char) 0);
             }
             keys.takeBack(70_000);
-            keys.match(store, claims.array());
+            keys.add(claims.array());
+            keys.forEachPileOfClaims(pile -> keys.match(store, pile));
             keys.forEachUnclaimed(positions -> LongStream.of(positions).forEach(left::add));
         }
         assertThat(left).containsExactly(1L, 65_535L, 65_536L, 70_000L, 150_000L);
