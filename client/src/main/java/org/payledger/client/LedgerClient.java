@@ -60,7 +60,7 @@ import tools.jackson.databind.JsonNode;
 public final class LedgerClient {
     private static final int PAGE_SIZE = 1_000;
     /** A page takes three round trips, so one reader leaves the nodes mostly idle. */
-    private static final int BALANCE_PARTITIONS = 4;
+    private static final int BALANCE_PARTITIONS = 8;
     private static final int API_KEY_BYTES = 24;
 
     private record Range(BigInteger openingBalance, BigInteger closingBalance, Instant asOf) {}
@@ -194,10 +194,11 @@ public final class LedgerClient {
 
     public Statement statement(String account, @Nullable Instant from, @Nullable Instant to, ListOrder order) {
         Query query = Query.of("/v1/accounts/%s/entries", account).within(from, to, order);
-        JsonNode first = readPage(query, null);
+        var lines = new PageBody<>(Statement.Line.class);
+        JsonNode first = readPage(query, null, lines);
         Range range = as(Range.class).apply(first);
         return new Statement(range.openingBalance(), range.closingBalance(), range.asOf(),
-                new Pages<>(cursor -> page(cursor == null ? first : readPage(query, cursor), Statement.Line.class),
+                new Pages<>(cursor -> lines.page(cursor == null ? first : readPage(query, cursor, lines)),
                         transport::executeBlocking));
     }
 
@@ -305,12 +306,12 @@ public final class LedgerClient {
 
     /** The transactions of a partition after a cursor (null for the beginning); empty if there are none yet. */
     public Page<Transaction> feed(int partition, @Nullable String cursor) {
-        return page(readPage(Query.of("/v1/feed/" + partition), cursor), Transaction.class);
+        return page(Query.of("/v1/feed/" + partition), cursor, Transaction.class);
     }
 
     /** The first page of a partition's transactions after a time. Go on from its cursor with {@link #feed}. */
     public Page<Transaction> feedAfter(int partition, Instant time) {
-        return page(readPage(Query.of("/v1/feed/" + partition).with("from", time), null), Transaction.class);
+        return page(Query.of("/v1/feed/" + partition).with("from", time), null, Transaction.class);
     }
 
     public Pages<ExceptionCase> openExceptions() {
@@ -330,9 +331,10 @@ public final class LedgerClient {
         Query query = Query.of("/v1/exceptions").with("status", open ? "open" : "closed").with("partial", true);
         // The caller hears of missing shards on its own thread.
         return new Pages<>(cursor -> {
-            JsonNode json = readPage(query, cursor);
+            var cases = new PageBody<>(ExceptionCase.class);
+            JsonNode json = readPage(query, cursor, cases);
             json.path("missing_shards").forEach(shard -> missingShard.accept(shard.asInt()));
-            return page(json, ExceptionCase.class);
+            return cases.page(json);
         }, Runnable::run);
     }
 
@@ -420,38 +422,51 @@ public final class LedgerClient {
     }
 
     private <T> Pages<T> list(Query query, Class<T> row) {
-        return new Pages<>(cursor -> page(readPage(query, cursor), row), transport::executeBlocking);
+        return new Pages<>(cursor -> page(query, cursor, row), transport::executeBlocking);
     }
 
     /** A list that is short as a rule, and so is asked for without a page size. */
     private <T> List<T> all(Query query, Class<T> row) {
-        return new Pages<>(cursor -> page(get(query.with("cursor", cursor).text(), "data"), row),
-                transport::executeBlocking)
-                .stream().toList();
+        var rows = new PageBody<>(row);
+        return new Pages<>(cursor -> rows.page(get(query.with("cursor", cursor), rows, "data")),
+                transport::executeBlocking).stream().toList();
     }
 
-    private JsonNode readPage(Query query, @Nullable String cursor) {
-        return get(query.with("limit", PAGE_SIZE).with("cursor", cursor).text(), "data", "next_cursor");
+    private <T> Page<T> page(Query query, @Nullable String cursor, Class<T> row) {
+        var rows = new PageBody<>(row);
+        return rows.page(readPage(query, cursor, rows));
+    }
+
+    private JsonNode readPage(Query query, @Nullable String cursor, PageBody<?> rows) {
+        return get(query.with("limit", PAGE_SIZE).with("cursor", cursor), rows, "data", "next_cursor");
+    }
+
+    private JsonNode get(Query query, PageBody<?> rows, String... fields) {
+        return call(request("GET", query.text(), new byte[0], fields).parsedBy(rows::parse));
     }
 
     private JsonNode call(String method, String path, byte[] body, String... fields) {
+        return call(request(method, path, body, fields));
+    }
+
+    private Request request(String method, String path, byte[] body, String... fields) {
         if (!path.startsWith("/") || path.startsWith("//")) throw new IllegalArgumentException("not a path: " + path);
+        return Request.of(method, path, dispatcher.bearer(), body,
+                answer -> answer.isObject() && !answer.isEmpty() && Arrays.stream(fields).allMatch(answer::has),
+                method.equals("GET"));
+    }
+
+    private JsonNode call(Request request) {
         Call<JsonNode> call = new Call<>(transport, timeout, Shape.ANY, () -> {});
         call.watchDeadline();
-        attempt(call, Request.of(method, path, dispatcher.bearer(), body,
-                answer -> answer.isObject() && !answer.isEmpty() && Arrays.stream(fields).allMatch(answer::has),
-                method.equals("GET")));
+        attempt(call, request);
         Outcome<JsonNode> outcome = call.await();
-        return orThrow(outcome, method.equals("GET") || call.unsettledAttempts() == 0);
+        return orThrow(outcome, request.method().equals("GET") || call.unsettledAttempts() == 0);
     }
 
     private void attempt(Call<JsonNode> call, Request request) {
         transport.attempt(request, call.unsettledAttempts(), call.rejectedBy())
                 .thenAccept(reply -> call.settle(reply, reply.rejectedByLedger(), () -> attempt(call, request)));
-    }
-
-    private static <T> Page<T> page(JsonNode json, Class<T> row) {
-        return Json.MAPPER.treeToValue(json, Json.MAPPER.getTypeFactory().constructParametricType(Page.class, row));
     }
 
     private static <T> Function<JsonNode, T> as(Class<T> type) {

@@ -1,5 +1,6 @@
 package org.payledger.tools.export;
 
+import org.payledger.ledger.model.SlotMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -103,7 +104,8 @@ public final class ExportCommand implements Callable<Integer> {
         PrintWriter err = command.commandLine().getErr();
         err.println("as of " + Json.time(time));
 
-        int partitions = snapshot.partitions();
+        // The feed has a partition for each shard, while balances can be divided in any way.
+        int partitions = source == Source.ENTRIES ? snapshot.partitions() : Math.min(parallel, SlotMap.SLOTS);
         try (var progress = new Progress(err, what());
                 ExecutorService readers = Executors.newFixedThreadPool(parallel)) {
             var done = new ExecutorCompletionService<Boolean>(readers);
