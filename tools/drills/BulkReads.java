@@ -6,7 +6,7 @@ import org.payledger.client.model.Transaction;
 /**
  * Reads lists through the Java client as fast as one caller can, for bulk-reads.sh. It prints each list's rows a second,
  * and the microseconds of CPU that the nodes and this reader spent for a row. The arguments are the cluster's directory,
- * a merchant, the seconds for each list, and the lists.
+ * a merchant, the seconds for each list, and the lists. The feed is read from that merchant's first entry on.
  */
 LedgerClient ledger;
 List<ProcessHandle> nodes = new ArrayList<>();
@@ -38,7 +38,7 @@ void time(String list, String merchant, Duration duration) {
             case "balances" -> count(ledger.balances(ledger.snapshot().asOf()));
             case "statement" -> count(ledger.statement(merchant, null, null).entries());
             case "payments" -> count(ledger.paymentsTo(merchant, null, null));
-            case "feed" -> countFeed();
+            case "feed" -> countFeed(ledger.statement(merchant, null, null).entries().iterator().next().time());
             default -> throw new IllegalArgumentException("no list is called " + list);
         };
     }
@@ -53,11 +53,10 @@ long count(Iterable<?> list) {
     return rows;
 }
 
-long countFeed() {
+long countFeed(Instant from) {
     long rows = 0;
-    for (Page<Transaction> page = ledger.feed(0, null); hasTime() && !page.data().isEmpty(); page = ledger.feed(0, page.nextCursor())) {
-        rows += page.data().size();
-    }
+    Page<Transaction> page = ledger.feedAfter(0, from);
+    for (; hasTime() && !page.data().isEmpty(); page = ledger.feed(0, page.nextCursor())) rows += page.data().size();
     return rows;
 }
 

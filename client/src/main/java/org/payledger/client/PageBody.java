@@ -23,7 +23,9 @@ record PageBody<T>(Class<T> row) {
             for (String name = json.nextName(); name != null; name = json.nextName()) {
                 json.nextToken();
                 if (name.equals("data")) {
-                    tree.putPOJO(name, FIELDS.forType(Json.MAPPER.getTypeFactory().constructCollectionType(List.class, row)).readValue(json));
+                    tree.putPOJO(name,
+                            FIELDS.forType(Json.MAPPER.getTypeFactory().constructCollectionType(List.class, row))
+                                    .readValue(json));
                 } else {
                     tree.set(name, FIELDS.readTree(json));
                 }
@@ -35,6 +37,7 @@ record PageBody<T>(Class<T> row) {
     /** @param tree from {@link #parse} */
     @SuppressWarnings("unchecked")
     Page<T> page(JsonNode tree) {
-        return new Page<>((List<T>) ((POJONode) tree.required("data")).getPojo(), tree.path("next_cursor").stringValue(null));
+        return new Page<>((List<T>) ((POJONode) tree.required("data")).getPojo(),
+                tree.path("next_cursor").stringValue(null));
     }
 }

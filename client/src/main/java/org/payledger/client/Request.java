@@ -1,7 +1,7 @@
 package org.payledger.client;
 
-import java.util.function.Function;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 

@@ -41,8 +41,9 @@ class ReadsTest {
     void aLongListingOfBalancesGivesEachRowOfEachPartitionOnce() throws IOException {
         try (FakeNode node = new FakeNode((asked, exchange) -> send(exchange, 200, balancesFor(asked.target())))) {
             assertThat(client(node).balances(Instant.EPOCH).stream().map(Balance::id)).containsExactlyInAnyOrder(
-                    "0-first", "0-last", "1-first", "1-last", "2-first", "2-last", "3-first", "3-last", "4-first", "4-last",
-"5-first", "5-last", "6-first", "6-last", "7-first", "7-last");
+                    "0-first", "0-last", "1-first", "1-last", "2-first", "2-last", "3-first", "3-last", "4-first",
+                    "4-last",
+                    "5-first", "5-last", "6-first", "6-last", "7-first", "7-last");
         }
     }
 

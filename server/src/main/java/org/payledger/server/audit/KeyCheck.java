@@ -110,11 +110,11 @@ final class KeyCheck implements AutoCloseable {
 
     /** Gives the claims that have been added, for {@link #match}, with those of about the same time together. */
     void forEachPileOfClaims(Consumer<byte[]> visitor) {
-            claims.forEachPile(pile -> {
-                var parcels = new ByteArrayOutputStream();
-                pile.forEach(claim -> parcels.write(claim.array(), claim.arrayOffset() + claim.position(), SENT_BYTES));
-                visitor.accept(parcels.toByteArray());
-            });
+        claims.forEachPile(pile -> {
+            var parcels = new ByteArrayOutputStream();
+            pile.forEach(claim -> parcels.write(claim.array(), claim.arrayOffset() + claim.position(), SENT_BYTES));
+            visitor.accept(parcels.toByteArray());
+        });
     }
 
     /** Strikes off the transactions that these claims led to. */

@@ -41,7 +41,8 @@ final class Marks {
         long position = RowKeys.positionOf(key);
         Exact stored = AccountRows.decode(BALANCE, account, value, findings);
         // While a balance is known to be wrong nothing is left out, since this pass may clear that finding.
-        if (stored != null && !balances.proves(key, previousPosition) && (sample.includes(view, position) || findings.hasHad(Finding.Kind.BALANCE))) {
+        if (stored != null && !balances.proves(key, previousPosition)
+                && (sample.includes(view, position) || findings.hasHad(Finding.Kind.BALANCE))) {
             stored = compare(view, position, stored);
         }
         previousPosition = position;

@@ -24,7 +24,8 @@ final class Pass {
     /** Bounds the memory that naming takes. */
     private static final int MAX_NAMED_SLOTS = 64;
     /** A node has no more passes at work than cores. */
-    private static final long RUNNING_BALANCES_BYTES = Runtime.getRuntime().maxMemory() / 8 / Runtime.getRuntime().availableProcessors();
+    private static final long RUNNING_BALANCES_BYTES = Runtime.getRuntime().maxMemory() / 8
+            / Runtime.getRuntime().availableProcessors();
 
     private final Findings findings;
     private final Rights rights;

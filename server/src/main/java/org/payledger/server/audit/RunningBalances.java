@@ -1,6 +1,5 @@
 package org.payledger.server.audit;
 
-import org.payledger.ledger.shard.state.HotReader;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -9,6 +8,7 @@ import org.payledger.codec.Codec;
 import org.payledger.codec.Exact;
 import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.shard.state.HotReader;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;

@@ -1,7 +1,7 @@
 package org.payledger.storage.lsm;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Some of a memtable's keys, each once, in the order of their writing. An <b>item</b> is a key's first four bytes above
@@ -78,7 +78,8 @@ final class KeyList extends Counted {
      */
     int[] mostlySorted(int count) {
         int[] old = known;
-        if (unsortedVisits.addAndGet(Math.max(0, count - old.length)) <= (long) VISITS_PER_SORTED_KEY * count) return old;
+        if (unsortedVisits.addAndGet(Math.max(0, count - old.length)) <= (long) VISITS_PER_SORTED_KEY * count)
+            return old;
         unsortedVisits.set(0);
         return sorted(count);
     }

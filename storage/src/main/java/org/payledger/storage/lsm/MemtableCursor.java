@@ -1,7 +1,7 @@
 package org.payledger.storage.lsm;
 
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

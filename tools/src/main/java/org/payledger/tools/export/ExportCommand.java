@@ -1,6 +1,5 @@
 package org.payledger.tools.export;
 
-import org.payledger.ledger.model.SlotMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -24,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.model.Snapshot;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.OutputFile;
