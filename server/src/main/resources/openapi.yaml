@@ -1091,6 +1091,11 @@ paths:
               properties:
                 location: {type: string, description: '`s3://bucket/prefix`, or the whole path of a directory that every node has mounted.'}
                 restore_days: {type: integer, minimum: 1, maximum: 36500, description: 30 for a first archive.}
+                hot_days:
+                  type: integer
+                  minimum: 0
+                  maximum: 36500
+                  description: How long history stays on the nodes at least. 36500 is for ever, which is the default for a directory. For a bucket it is 40.
       responses:
         '200': {$ref: '#/components/responses/ClusterMap'}
     delete:
@@ -1152,6 +1157,7 @@ paths:
                 properties:
                   id: {type: string}
                   manifest: {type: [string, 'null'], description: The file that lists the others.}
+                  volumes: {type: array, items: {type: object}, description: The archived history that belongs to it.}
         default: {$ref: '#/components/responses/Problem'}
   /v1/cluster/cuts/{id}:
     get:
@@ -1180,6 +1186,8 @@ paths:
       operationId: startVerification
       summary: Start a check of every transaction, balance and key on every replica (admin)
       description: If this node is running one already, the new one begins when that has ended. A node keeps its last 16.
+      parameters:
+        - {name: history, in: query, description: Whether to read the history that has left the nodes too., schema: {type: boolean, default: false}}
       responses:
         '202': {$ref: '#/components/responses/Verification'}
         default: {$ref: '#/components/responses/Problem'}
@@ -1373,7 +1381,7 @@ components:
                   type: object
                   required: [kind, node, shard, subject, detail]
                   properties:
-                    kind: {type: string, enum: [unbalanced, balance, chain, disagreement, rights, key, unreadable, divergence, state]}
+                    kind: {type: string, enum: [unbalanced, balance, chain, disagreement, rights, key, unreadable, divergence, state, archive]}
                     node: {type: integer}
                     shard: {type: integer}
                     subject: {type: string}
@@ -1487,6 +1495,9 @@ components:
           properties:
             location: {type: [string, 'null'], description: Null if the cluster has no archive.}
             restore_days: {type: [integer, 'null']}
+            hot_days: {type: [integer, 'null'], description: Null if history stays on the nodes.}
+            evicted_until: {type: [string, 'null'], format: date-time, description: All later history is on the nodes. Null if none has left.}
+            history_elsewhere: {type: array, items: {type: string}, description: Earlier locations whose history has yet to be copied to this one.}
             restorable_from: {type: [string, 'null'], format: date-time}
             restorable_until: {type: [string, 'null'], format: date-time, description: Null until some time can be restored.}
             gaps:

@@ -23,5 +23,7 @@ public enum Service {
     /** What a copy asks of the other shards before its quorum is forced. */
     ORDERS,
     /** How far a shard's log has been archived, and who is to upload a checkpoint. */
-    ARCHIVE
+    ARCHIVE,
+/** Has a replica read a volume back, before its history leaves the nodes. */
+VOLUMES
 }

@@ -274,10 +274,14 @@ public sealed interface Query {
     @Since(6)
     record ChargeFile(TransactionId payment, String charge) implements Query {}
 
-    /** What is next to leave the nodes, if history stays on them for so long. It is answered by a {@link Reply.Eviction}. */
+    /**
+ * What is next to leave the nodes, if history stays on them for so long. It is answered by a {@link Reply.Eviction}.
+ *
+ * @param outlastsKeys whether it also stays while its keys do, so that no retry needs the archive
+ */
     @Tag(250)
     @Since(6)
-    record Evictable(long hotMicros) implements Query {}
+    record Evictable(long hotMicros, boolean outlastsKeys) implements Query {}
 
     /**
      * A query again, with what its {@link Reply.Archived} asked for.

@@ -67,18 +67,19 @@ final class Eviction {
 
     Reply next(Query.Evictable query) {
         boolean mayBegin = catalogue.frozen() == null && isSettled.getAsBoolean();
-        return new Reply.Eviction(catalogue.floor(), catalogue.frozen(), mayBegin ? dueTime(query.hotMicros()) : 0);
+        return new Reply.Eviction(catalogue.floor(), catalogue.frozen(), mayBegin ? dueTime(query) : 0);
     }
 
     /** An era ends before a seal, from which the audit takes up the hash chain. */
-    private long dueTime(long hotMicros) {
+    private long dueTime(Query.Evictable query) {
         long floor = catalogue.floor();
-        long latest = Math.min(header.clock - hotMicros, horizon() - 1);
-        if (header.overduePosition <= floor
-                || latest - journal.timeOf(floor + 1) < Math.max(hotMicros, keyLifeMicros) / ERAS_PER_STAY) {
+        long stay = Math.max(query.hotMicros(), query.outlastsKeys() ? keyLifeMicros : 0);
+long latest = Math.min(header.clock - stay, query.outlastsKeys() ? header.ageing.horizon(header.clock) - 1 : Long.MAX_VALUE);
+        if (overdue.lookedUpTo() <= floor
+                || latest - journal.timeOf(floor + 1) < stay / ERAS_PER_STAY) {
             return 0;
         }
-        long last = Math.min(Math.min(journal.lastUpTo(latest), header.overduePosition), journal.lastPosition() - 1);
+        long last = Math.min(Math.min(journal.lastUpTo(latest), overdue.lookedUpTo()), journal.lastPosition() - 1);
         while (last > floor && !journal.head(last + 1).isSeal)
             last--;
         return last > floor ? journal.timeOf(last) : 0;
@@ -88,7 +89,7 @@ final class Eviction {
         Turnover end = command.turnover();
         long last = end.position();
         if (catalogue.frozen() != null || last <= catalogue.floor() || last >= journal.lastPosition()
-                || last > header.overduePosition || end.time() >= horizon() || journal.isLost(last, end.time())
+                || last > overdue.lookedUpTo()  || journal.isLost(last, end.time())
                 || !journal.head(last + 1).isSeal || !turnovers.hasIndexedOldCharges()) {
             return Reply.OUTDATED;
         }
@@ -153,9 +154,7 @@ final class Eviction {
         }
     }
 
-    private long horizon() {
-        return header.ageing.horizon(header.clock);
-    }
+    
 
     private Rows<Walk> walks() {
         return new Rows<>(store, Table.REGISTERS, Walk.class);

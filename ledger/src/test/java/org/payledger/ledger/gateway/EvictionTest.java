@@ -32,6 +32,7 @@ import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Split;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Era;
+import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Subject;
 import org.payledger.ledger.protocol.Volume;
@@ -40,7 +41,9 @@ import org.payledger.ledger.store.Table;
 
 /** The stores here throw on any read of a record that has been evicted, and drop its rows at once. */
 final class EvictionTest extends CardScript {
-    private final HeapArchive archive = new HeapArchive(world);
+    private static final Query.Evictable ONCE_KEYS_EXPIRE = new Query.Evictable(0, true);
+
+private final HeapArchive archive = new HeapArchive(world);
     private final String ann = customer(0, 1_000_000);
 
     EvictionTest() {
@@ -233,14 +236,14 @@ final class EvictionTest extends CardScript {
         sweepAfter(micros);
         for (int shard = 0; shard < 4; shard++) {
             int number = shard;
-            world.await(new Evictor(gateway.calls, shard).run(0, era -> completedFuture(archive.write(number, era))));
+            world.await(new Evictor(gateway.calls, shard).run(ONCE_KEYS_EXPIRE, era -> completedFuture(archive.write(number, era))));
         }
     }
 
     /** Takes shard 0 as far as the last step, which it returns. */
     private Command.Evict freeze() {
         var written = new CompletableFuture<Command.Evict>();
-        new Evictor(gateway.calls, 0).run(0, era -> {
+        new Evictor(gateway.calls, 0).run(ONCE_KEYS_EXPIRE, era -> {
             written.complete(archive.write(0, era));
             return new CompletableFuture<>();
         });

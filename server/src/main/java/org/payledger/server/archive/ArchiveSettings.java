@@ -1,6 +1,7 @@
 package org.payledger.server.archive;
 
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.payledger.server.objects.Location;
 
 /**
@@ -8,14 +9,25 @@ import org.payledger.server.objects.Location;
  *
  * @param location a relative directory starts at each node's own
  * @param restoreDays how far back a restore reaches at least
+ * @param hotDays how long history stays on the nodes at least, or null for what suits the location
  */
-public record ArchiveSettings(String location, int restoreDays) {
+public record ArchiveSettings(String location, int restoreDays, @Nullable Integer hotDays) {
     /** The cluster version that brought the archive. */
     public static final int FIRST_VERSION = 6;
     public static final int DEFAULT_RESTORE_DAYS = 30;
     public static final int MAX_RESTORE_DAYS = 36_500;
 
-    public ArchiveSettings {
+    /** As {@code hotDays}, it means that history never leaves the nodes. */
+public static final int FOR_EVER = 36_500;
+/** A little longer than keys last by default. */
+public static final int DEFAULT_HOT_DAYS = 40;
+
+public ArchiveSettings(String location, int restoreDays) {
+this(location, restoreDays, null);
+}
+
+public ArchiveSettings {
+if (hotDays != null && (hotDays < 0 || hotDays > FOR_EVER)) throw new IllegalArgumentException("history can stay on the nodes for 0 to " + FOR_EVER + " days");
         location = new Location(location).text();
         if (restoreDays < 1 || restoreDays > MAX_RESTORE_DAYS)
             throw new IllegalArgumentException("a restore can reach back from 1 to " + MAX_RESTORE_DAYS + " days");
@@ -25,4 +37,10 @@ public record ArchiveSettings(String location, int restoreDays) {
     public Location from(Path nodeDirectory) {
         return new Location(location).from(nodeDirectory);
     }
+
+    /** Null if history stays on the nodes for ever. It does by default with a directory, which is no substitute for three replicas. */
+public @Nullable Integer daysOnNodes() {
+int days = hotDays != null ? hotDays : Location.isBucket(location) ? DEFAULT_HOT_DAYS : FOR_EVER;
+return days == FOR_EVER ? null : days;
+}
 }

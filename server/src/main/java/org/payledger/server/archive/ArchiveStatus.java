@@ -12,10 +12,13 @@ import org.payledger.server.objects.Location;
  * @param location null if the cluster has no archive
  * @param restorableFrom null, like {@code restorableUntil}, while no time can be restored
  * @param gaps the times between those two that cannot be
+ * @param hotDays null if history stays on the nodes
+ * @param evictedUntil all later history is on the nodes. It is null if none has left
+ * @param historyElsewhere the earlier locations whose volumes have yet to be copied to this one
  */
 public record ArchiveStatus(@Nullable String location, @Nullable Integer restoreDays, @Nullable String restorableFrom,
-        @Nullable String restorableUntil, List<Gap> gaps) {
-    public static final ArchiveStatus NONE = new ArchiveStatus(null, null, null, null, List.of());
+        @Nullable String restorableUntil, List<Gap> gaps, @Nullable Integer hotDays, @Nullable String evictedUntil, List<String> historyElsewhere) {
+    public static final ArchiveStatus NONE = new ArchiveStatus(null, null, null, null, List.of(), null, null, List.of());
 
     /** The times after one and before another. Those two can be restored. */
     public record Gap(String after, String before) {}
@@ -25,11 +28,14 @@ public record ArchiveStatus(@Nullable String location, @Nullable Integer restore
         public static final Survey NONE = new Survey(ArchiveStatus.NONE, List.of());
     }
 
-    public static ArchiveStatus of(Location location, int restoreDays, List<Span> spans) {
-        if (spans.isEmpty()) return new ArchiveStatus(location.text(), restoreDays, null, null, List.of());
-        return new ArchiveStatus(location.text(), restoreDays, Times.format(spans.getFirst().fromMicros()),
-                Times.format(spans.getLast().untilMicros()),
-                IntStream.range(1, spans.size()).mapToObj(i -> new Gap(Times.format(spans.get(i - 1).untilMicros()),
-                        Times.format(spans.get(i).fromMicros()))).toList());
-    }
+    public static ArchiveStatus of(Location location, ArchiveSettings settings, List<Span> spans, List<ArchiveReport> reports) {
+long evicted = reports.stream().mapToLong(ArchiveReport::evictedMicros).max().orElse(0);
+return new ArchiveStatus(location.text(), settings.restoreDays(),
+spans.isEmpty() ? null : Times.format(spans.getFirst().fromMicros()),
+spans.isEmpty() ? null : Times.format(spans.getLast().untilMicros()),
+IntStream.range(1, spans.size()).mapToObj(i -> new Gap(Times.format(spans.get(i - 1).untilMicros()),
+Times.format(spans.get(i).fromMicros()))).toList(),
+settings.daysOnNodes(), evicted == 0 ? null : Times.format(evicted),
+reports.stream().flatMap(report -> report.elsewhere().stream()).distinct().sorted().toList());
+}
 }

@@ -2,13 +2,21 @@ package org.payledger.server.archive;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
+import org.payledger.ledger.protocol.Volume;
+import org.payledger.ledger.shard.state.Catalogue;
+import org.payledger.ledger.store.Store;
+import org.payledger.server.api.Times;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.ObjectStore;
+import org.payledger.server.volumes.VolumeFiles;
 import org.payledger.storage.files.SealedFile;
 
 /**
@@ -17,8 +25,9 @@ import org.payledger.storage.files.SealedFile;
  *
  * @param location of the point's objects
  * @param revoked the hashes of the API keys that the archive knew to be revoked
+ * @param history null if no volume has been found
  */
-public record Restoration(String location, RestorePoint point, List<String> revoked) {
+public record Restoration(String location, RestorePoint point, List<String> revoked, @Nullable History history) {
     private static final SealedFile FORMAT = new SealedFile(0x504c4152, 1);
     private static final Codec<Restoration> CODEC = Codec.of(Restoration.class);
 
@@ -29,7 +38,35 @@ public record Restoration(String location, RestorePoint point, List<String> revo
      */
     public record Listener(LongConsumer copied, Consumer<String> warn) {}
 
-    public static Restoration read(Path file) throws IOException {
+    /** The volumes that the new cluster's archive has, and its location. */
+public record History(String location, List<VolumeFiles.Name> volumes) {}
+
+public Restoration(String location, RestorePoint point, List<String> revoked) {
+this(location, point, revoked, null);
+}
+
+/**
+ * Makes the new cluster's archive hold the history that had left the nodes. What is damaged does not stop a restore.
+ *
+ * @param archive its store, or null if that is the one which is restored from
+ * @param scratch a file that it may write and delete
+ */
+public Restoration withHistory(ObjectStore store, History wanted, @Nullable ObjectStore archive, Path scratch, Consumer<String> warn) throws IOException {
+long ledgerId = point.rules().ledgerId();
+for (int i = 0; archive != null && i < wanted.volumes.size(); i++) {
+VolumeFiles.Name name = wanted.volumes.get(i);
+List<BadObject> faults;
+try {
+faults = new VolumeFiles(archive, ledgerId, name.shard()).copy(name, new VolumeFiles(store, ledgerId, name.shard()), scratch);
+} catch (BadObject e) {
+faults = List.of(e);
+}
+faults.forEach(fault -> warn.accept("Some old history will not be readable: " + fault.getMessage()));
+}
+return new Restoration(location, point, revoked, wanted);
+}
+
+public static Restoration read(Path file) throws IOException {
         return CODEC.decode(FORMAT.read(file));
     }
 
@@ -52,10 +89,23 @@ public record Restoration(String location, RestorePoint point, List<String> revo
         } else if (shard < point.cuts().size()) {
             SharedFiles.ofBackups(store).fetchAll(point.cuts().get(shard).manifest(), into, listener.copied());
         }
-        RestoredShard.prepare(shard, point.shards(), into, point.rules(), point.timeMicros(), revoked, random.split());
+        RestoredShard.prepare(shard, point.shards(), into, point.rules(), point.timeMicros(), revoked, rows -> relocateVolumes(rows, listener.warn()), random.split());
     }
 
-    private void replay(ShardArchive archive, RestorePoint.Route route, Path into, Replay.Workshop workshop)
+    /** A volume that the source lacks had yet to be copied from an earlier archive. The new cluster goes on with that. */
+private void relocateVolumes(Store rows, Consumer<String> warn) {
+var catalogue = new Catalogue(rows);
+Set<VolumeFiles.Name> held = history == null ? Set.of() : new HashSet<>(history.volumes);
+for (Volume volume : catalogue.volumes()) {
+if (history != null && held.contains(VolumeFiles.Name.of(volume))) {
+catalogue.relocate(rows, volume.at(history.location));
+} else {
+warn.accept("Some history of shard " + volume.shard() + " up to " + Times.format(volume.era().time()) + " is not in " + location + ", and will be read from " + volume.location());
+}
+}
+}
+
+private void replay(ShardArchive archive, RestorePoint.Route route, Path into, Replay.Workshop workshop)
             throws IOException {
         long timeMicros = point.timeMicros();
         try (Replay replay = Replay.from(archive, route.stretch(), route.checkpoint(), workshop)) {

@@ -1,12 +1,15 @@
 package org.payledger.server.archive;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Since;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Volume;
 import org.payledger.server.objects.ObjectStore;
+import org.payledger.server.volumes.VolumeFiles;
 import org.payledger.storage.lsm.CheckpointFiles;
 
 /**
@@ -23,7 +26,16 @@ public record RestorePoint(long timeMicros, LedgerRules rules, SlotMap genesis, 
     private static final Sealed<RestorePoint> FORMAT = new Sealed<>(0x504c424b, RestorePoint.class);
 
     /** The next backup asks the same node, since only that replica has the files already copied. */
-    public record Cut(String nodeUrl, String manifest) {
+    public record Cut(String nodeUrl, String manifest, @Since(6) @Nullable List<VolumeFiles.Name> storedVolumes) {
+/** A cut of a shard whose history is all on the nodes has the bytes that earlier releases wrote. */
+public static Cut of(String nodeUrl, String manifest, List<Volume> volumes) {
+return new Cut(nodeUrl, manifest, volumes.isEmpty() ? null : volumes.stream().map(VolumeFiles.Name::of).toList());
+}
+
+public List<VolumeFiles.Name> volumes() {
+return storedVolumes == null ? List.of() : storedVolumes;
+}
+
         public Cut {
             if (!CheckpointFiles.isManifest(manifest) || !manifest.matches("[a-z0-9][a-z0-9.-]*"))
                 throw new IllegalArgumentException("impossible manifest name");
@@ -53,7 +65,15 @@ public record RestorePoint(long timeMicros, LedgerRules rules, SlotMap genesis, 
         store.create(name, FORMAT.seal(this));
     }
 
-    /** How many shards held anything. */
+    /** The volumes in a store that it may need. Only replaying a shard would tell exactly. */
+public List<VolumeFiles.Name> volumesIn(ObjectStore store) throws IOException {
+List<VolumeFiles.Name> all = new ArrayList<>();
+cuts.forEach(cut -> all.addAll(cut.volumes()));
+for (int shard = 0; replays != null && shard < shards(); shard++) all.addAll(new VolumeFiles(store, rules.ledgerId(), shard).list());
+return all;
+}
+
+/** How many shards held anything. */
     public int shards() {
         return replays == null ? cuts.size() : replays.shards().size();
     }

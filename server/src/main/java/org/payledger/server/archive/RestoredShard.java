@@ -3,6 +3,7 @@ package org.payledger.server.archive;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.payledger.codec.Codec;
 import org.payledger.ledger.model.LedgerRules;
@@ -36,11 +37,12 @@ public final class RestoredShard {
      * @param shards how many held anything
      * @param timeMicros the backup's
      * @param revoked the hashes of API keys that are known to have been revoked, even after that time
+     * @param amend makes further changes to the rows
      * @param random names the files that it writes
      */
     public static void prepare(int shard, int shards, Path checkpoint, LedgerRules rules, long timeMicros,
             List<String> revoked,
-            RandomGenerator random)
+            Consumer<Store> amend, RandomGenerator random)
             throws IOException {
         Path work = checkpoint.resolveSibling(checkpoint.getFileName() + ".work");
         try (DurableStore store = Storage.create(MEMORY_BYTES, random).open(work)) {
@@ -57,7 +59,8 @@ public final class RestoredShard {
                 store.put(Table.REGISTERS, RowKeys.register(LATEST_REGISTER),
                         REGISTER.encode(new Register(restoresOf(store) + 1L, Codec.of(Long.class).encode(timeMicros))));
             }
-            Disk.deleteTree(checkpoint);
+            amend.accept(store);
+Disk.deleteTree(checkpoint);
             store.export(checkpoint).join();
         } finally {
             Disk.deleteTree(work);

@@ -4,24 +4,26 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.shard.state.Evicted;
 import org.payledger.ledger.shard.state.Header;
-import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.shard.state.HotReader;
 
 /**
  * Compares a journal with another replica's. A seal holds the hash of all before it, so one record settles the whole.
  * Only if that differs does it search for the first record that does.
  */
-record Agreement(StoreReader view, Peers peers, int peer, Findings findings) {
+record Agreement(HotReader view, Peers peers, int peer, Findings findings) {
     private static final int MAX_PRINTS = 1 << 16;
 
-    /** The hashes of consecutive records, eight bytes each, and where that replica's latest seal is. */
+    /** The hashes of consecutive records, eight bytes each, and where that replica's latest seal is. It has none if the first has been evicted. */
     record Prints(long sealPosition, byte[] hashes) {
-        static Prints of(StoreReader view, long first, int count) {
+        static Prints of(HotReader view, long first, int count) {
             MessageDigest sha256 = Hashes.sha256();
-            int present = Math.clamp(view.lastPosition() - first + 1, 0, Math.min(count, MAX_PRINTS));
+            int present = first <= view.catalogue.floor() ? 0 : Math.clamp(view.lastPosition() - first + 1, 0, Math.min(count, MAX_PRINTS));
             ByteBuffer hashes = ByteBuffer.allocate(present * Long.BYTES);
             for (int i = 0; i < present; i++) {
                 hashes.put(sha256.digest(view.read(first + i)), 0, Long.BYTES);
@@ -35,7 +37,7 @@ record Agreement(StoreReader view, Peers peers, int peer, Findings findings) {
         broken.forEach(stretch -> nameFirstDifference(stretch.first(), stretch.last()));
         long differing = Math.min(Header.read(view).sealPosition(), fetch(1, 0).sealPosition());
         if (differing == 0 || agreesAt(differing)) return;
-        long agreed = 0;
+        long agreed = view.catalogue.floor();
         // No seal lies from the ceiling up to the differing one.
         for (long ceiling = differing; ceiling - agreed > 1;) {
             long middle = (agreed + ceiling) / 2;
@@ -52,13 +54,22 @@ record Agreement(StoreReader view, Peers peers, int peer, Findings findings) {
 
     private long firstSeal(long from, long ceiling) {
         for (long position = from; position < ceiling; position++) {
-            Recorded recorded = JournalReader.recordAt(view, findings.shard(), position);
+            Recorded recorded = recordAt(position);
             if (recorded != null && recorded.cause() instanceof Cause.Seal) return position;
         }
         return ceiling;
     }
 
-    private boolean agreesAt(long position) {
+    private @Nullable Recorded recordAt(long position) {
+try {
+return JournalReader.recordAt(view, findings.shard(), position);
+} catch (Evicted _) {
+// It is the success of a payment that has left the nodes.
+return null;
+}
+}
+
+private boolean agreesAt(long position) {
         return firstDifference(position, 1) < 0;
     }
 
@@ -66,7 +77,7 @@ record Agreement(StoreReader view, Peers peers, int peer, Findings findings) {
         for (long from = first; from <= last; from += MAX_PRINTS) {
             long position = firstDifference(from, (int) Math.min(MAX_PRINTS, last - from + 1));
             if (position < 0) continue;
-            Recorded recorded = JournalReader.recordAt(view, findings.shard(), position);
+            Recorded recorded = recordAt(position);
             String detail = "differs from node " + peer + "'s copy";
             if (recorded == null || recorded.cause() instanceof Cause.Seal) {
                 findings.add(Finding.Kind.DISAGREEMENT, "the record at position " + position, detail);

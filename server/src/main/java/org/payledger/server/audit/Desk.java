@@ -17,6 +17,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.consensus.Origin;
+import org.payledger.ledger.shard.state.HotReader;
 import org.payledger.net.Service;
 import org.payledger.runtime.LowPriority;
 import org.payledger.storage.StoreView;
@@ -88,9 +89,9 @@ final class Desk implements AutoCloseable {
      * Returns the job of a verification that begins after this call. They run one at a time, and all who ask while one
      * is running share the next.
      */
-    synchronized long verify() {
-        if (next != null) return next.job();
-        Verification asked = new Verification(site, peers, new SecureRandom().nextLong(1L << 48));
+    synchronized long verify(boolean history) {
+if (next != null && next.readsHistory == history) return next.job();
+        Verification asked = new Verification(site, peers, new SecureRandom().nextLong(1L << 48), history);
         next = asked;
         verifications.add(asked);
         if (verifications.size() > KEPT_VERIFICATIONS) verifications.removeFirst();
@@ -100,7 +101,7 @@ final class Desk implements AutoCloseable {
 
     private void begin(Verification verification) {
         synchronized (this) {
-            next = null;
+            if (verification.equals(next)) next = null;
         }
         verification.run();
     }
@@ -121,14 +122,14 @@ final class Desk implements AutoCloseable {
         return switch (question) {
             case Question.Fingerprints(int shard, long first, int count) -> {
                 try (StoreView view = site.view(shard).join()) {
-                    yield Codec.of(Agreement.Prints.class).encode(Agreement.Prints.of(view, first, count));
+                    yield Codec.of(Agreement.Prints.class).encode(Agreement.Prints.of(new HotReader(view), first, count));
                 }
             }
-            case Question.Inspect(long job, int shard) -> {
+            case Question.Inspect(long job, int shard, Boolean history) -> {
                 if (!site.localShards().contains(shard)) throw new Unchecked("the replica has not been started");
                 yield progress(shard, inspections.computeIfAbsent(new Part(job, shard), _ -> {
                     Inspection inspection = new Inspection(site, peers, job, replicaFindings.apply(shard));
-                    inspection.inspect(steps);
+                    inspection.inspect(history != null, steps);
                     return inspection;
                 }));
             }
@@ -210,7 +211,7 @@ final class Desk implements AutoCloseable {
         Findings disagreements = known.fresh();
         try (StoreView view = site.view(question.shard()).join()) {
             for (int peer : question.others()) {
-                if (peer != peers.self()) new Agreement(view, peers, peer, disagreements).check(List.of());
+                if (peer != peers.self()) new Agreement(new HotReader(view), peers, peer, disagreements).check(List.of());
             }
         }
         return disagreements.all().isEmpty();
@@ -225,7 +226,7 @@ final class Desk implements AutoCloseable {
     private byte[] progress(int shard, Inspection inspection) {
         Inspection.Progress progress = inspection.progress();
         progress.findings().stream()
-                .filter(finding -> finding.kind() != Finding.Kind.DISAGREEMENT && !finding.mayAwaitMending())
+                .filter(finding -> finding.kind() != Finding.Kind.DISAGREEMENT && finding.kind() != Finding.Kind.ARCHIVE && !finding.mayAwaitMending())
                 .forEach(replicaFindings.apply(shard)::add);
         return Codec.of(Inspection.Progress.class).encode(progress);
     }

@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.codec.MalformedException;
 import org.payledger.codec.Since;
 import org.payledger.ledger.shard.recovery.LostClaims;
+import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.HotReader;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.StoreView;
@@ -115,15 +117,15 @@ final class Inspection {
         return System.nanoTime() - askedNanos > PATIENCE.toNanos();
     }
 
-    void inspect(Executor workers) {
+    void inspect(boolean history, Executor workers) {
         start(workers, () -> {
             catchUp();
             // What is written meanwhile is only sampled, or the check might never catch up with it.
-            Sample sample = new Sample(site.sampledRecords(), fromView(StoreView::lastPosition));
+            Sample sample = new Sample(site.sampledRecords(), fromView(view -> new Catalogue(view).floor()), fromView(StoreView::lastPosition));
             patiently(() -> site.checkLog(shard).join()).ifPresent(findings::addLogDamage);
             keys = new KeyCheck(surelyRetainedAfter(keyHorizon), scratch("keys"));
             Rights rights = new Rights(site, findings, true);
-            Pass pass = new Pass(findings, rights, patiently(() -> site.checkFiles(shard).join()), sample,
+            Pass pass = new Pass(findings, rights, patiently(() -> site.checkFiles(shard).join()), sample, history ? new ArchivedRecords(site) : null,
                     (_, position, time, cause) -> keys.observe(position, time, cause));
             for (boolean complete = false; !complete;) {
                 Courtesy step = new Courtesy();
@@ -237,7 +239,7 @@ final class Inspection {
             try {
                 if (peer == peers.self()) continue;
                 patiently(() -> {
-                    new Agreement(view, peers, peer, findings).check(broken);
+                    new Agreement(new HotReader(view), peers, peer, findings).check(broken);
                     return true;
                 });
             } catch (CompletionException e) {
@@ -262,7 +264,10 @@ final class Inspection {
         workers.execute(() -> {
             try {
                 step.run();
-            } catch (DamagedStore | MalformedException e) {
+            } catch (ArchivedRecords.Unreadable e) {
+if (e.isDamage) findings.add(Finding.Kind.ARCHIVE, "the archived history", "cannot be read: " + e.getMessage());
+failure = "its archived history cannot be read: " + e.getMessage();
+} catch (DamagedStore | MalformedException e) {
                 findings.add(Finding.Kind.UNREADABLE, "the store", "cannot be read: " + e.getMessage());
                 failure = "its store is damaged";
                 if (e instanceof DamagedStore damage) site.reportFault(shard, damage);

@@ -8,6 +8,10 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Encoder;
 import org.payledger.codec.MalformedException;
@@ -17,9 +21,14 @@ import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.model.Total;
+import org.payledger.ledger.protocol.Era;
+import org.payledger.ledger.protocol.Volume;
 import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.HotReader;
+import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.store.Table;
 
 /** Reads a journal in order, through any number of views. Checks each transaction's sum, and the hash chain. */
 final class JournalReader {
@@ -52,6 +61,9 @@ final class JournalReader {
     /** The cause of the last record, until the checks that read the view again are done. They go on in the next view if need be. */
     private @Nullable Cause unfinished;
     private boolean holdCounted;
+/** By their last positions, the eras whose holds' ends are counted in {@link ClosingSums}. */
+private final NavigableMap<Long, Era> closed = new TreeMap<>();
+private boolean isClosing;
 
     /** Starts at the beginning, and shows every transaction to the observer. */
     JournalReader(Findings findings, @Nullable Observer observer) {
@@ -68,7 +80,23 @@ final class JournalReader {
         vouchedPosition = position;
     }
 
-    /** Starts anywhere, only to read the figures. What it finds about the chain means nothing. */
+    /**
+ * Starts at the seal after the floor, for a sink that has the closing sums up to there.
+ *
+ * @param closing the frozen era, if its closing sums are being made
+ */
+static JournalReader atFloor(Findings findings, @Nullable Observer observer, HotReader view, @Nullable Era closing) {
+JournalReader reader = new JournalReader(findings, observer);
+reader.position = view.catalogue.floor();
+reader.vouchedPosition = reader.position;
+Recorded next = reader.position == 0 ? null : recordAt(view, findings.shard(), reader.position + 1);
+if (next != null && next.cause() instanceof Cause.Seal seal) reader.chain = seal.chain();
+Stream.concat(view.catalogue.volumes().stream().map(Volume::era), Stream.ofNullable(closing)).forEach(era -> reader.closed.put(era.last(), era));
+reader.isClosing = closing != null;
+return reader;
+}
+
+/** Starts anywhere, only to read the figures. What it finds about the chain means nothing. */
     static JournalReader after(long position, Findings findings) {
         JournalReader reader = new JournalReader(findings, (Observer) null);
         reader.position = position;
@@ -193,13 +221,19 @@ final class JournalReader {
         if (cause instanceof Cause.Payment payment) {
             if (payment.hold() != null) release(view, payment.hold(), sink);
         } else if (cause instanceof Cause.Hold hold) {
-            add(hold, Figure.RESERVED, sink);
+            boolean hadEnded = isClosing && hadEndedWhenFrozen(view);
+add(hold, Figure.RESERVED, sink);
+if (hadEnded) add(hold, Figure.RELEASED, sink);
         } else if (cause instanceof Cause.HoldEnd end) {
             release(view, end.hold(), sink);
         }
     }
 
-    /** Sums the amounts' halves apart, so that no values can wrap round to zero. */
+    private boolean hadEndedWhenFrozen(StoreReader view) {
+return view instanceof HotReader hot && hot.asFrozen().get(Table.STATES, RowKeys.position(position)) != null;
+}
+
+/** Sums the amounts' halves apart, so that no values can wrap round to zero. */
     private void checkSum(StoreReader view, String currency) {
         long high = 0;
         long low = 0;
@@ -215,7 +249,9 @@ final class JournalReader {
     }
 
     private void release(StoreReader view, Cause.Earlier earlier, Figure.Sink sink) {
-        Recorded placed = earlier.positions() > 0 && earlier.positions() < position
+        Map.Entry<Long, Era> era = closed.ceilingEntry(position - earlier.positions());
+if (era != null && position <= era.getValue().frozenPosition()) return;
+Recorded placed = earlier.positions() > 0 && earlier.positions() < position
                 ? recordAt(view, findings.shard(), position - earlier.positions())
                 : null;
         if (placed != null && placed.cause() instanceof Cause.Hold hold) {

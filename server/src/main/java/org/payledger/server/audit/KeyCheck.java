@@ -20,6 +20,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.shard.keys.ClaimRow;
 import org.payledger.ledger.shard.keys.KeyResult;
+import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -156,7 +157,8 @@ final class KeyCheck implements AutoCloseable {
 
     /** Leaves out what is no later than a time, since those keys may have expired while the check ran. */
     void name(StoreReader view, long[] unclaimed, long stillRetainedAfter, Findings findings) {
-        List<Recorded> left = LongStream.of(unclaimed)
+        long floor = new Catalogue(view).floor();
+List<Recorded> left = LongStream.of(unclaimed).filter(position -> position > floor)
                 .mapToObj(position -> JournalReader.recordAt(view, findings.shard(), position))
                 .filter(Objects::nonNull).filter(recorded -> recorded.time() > stillRetainedAfter)
                 .limit(MAX_NAMED - named).toList();

@@ -6,8 +6,8 @@ import org.payledger.codec.Codec;
 import org.payledger.codec.Exact;
 import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.shard.state.HotReader;
 import org.payledger.ledger.shard.state.RowKeys;
-import org.payledger.ledger.store.StoreReader;
 
 /**
  * Checks the stored past balances, which it is shown in key order: each is the one before it plus the entries between
@@ -31,7 +31,7 @@ final class Marks {
         this.findings = findings;
     }
 
-    void check(StoreReader view, byte[] key, byte[] value) {
+    void check(HotReader view, byte[] key, byte[] value) {
         String owner = new String(key, 0, idLength(key), StandardCharsets.UTF_8);
         if (!owner.equals(account)) {
             account = owner;
@@ -49,12 +49,13 @@ final class Marks {
         if (stored != null) previousBalance = stored;
     }
 
-    /** Returns the balance that the entries give. */
-    private Exact compare(StoreReader view, long position, Exact stored) {
+    /** Returns the balance that the entries give, or the stored one if some have left the nodes. */
+    private Exact compare(HotReader view, long position, Exact stored) {
         Exact expected = previousBalance;
         long at = position;
         while (at > previousPosition && at <= view.lastPosition()) {
-            Recorded recorded = JournalReader.recordAt(view, findings.shard(), at);
+            if (at <= view.catalogue.floor()) return stored;
+Recorded recorded = JournalReader.recordAt(view, findings.shard(), at);
             Entry entry = recorded == null ? null : entryOf(recorded);
             if (entry == null || entry.back() < 0) break;
             expected = expected.add(Exact.valueOf(entry.amount()));

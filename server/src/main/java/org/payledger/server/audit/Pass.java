@@ -3,10 +3,13 @@ package org.payledger.server.audit;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.accounts.AccountRow;
+import org.payledger.ledger.shard.state.Evicted;
+import org.payledger.ledger.shard.state.HotReader;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -29,10 +32,16 @@ final class Pass {
 
     private final Findings findings;
     private final Rights rights;
-    private final Sketch sketch = new Sketch(SlotMap.SLOTS);
+    
     private final FileCheck files;
     private final Sweep sweep;
-    private final JournalReader first;
+    private final JournalReader.Observer observer;
+private final @Nullable ArchivedRecords history;
+private Sketch sketch = new Sketch(SlotMap.SLOTS);
+private JournalReader first;
+/** Up to here, the sketch has the closing sums in place of the records. */
+private long floor;
+private long observed;
     private final BitSet suspects = new BitSet(SlotMap.SLOTS);
     private Tallies tallies = new Tallies(suspects::get);
     private final StoredAccount stored;
@@ -46,8 +55,13 @@ final class Pass {
     private long accounts;
     private long accountsInSlot;
 
-    /** The observer sees each transaction once. */
-    Pass(Findings findings, Rights rights, FileCheck files, Sample sample, JournalReader.Observer observer) {
+    /**
+ * The observer sees each transaction once.
+ *
+ * @param history null to start from the closing sums of what has left the nodes
+ */
+    Pass(Findings findings, Rights rights, FileCheck files, Sample sample, @Nullable ArchivedRecords history, JournalReader.Observer observer) {
+this.history = history;
         this.findings = findings;
         this.rights = rights;
         this.files = files;
@@ -55,14 +69,17 @@ final class Pass {
         Sequels sequels = new Sequels(findings, sample);
         balances = new RunningBalances(sample.wholeUpTo(), RUNNING_BALANCES_BYTES, this::position);
         this.sweep = new Sweep(new Marks(findings, sample, balances), sequels);
-        this.first = new JournalReader(findings, (view, position, time, cause) -> {
-            sequels.checkRecord(view, position, cause);
-            observer.observe(view, position, time, cause);
-        });
-    }
+        this.observer = (view, position, time, cause) -> {
+if (position <= observed) return;
+sequels.checkRecord(view, position, cause);
+observer.observe(view, position, time, cause);
+observed = position;
+};
+first = new JournalReader(findings, this.observer);
+}
 
     long records() {
-        return first.position();
+        return first.position() - floor;
     }
 
     long accounts() {
@@ -79,20 +96,44 @@ final class Pass {
     }
 
     /** Works until about a deadline, by {@link System#nanoTime}. Returns whether the pass is complete. If the view is taken back, the next step goes on from the record, slot or row that was cut short. */
-    boolean advance(StoreReader view, long deadlineNanos) {
+    boolean advance(StoreReader store, long deadlineNanos) {
         filesChecked = filesChecked || files.advance(() -> System.nanoTime() - deadlineNanos >= 0);
         if (!filesChecked) return false;
-        newRecords = seenPosition < 0 ? 0 : view.lastPosition() - seenPosition;
-        seenPosition = view.lastPosition();
-        try {
-            balancesChecked = balancesChecked || checkBalances(view, deadlineNanos);
+        newRecords = seenPosition < 0 ? 0 : store.lastPosition() - seenPosition;
+seenPosition = store.lastPosition();
+try {
+var view = new HotReader(store);
+if (history != null) history.supply(view);
+            balancesChecked = balancesChecked || checkBalancesAboveFloor(view, deadlineNanos);
             return balancesChecked && sweep.advance(view, newRecords, deadlineNanos);
         } catch (ViewTakenBack _) {
             return false;
         }
     }
 
-    private boolean checkBalances(StoreReader view, long deadlineNanos) {
+    /** It starts again from the floor whenever it needs a record below that. */
+private boolean checkBalancesAboveFloor(HotReader view, long deadlineNanos) {
+try {
+return checkBalances(view, deadlineNanos);
+} catch (Evicted evicted) {
+if (floor == view.catalogue.floor()) {
+findings.add(Finding.Kind.STATE, "the hold at position " + evicted.positions().getFirst(), "left the nodes while it was open");
+return true;
+}
+JournalReader reader = JournalReader.atFloor(findings, observer, view, null);
+sketch = Objects.requireNonNull(ClosingSums.at(view));
+first = reader;
+floor = view.catalogue.floor();
+second = null;
+tallies = new Tallies(suspects::get);
+suspects.clear();
+nextSlot = 0;
+accounts = 0;
+return checkBalancesAboveFloor(view, deadlineNanos);
+}
+}
+
+private boolean checkBalances(StoreReader view, long deadlineNanos) {
         if (second == null) {
             if (!balances.load(view, deadlineNanos)) return false;
             if (!read(first, view, balances.beside(sketch), deadlineNanos)) return false;
@@ -100,6 +141,10 @@ final class Pass {
             if (nextSlot < SlotMap.SLOTS) return false;
             if (suspects.isEmpty()) return true;
             limitSuspects();
+if (floor > 0) {
+suspects.stream().forEach(slot -> findings.add(Finding.Kind.BALANCE, "an account of slot " + slot, "differs from its entries, and `payledger verify --history` names it"));
+return true;
+}
             second = JournalReader.after(0, findings.fresh());
         }
         if (!read(second, view, tallies, deadlineNanos)) return false;

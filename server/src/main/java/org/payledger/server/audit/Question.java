@@ -15,7 +15,7 @@ sealed interface Question {
 
     /** Starts a replica's part in a verification, unless it has begun, and asks for its {@link Inspection.Progress}. */
     @Tag(2)
-    record Inspect(long job, int shard) implements Question {}
+    record Inspect(long job, int shard, @Since(6) @Nullable Boolean history) implements Question {}
 
     /** Asks for the progress of a part that has begun. */
     @Tag(3)

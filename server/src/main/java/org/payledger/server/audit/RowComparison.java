@@ -24,6 +24,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Origin;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.shard.state.Evicted;
+import org.payledger.ledger.shard.state.HotReader;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.Table;
@@ -244,9 +246,11 @@ final class RowComparison {
             return "account " + RowKeys.accountOf(key);
         if (table == Table.STATES && Sequels.isOfTransaction(key)) {
             try (StoreView view = site.view(shard).join()) {
-                Recorded recorded = Sequels.recordOf(view, shard, RowKeys.positionOf(key));
-                if (recorded != null) return findings.subjectOf(recorded);
-            }
+                Recorded recorded = Sequels.recordOf(new HotReader(view), shard, RowKeys.positionOf(key));
+if (recorded != null) return findings.subjectOf(recorded);
+} catch (Evicted _) {
+// It has left the nodes since it was compared.
+}
         }
         return "the row " + HexFormat.of().formatHex(key);
     }

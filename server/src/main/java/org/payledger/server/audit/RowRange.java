@@ -11,6 +11,7 @@ import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.shard.keys.ClaimRow;
 import org.payledger.ledger.shard.keys.EarlierUses;
+import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -33,7 +34,7 @@ record RowRange(Table table, byte[] from, byte @Nullable [] before) {
     record Row(byte[] key, long hash) {}
 
     /**
-     * Leaves out expired keys, since each replica drops those when it likes.
+     * Leaves out expired keys and evicted rows, since each replica drops those when it likes.
      *
      * @param countExpired whether they count towards the limit, as for the replica that chooses where a range ends
      */
@@ -45,7 +46,7 @@ record RowRange(Table table, byte[] from, byte @Nullable [] before) {
         List<Row> rows = new ArrayList<>();
         byte[][] next = {null};
         int[] count = {0};
-        view.scan(table, from, (key, value) -> {
+        view.scan(table, new Catalogue(view).firstKept(table, from), (key, value) -> {
             if (before != null && Arrays.compareUnsigned(key, before) >= 0) return false;
             boolean expired = hasExpired(key, value, horizon);
             if ((countExpired || !expired) && count[0]++ == MAX_ROWS) {

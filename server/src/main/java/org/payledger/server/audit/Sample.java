@@ -5,15 +5,20 @@ import org.payledger.ledger.store.StoreReader;
 
 /** Chooses the positions that get the checks which need reads all over the journal. The choice is new in each pass. */
 final class Sample {
-    private final SplittableRandom random = new SplittableRandom();
+    /** A read of the archive takes about so many times as long as one of the disk. */
+private static final int ARCHIVE_COST = 100;
+
+private final SplittableRandom random = new SplittableRandom();
     private final long records;
-    private final long wholeUpTo;
+    private final long floor;
+private final long wholeUpTo;
 
     /**
      * @param records a longer journal has about as many positions chosen as one of this length
-     * @param wholeUpTo no position up to this one is left out
+     * @param wholeUpTo no position above the floor and up to this one is left out
      */
-    Sample(long records, long wholeUpTo) {
+    Sample(long records, long floor, long wholeUpTo) {
+this.floor = floor;
         this.records = records;
         this.wholeUpTo = wholeUpTo;
     }
@@ -23,6 +28,7 @@ final class Sample {
     }
 
     boolean includes(StoreReader view, long position) {
-        return position <= wholeUpTo || random.nextLong(view.lastPosition() + 1) < records;
+        if (position <= floor) return random.nextLong(floor) < records / ARCHIVE_COST;
+return position <= wholeUpTo || random.nextLong(view.lastPosition() + 1) < records;
     }
 }

@@ -9,6 +9,7 @@ import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.shard.accounts.AccountRow;
+import org.payledger.ledger.shard.state.Evicted;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -38,8 +39,16 @@ final class Sequels {
         return position < 1 || position > view.lastPosition() ? null : JournalReader.recordAt(view, shard, position);
     }
 
-    /** Checks that the rows show what a record did. */
-    void checkRecord(StoreReader view, long here, Cause cause) {
+    /** Checks that the rows show what a record did, unless they have left the nodes. */
+void checkRecord(StoreReader view, long here, Cause cause) {
+try {
+compareRecord(view, here, cause);
+} catch (Evicted _) {
+// They were checked while they were here.
+}
+}
+
+private void compareRecord(StoreReader view, long here, Cause cause) {
         switch (cause) {
             case Cause.Reversal reversal -> expect(view, here, reversal.reverses(), "reversed",
                     sequel -> sequel instanceof Sequel.Reversed reversed && reversed.by().position() == here);
@@ -66,8 +75,14 @@ final class Sequels {
 
     /** Checks that the journal has what a row says. */
     void checkRow(StoreReader view, byte[] key, byte[] value) {
-        if (!isOfTransaction(key)) return;
-        long position = RowKeys.positionOf(key);
+        try {
+if (isOfTransaction(key)) compareRow(view, RowKeys.positionOf(key), value);
+} catch (Evicted _) {
+// A thawed transaction may name a later one that is not.
+}
+}
+
+private void compareRow(StoreReader view, long position, byte[] value) {
         boolean borneOut = switch (decode(value)) {
             case Sequel.Reversed reversed -> causeAt(view, reversed.by().position()) instanceof Cause.Reversal by
                     && reversed.by().position() - by.reverses().positions() == position;

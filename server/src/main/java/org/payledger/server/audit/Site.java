@@ -12,7 +12,9 @@ import org.payledger.consensus.Origin;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Volume;
 import org.payledger.ledger.shard.accounts.ReplacedRows;
+import org.payledger.server.volumes.VolumeFiles;
 import org.payledger.storage.FileCheck;
 import org.payledger.storage.StoreView;
 
@@ -71,7 +73,10 @@ public interface Site {
     /** Where the local replica's findings are kept. The file goes when the replica is rebuilt or deleted. */
     Path findingsFile(int shard);
 
-    /** The size of the scrub's {@link Sample}. */
+    /** Where a volume's objects are. */
+VolumeFiles filesOf(Volume volume);
+
+/** The size of the scrub's {@link Sample}. */
     default long sampledRecords() {
         return 100_000;
     }

@@ -4,7 +4,8 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
-import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.shard.state.HotReader;
+import org.payledger.ledger.shard.state.ThawedKeys;
 import org.payledger.ledger.store.Table;
 
 /** Checks the marks and the transactions' states against the journal, in steps. */
@@ -12,7 +13,7 @@ final class Sweep {
     private static final byte[] FIRST = {};
     private static final int ROWS_PER_CLOCK_READING = 16;
 
-    private final Queue<Table> tables = new ArrayDeque<>(List.of(Table.MARKS, Table.STATES));
+    private final Queue<Table> tables = new ArrayDeque<>(List.of(Table.MARKS, Table.STATES, Table.THAWED));
     private final Marks marks;
     private final Sequels sequels;
     private byte[] cursor = FIRST;
@@ -28,18 +29,19 @@ final class Sweep {
      * it gains on a growing table. Marks are few and slow, and get no such allowance.
      * Returns whether every table has been read.
      */
-    boolean advance(StoreReader view, long newRecords, long deadlineNanos) {
+    boolean advance(HotReader view, long newRecords, long deadlineNanos) {
         long least = rows + newRecords;
         for (Table table = tables.peek(); table != null; table = tables.peek()) {
             boolean ofMarks = table == Table.MARKS;
-            boolean[] late = {false};
-            view.scan(table, cursor, (key, value) -> {
+            boolean ofThawed = table == Table.THAWED;
+boolean[] late = {false};
+            view.scan(table, view.catalogue.firstKept(table, cursor), (key, value) -> {
                 late[0] = ++rows % ROWS_PER_CLOCK_READING == 0 && (ofMarks || rows > least)
                         && System.nanoTime() - deadlineNanos >= 0;
                 if (late[0]) return false;
                 if (ofMarks) marks.check(view, key, value);
-                else
-                    sequels.checkRow(view, key, value);
+                else if (!ofThawed) sequels.checkRow(view, key, value);
+else if (ThawedKeys.isState(key)) sequels.checkRow(view, ThawedKeys.original(key), value);
                 // The least key after this one.
                 cursor = Arrays.copyOf(key, key.length + 1);
                 return true;

@@ -48,7 +48,9 @@ final class Verification {
 
     private record Replica(int shard, int node) {}
 
-    private final Site site;
+    final boolean readsHistory;
+
+private final Site site;
     private final Peers peers;
     private final long job;
     private final Map<Replica, Progress> progress = new ConcurrentSkipListMap<>(
@@ -58,7 +60,8 @@ final class Verification {
     /** Whether shards may have differed in ways that a mending repairs. */
     private volatile boolean metMending;
 
-    Verification(Site site, Peers peers, long job) {
+    Verification(Site site, Peers peers, long job, boolean readsHistory) {
+this.readsHistory = readsHistory;
         this.site = site;
         this.peers = peers;
         this.job = job;
@@ -95,7 +98,7 @@ final class Verification {
             replicas.forEach(replica -> progress.put(replica, NOT_BEGUN));
             forcedBefore = forcedQuorums(0);
             awaitMending();
-            complete(replicas, replica -> new Question.Inspect(job, replica.shard()));
+            complete(replicas, replica -> new Question.Inspect(job, replica.shard(), readsHistory ? true : null));
             complete(oneOfEachShard(replicas), replica -> new Question.CompareRows(job, replica.shard(),
                     site.holders(replica.shard()).stream().filter(node -> !wasRead(new Replica(replica.shard(), node)))
                             .toList()));

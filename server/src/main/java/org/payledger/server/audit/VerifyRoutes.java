@@ -2,6 +2,7 @@ package org.payledger.server.audit;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,7 +26,11 @@ record VerifyRoutes(Desk desk, Peers peers) {
 
     void addTo(Routes routes) {
         routes.post("/v1/verifications", Permission.ADMIN,
-                _ -> lookUp("ver_%04x%012x".formatted(peers.self(), desk.verify()), 202));
+                request -> {
+String history = Objects.requireNonNullElse(request.query("history").get("history"), "false");
+if (!history.matches("true|false")) throw Problem.invalid("'history' must be true or false");
+return lookUp("ver_%04x%012x".formatted(peers.self(), desk.verify(history.equals("true"))), 202);
+});
         routes.get("/v1/verifications/{id}", Permission.ADMIN, request -> {
             request.query();
             return lookUp(request.parameter(), 200);

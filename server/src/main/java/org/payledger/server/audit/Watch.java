@@ -10,6 +10,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Encoder;
 import org.payledger.ledger.shard.accounts.ReplacedRows;
+import org.payledger.ledger.shard.state.Evicted;
+import org.payledger.ledger.shard.state.HotReader;
 import org.payledger.storage.StoreView;
 
 /**
@@ -95,14 +97,26 @@ final class Watch implements AutoCloseable {
      */
     void round(StoreView view, long takenNanos, long scrubNanos) {
         try (view) {
-            meters.audit(() -> follow(view));
+            meters.audit(() -> followUnlessEvicted(new HotReader(view)));
             auditedNanos = takenNanos;
             meters.scrub(() -> scrub(view, scrubNanos));
         }
     }
 
-    /** Returns the number of new records. */
-    private long follow(StoreView view) {
+    /** A replica that was away may have been given a checkpoint without the records that come next. A scrub covers those. */
+private long followUnlessEvicted(HotReader view) {
+try {
+return follow(view);
+} catch (Evicted _) {
+close();
+tail = null;
+scrubDueNanos = System.nanoTime();
+return 0;
+}
+}
+
+/** Returns the number of new records. */
+private long follow(HotReader view) {
         if (tail == null) tail = new JournalReader(findings, view);
         long fresh = view.lastPosition() - tail.position();
         if (fresh < 0) throw new Unchecked("the replica has gone back to its checkpoint");
@@ -114,7 +128,7 @@ final class Watch implements AutoCloseable {
         return fresh;
     }
 
-    private void checkBalances(JournalReader reader, StoreView view, boolean goesOn) {
+    private void checkBalances(JournalReader reader, HotReader view, boolean goesOn) {
         Encoder next = goesOn ? Objects.requireNonNullElseGet(spare, () -> new Encoder(0)) : null;
         ReplacedRows.Notes notes = site.takeReplacedRows(findings.shard(), view.lastPosition(), next, notesBytes)
                 .join();
@@ -138,7 +152,7 @@ final class Watch implements AutoCloseable {
         if (scrub == null) {
             if (now - scrubDueNanos < 0) return false;
             scrub = new Pass(findings, rights, site.checkFiles(findings.shard()).join(),
-                    new Sample(site.sampledRecords(), 0), (_, _, _, _) -> {});
+                    new Sample(site.sampledRecords(), 0, 0), null, (_, _, _, _) -> {});
             scrubMark = findings.mark();
             logCheck = site.checkLog(findings.shard()).thenAccept(damage -> damage.ifPresent(findings::addLogDamage));
             scrubDueNanos = now + SCRUB_PERIOD.toNanos();
@@ -185,7 +199,7 @@ final class Watch implements AutoCloseable {
         Findings fresh = findings.fresh();
         for (int peer : site.holders(findings.shard())) {
             try {
-                if (peer != peers.self()) new Agreement(view, peers, peer, fresh).check(broken);
+                if (peer != peers.self()) new Agreement(new HotReader(view), peers, peer, fresh).check(broken);
             } catch (CompletionException _) {
                 // A peer that is down or catching up is compared when it returns.
             }

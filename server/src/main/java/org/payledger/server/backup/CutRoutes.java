@@ -1,14 +1,17 @@
 package org.payledger.server.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.protocol.Volume;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.http.Fields;
@@ -19,6 +22,8 @@ import org.payledger.server.http.Query;
 import org.payledger.server.http.Request;
 import org.payledger.server.http.Response;
 import org.payledger.server.http.Routes;
+import org.payledger.server.shipping.Volumes;
+import org.payledger.server.volumes.VolumeFiles;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.lsm.CheckpointFiles;
 
@@ -28,19 +33,21 @@ public final class CutRoutes {
     /** A file is read in parts of this size. A shorter part is the last. */
     public static final int PART_BYTES = 1 << 18;
 
-    /** The answer to a request for a cut, which names its manifest once it is ready. */
-    public record CutState(String id, @Nullable String manifest) {}
+    /** The answer to a request for a cut, which names its manifest and its volumes once it is ready. */
+    public record CutState(String id, @Nullable String manifest, @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Volume> volumes) {}
 
     private interface FileWork {
         Response run() throws IOException;
     }
 
     private final Cuts cuts;
+private final Volumes volumes;
     private final IntConsumer awaited;
     private final IntFunction<@Nullable ShardHost> hosts;
 
     /** @param awaited is told of a shard whose time has yet to pass a cut's */
-    public CutRoutes(Cuts cuts, IntFunction<@Nullable ShardHost> hosts, IntConsumer awaited) {
+    public CutRoutes(Cuts cuts, IntFunction<@Nullable ShardHost> hosts, IntConsumer awaited, Volumes volumes) {
+this.volumes = volumes;
         this.awaited = awaited;
         this.cuts = cuts;
         this.hosts = hosts;
@@ -64,7 +71,7 @@ public final class CutRoutes {
         String id = Cuts.idOf(shard, timeMicros);
         return cuts.request(host, timeMicros).thenCompose(ready -> {
             if (!ready) awaited.accept(shard);
-            return offLoop(() -> Response.of(200, new CutState(id, ready ? manifestOf(id) : null)));
+            return offLoop(() -> Response.of(200, new CutState(id, ready ? manifestOf(id) : null, ready ? cuts.volumesOf(id) : null)));
         });
     }
 
@@ -80,7 +87,12 @@ public final class CutRoutes {
             throw Problem.invalid("'file' must be the name of one of the cut's files");
         }
         long offset = (long) query.integer("part", 0, Integer.MAX_VALUE, 0) * PART_BYTES;
-        Path file = cuts.directoryOf(request.parameter()).resolve(name);
+        long position = VolumeFiles.positionOf(name).orElse(0);
+for (Volume volume : cuts.volumesOf(request.parameter())) {
+if (!volume.era().covers(position)) continue;
+return offLoop(() -> new Response(200, "application/octet-stream", volumes.at(volume.location(), volume.shard()).read(name, offset, PART_BYTES)));
+}
+Path file = cuts.directoryOf(request.parameter()).resolve(name);
         return offLoop(() -> {
             if (Files.notExists(file)) throw new Problem(404, "not_found", "the cut has no file " + name);
             try (InputStream in = Files.newInputStream(file)) {

@@ -3,10 +3,13 @@ package org.payledger.server.backup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.protocol.Volume;
+import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.http.Problem;
 import org.payledger.storage.files.Disk;
@@ -20,6 +23,7 @@ public final class Cuts {
     private static final class Cut {
         volatile long usedNanos = System.nanoTime();
         volatile boolean released;
+volatile List<Volume> volumes = List.of();
         volatile @Nullable CompletableFuture<Void> export;
     }
 
@@ -47,7 +51,8 @@ public final class Cuts {
             // Each request arms the shard again, since a restore replaces it.
             if (cut.export != null || shard.cutAt(timeMicros,
                     () -> cuts.computeIfPresent(id, (_, wanted) -> {
-                        wanted.export = store.export(root.resolve(id));
+                        wanted.volumes = new Catalogue(store).volumes();
+wanted.export = store.export(root.resolve(id));
                         return wanted;
                     }))) {
                 return cut;
@@ -59,12 +64,21 @@ public final class Cuts {
 
     /** The directory of a cut that is ready. */
     public Path directoryOf(String id) {
-        Cut cut = cuts.get(id);
-        if (cut == null || !isReady(cut))
-            throw new Problem(404, "not_found", "no cut " + Problem.quote(id) + " is ready");
-        cut.usedNanos = System.nanoTime();
-        return root.resolve(id);
-    }
+ready(id);
+return root.resolve(id);
+}
+
+/** The volumes that a cut which is ready lists. */
+public List<Volume> volumesOf(String id) {
+return ready(id).volumes;
+}
+
+private Cut ready(String id) {
+Cut cut = cuts.get(id);
+if (cut == null || !isReady(cut)) throw new Problem(404, "not_found", "no cut " + Problem.quote(id) + " is ready");
+cut.usedNanos = System.nanoTime();
+return cut;
+}
 
     void release(String id) {
         Cut cut = cuts.get(id);

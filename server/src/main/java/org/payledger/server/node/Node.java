@@ -52,6 +52,7 @@ import org.payledger.server.routing.BackgroundGateway;
 import org.payledger.server.routing.Routing;
 import org.payledger.server.shipping.Archiver;
 import org.payledger.server.shipping.Archiving;
+import org.payledger.server.shipping.Volumes;
 import org.payledger.storage.Storage;
 
 /**
@@ -83,6 +84,7 @@ public final class Node {
     private final FirstTime firstTime;
     private final Hosts hosts;
     private final Archiver archiver;
+private final Volumes volumes;
     private final Routing routing;
     private final BackgroundGateway background;
     private final ClusterContext cluster;
@@ -102,7 +104,8 @@ public final class Node {
         Loops loops = environment.loops();
         maps = environment.maps();
         loop = loops.first();
-        clock = new MedianClock(network.self(), loop::wallMicros, loop::nanoTime);
+        volumes = new Volumes(environment.archiving(), environment.directory().root(), () -> maps.current().rules().ledgerId(), environment.registry());
+clock = new MedianClock(network.self(), loop::wallMicros, loop::nanoTime);
         firstTime = new FirstTime(() -> background().call(gateway -> gateway.tick(0)), loop::nanoTime);
         var digests = new DigestExchange(network);
         hosts = new Hosts(environment.directory(),
@@ -123,13 +126,12 @@ public final class Node {
         cluster.gossip().carry(hosts);
         cluster.gossip().carry(new HindranceMeter(loop, environment.cpuNanos(),
                 () -> hosts.all().stream().mapToLong(host -> host.replica().writeNanos()).max().orElse(0)));
-        archiver = new Archiver(loop, maps, hosts, network, environment.directory(), environment.archiving(),
-                environment.registry());
+        archiver = new Archiver(loop, maps, hosts, network, environment.directory(), environment.archiving(), background.gateway().calls, volumes, environment.registry());
         inquests = new Inquests(cluster, network, hosts);
         reconciler = new NodeReconciler(cluster, environment.directory(), hosts, inquests);
         rollCall = new RollCall(cluster, this::firstShard);
         var own = new BackgroundGateway(
-                gateway(routing.localPortOn(loop, loops, hosts::get), maps.current()::slots),
+                gateway(loop, routing.localPortOn(loop, loops, hosts::get), maps.current()::slots),
                 loop);
         ownRegister = new MapRegister(own, loop, maps);
         recovery = new MapRecovery(cluster, ownRegister, this::leadsFirstShard,
@@ -142,7 +144,7 @@ public final class Node {
                 new SlotSpreader(cluster, background, this::leadsFirstShard, rollCall)::run);
         // The target of a shard's first move needs its janitor, and must be asked when a forced quorum is mended.
         maintenance = new Maintenance(loop, hosts,
-                gateway(routing.portOn(loop), () -> maps.current().slotsAmongFounded()),
+                gateway(loop, routing.portOn(loop), () -> maps.current().slotsAmongFounded()),
                 clock, maps, environment.charges());
     }
 
@@ -184,11 +186,13 @@ public final class Node {
 
     /** A new gateway, which only that loop may use. */
     public Gateway gatewayOn(Loop owner) {
-        return gateway(routing.portOn(owner), () -> maps.current().slots());
+        return gateway(owner, routing.portOn(owner), () -> maps.current().slots());
     }
 
-    private Gateway gateway(ShardPort port, Supplier<SlotMap> slots) {
-        return new Gateway(port, maps.current().rules(), slots, this::switchedOn);
+    private Gateway gateway(Loop owner, ShardPort port, Supplier<SlotMap> slots) {
+var gateway = new Gateway(port, maps.current().rules(), slots, this::switchedOn);
+gateway.calls.readHistoryFrom(volumes.portOn(owner));
+return gateway;
     }
 
     public BackgroundGateway background() {
@@ -207,7 +211,11 @@ public final class Node {
         return archiver;
     }
 
-    public MedianClock clock() {
+    public Volumes volumes() {
+return volumes;
+}
+
+public MedianClock clock() {
         return clock;
     }
 

@@ -20,8 +20,12 @@ public final class BadObject extends IOException {
     }
 
     public static BadObject damaged(ObjectStore store, String name, String how) {
-        return new BadObject(store.describe(name) + " is damaged: " + how, false);
-    }
+        return damaged(store.describe(name), how);
+}
+
+public static BadObject damaged(String described, String how) {
+return new BadObject(described + " is damaged: " + how, false);
+}
 
     public boolean isMissing() {
         return missing;

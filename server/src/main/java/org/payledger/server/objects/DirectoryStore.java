@@ -1,7 +1,8 @@
 package org.payledger.server.objects;
 
 import java.io.IOException;
-import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -70,9 +71,9 @@ public record DirectoryStore(Path root) implements ObjectStore {
     }
 
     @Override
-    public byte[] read(String name, int mostBytes) throws IOException {
-        try (InputStream in = Files.newInputStream(root.resolve(name))) {
-            return in.readNBytes(mostBytes);
+    public byte[] read(String name, long from, int mostBytes) throws IOException {
+try (SeekableByteChannel file = Files.newByteChannel(root.resolve(name))) {
+return Channels.newInputStream(file.position(from)).readNBytes(mostBytes);
         } catch (NoSuchFileException _) {
             throw BadObject.missing(this, name);
         } catch (IOException e) {

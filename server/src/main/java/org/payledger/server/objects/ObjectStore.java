@@ -25,8 +25,12 @@ public interface ObjectStore extends AutoCloseable {
     /** Writes a file of any size as an object, in place of any that has the name. */
     void upload(String name, Path file) throws IOException;
 
-    /** Reads an object's first bytes, or all if it has fewer. */
-    byte[] read(String name, int mostBytes) throws IOException;
+    /** Reads so many of an object's bytes, or the rest if it has fewer. */
+byte[] read(String name, long from, int mostBytes) throws IOException;
+
+default byte[] read(String name, int mostBytes) throws IOException {
+return read(name, 0, mostBytes);
+}
 
     default byte[] read(String name) throws IOException {
         return read(name, Integer.MAX_VALUE);

@@ -91,9 +91,9 @@ public final class S3Store implements ObjectStore {
     }
 
     @Override
-    public byte[] read(String name, int mostBytes) throws IOException {
+    public byte[] read(String name, long from, int mostBytes) throws IOException {
         return send(name, s3 -> {
-            ResponseBytes<GetObjectResponse> part = get(s3, name, 0, mostBytes);
+            ResponseBytes<GetObjectResponse> part = get(s3, name, from, mostBytes);
             return part == null ? new byte[0] : part.asByteArrayUnsafe();
         });
     }

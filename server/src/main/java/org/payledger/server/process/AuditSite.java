@@ -14,6 +14,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Volume;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.accounts.ReplacedRows;
 import org.payledger.server.audit.Site;
@@ -22,12 +23,14 @@ import org.payledger.server.cluster.Maps;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.routing.BackgroundGateway;
+import org.payledger.server.shipping.Volumes;
+import org.payledger.server.volumes.VolumeFiles;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.FileCheck;
 import org.payledger.storage.StoreView;
 
 /** This node, as its audit sees it. */
-public record AuditSite(Maps maps, Hosts hosts, BackgroundGateway background) implements Site {
+public record AuditSite(Maps maps, Hosts hosts, BackgroundGateway background, Volumes volumes) implements Site {
     @Override
     public LedgerRules rules() {
         return maps.current().rules();
@@ -39,6 +42,11 @@ public record AuditSite(Maps maps, Hosts hosts, BackgroundGateway background) im
     }
 
     @Override
+public VolumeFiles filesOf(Volume volume) {
+return volumes.at(volume.location(), volume.shard());
+}
+
+@Override
     public int shards() {
         return maps.current().slots().shards();
     }

@@ -131,7 +131,7 @@ public final class Server implements AutoCloseable {
         clockAlarms = new ClockAlarms(node.clock()::jumpMicros,
                 () -> hosts.all().stream().mapToLong(ShardHost::lagMicros).max().orElse(0));
         clockAlarms.addTo(registry);
-        auditor = keep(new Auditor(new AuditSite(maps, hosts, node.background()), environment.network(), registry));
+        auditor = keep(new Auditor(new AuditSite(maps, hosts, node.background(), node.volumes()), environment.network(), registry));
         keep(new ExceptionCounts(first, hosts, node.background().gateway(), registry));
         var census = new Census(environment.network(), this::report);
         Routes routes = operatorsRoutes(first, census);
@@ -212,7 +212,7 @@ public final class Server implements AutoCloseable {
         var routes = new Routes();
         var cluster = new ClusterApi(node.cluster(), census, node.background(), node.archiver()::survey);
         cluster.addTo(routes);
-        ArchiveRoutes.addTo(routes, node.archiver(), cluster, node.cluster().maps());
+        ArchiveRoutes.addTo(routes, node.archiver(), cluster, node.cluster().maps(), node.background());
         new JoinRoutes(node.cluster(), directory, config).addTo(routes);
         new LeaderRoutes(node.cluster(), node.hosts()).addTo(routes);
         TimeRoutes.addTo(routes, node.clock()::dateMicros);
@@ -223,7 +223,7 @@ public final class Server implements AutoCloseable {
                     cuts.sweep();
                     return cuts;
                 })));
-        new CutRoutes(cuts, node.hosts()::get, node::tellTimeIfIdle).addTo(routes);
+        new CutRoutes(cuts, node.hosts()::get, node::tellTimeIfIdle, node.volumes()).addTo(routes);
         Console.addTo(routes);
         return routes;
     }

@@ -1,6 +1,9 @@
 package org.payledger.server.shipping;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.janitor.Evictor;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.cluster.ClusterApi;
 import org.payledger.server.cluster.Maps;
@@ -9,6 +12,7 @@ import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Routes;
 import org.payledger.server.objects.Location;
+import org.payledger.server.routing.BackgroundGateway;
 
 /** The endpoints that set a running cluster's archive. Each may be sent again, and answers with the new map. */
 public final class ArchiveRoutes {
@@ -16,9 +20,9 @@ public final class ArchiveRoutes {
 
     private ArchiveRoutes() {}
 
-    public static void addTo(Routes routes, Archiver archiver, ClusterApi cluster, Maps maps) {
+    public static void addTo(Routes routes, Archiver archiver, ClusterApi cluster, Maps maps, BackgroundGateway background) {
         routes.post(PATH, Permission.ADMIN, request -> {
-            ArchiveSettings settings = settingsOf(request.fields("location", "restore_days"), maps.current().archive());
+            ArchiveSettings settings = settingsOf(request.fields("location", "restore_days", "hot_days"), maps.current().archive());
             return archiver.tryOut(settings).exceptionally(failure -> {
                 throw new Problem(422, "cluster_change_refused",
                         "the node cannot write to the archive: " + Destination.reasonOf(failure));
@@ -26,7 +30,10 @@ public final class ArchiveRoutes {
         });
         routes.delete(PATH, Permission.ADMIN, request -> {
             request.query();
-            return cluster.change(map -> map.withArchive(null));
+            return background.call(gateway -> maps.current().archive() == null ? completedFuture(false) : Evictor.hasEvicted(gateway.calls)).thenCompose(evicted -> {
+if (evicted) throw new Problem(422, "cluster_change_refused", "some history is only in the archive, so that can be moved but not turned off");
+return cluster.change(map -> map.withArchive(null));
+});
         });
     }
 
@@ -34,12 +41,14 @@ public final class ArchiveRoutes {
     private static ArchiveSettings settingsOf(Fields body, @Nullable ArchiveSettings old) {
         int days = old == null ? ArchiveSettings.DEFAULT_RESTORE_DAYS : old.restoreDays();
         if (body.has("restore_days")) days = (int) body.integer("restore_days", 1, ArchiveSettings.MAX_RESTORE_DAYS);
-        if (old != null && !body.has("location")) return new ArchiveSettings(old.location(), days);
+        Integer hotDays = old == null ? null : old.hotDays();
+if (body.has("hot_days")) hotDays = (int) body.integer("hot_days", 0, ArchiveSettings.FOR_EVER);
+if (old != null && !body.has("location")) return new ArchiveSettings(old.location(), days, hotDays);
         String location = body.string("location");
         if (!Location.isBucket(location) && !location.startsWith("/"))
             throw body.invalid("location", "must be s3://bucket/prefix, or a directory's whole path");
         try {
-            return new ArchiveSettings(location, days);
+            return new ArchiveSettings(location, days, hotDays);
         } catch (IllegalArgumentException e) {
             throw body.invalid("location", "is wrong: " + e.getMessage());
         }

@@ -6,12 +6,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ReplicaStatus;
+import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
 import org.payledger.runtime.Loop;
@@ -53,7 +56,10 @@ public final class Archiver implements AutoCloseable {
     private final Copies copies;
     private final Map<Integer, Shipper> shippers = new TreeMap<>();
     private final Map<Integer, Long> shipped = new ConcurrentHashMap<>();
-    private final Chore rounds;
+    private final Volumes volumes;
+private final Evictions evictions;
+private final Chore rounds;
+private final Chore evicting;
     private @Nullable Destination destination;
     private @Nullable Overview overview;
     private boolean probing;
@@ -62,9 +68,14 @@ public final class Archiver implements AutoCloseable {
     private @Nullable String unreachable;
     private volatile Shown shown = new Shown(null, List.of(), 0);
 
-    /** Make it before the replicas are opened. */
+    /**
+ * Make it before the replicas are opened.
+ *
+ * @param calls those of a gateway on the same loop
+ */
     public Archiver(Loop loop, Maps maps, Hosts hosts, Network network, NodeDirectory directory, Archiving archiving,
-            MeterRegistry registry) {
+Calls calls, Volumes volumes, MeterRegistry registry) {
+this.volumes = volumes;
         this.loop = loop;
         this.maps = maps;
         this.hosts = hosts;
@@ -74,7 +85,9 @@ public final class Archiver implements AutoCloseable {
         this.registry = registry;
         archivist = new Archivist(network.self(), loop, directory.archiveUploads());
         copies = new Copies(loop, directory, maps, hosts, this::destination);
-        hosts.keepLogsAfter(
+        evictions = new Evictions(loop, maps, hosts, network, calls, volumes, archiving, directory.data().resolve("volume.draft"));
+evicting = new Chore(loop, "archive old history", archiving.chunkEvery().dividedBy(ROUNDS_PER_CHUNK), evictions::round);
+hosts.keepLogsAfter(
                 shard -> maps.current().archive() == null ? Long.MAX_VALUE : shipped.getOrDefault(shard, 0L));
         network.serve(Service.ARCHIVE, (_, request, responder) -> {
             Notice notice = Notice.CODEC.decode(request);
@@ -115,6 +128,7 @@ public final class Archiver implements AutoCloseable {
     @Override
     public void close() {
         rounds.close();
+evicting.close();
     }
 
     private void round() {
@@ -122,8 +136,9 @@ public final class Archiver implements AutoCloseable {
         boolean lacksLeader = hosts.all().stream()
                 .anyMatch(host -> host.replica().status().leader() == ReplicaStatus.NO_LEADER);
         if (current != null || lacksLeader) copies.look();
-        if (current == null) {
-            shown = new Shown(null, List.of(), 0);
+        evictions.look();
+if (current == null) {
+shown = new Shown(null, historyProblems(""), 0);
             return;
         }
         shippers.values()
@@ -198,10 +213,15 @@ public final class Archiver implements AutoCloseable {
         return notice.wanted() == null ? Notice.Answer.UNABLE : archivist.answer(host, current, notice.wanted());
     }
 
-    private void show() {
+    private List<String> historyProblems(String location) {
+return Stream.concat(evictions.beside(location).stream().map(other -> "Some history is only in " + other + ". Keep that until it has been copied to the cluster's archive"),
+Stream.of(evictions.problem(), volumes.problem(loop.nanoTime())).flatMap(Optional::stream)).toList();
+}
+
+private void show() {
         Destination current = destination;
         if (current == null) return;
-        List<String> problems = new ArrayList<>();
+        List<String> problems = new ArrayList<>(historyProblems(current.settings.location()));
         List<Shipper> behind = shippers.values().stream().filter(shipper -> shipper.lagNanos() > PROMISED_NANOS)
                 .toList();
         long lagNanos = shippers.values().stream().mapToLong(Shipper::lagNanos).max().orElse(0);
@@ -218,7 +238,8 @@ public final class Archiver implements AutoCloseable {
                         .add("The archive of shard " + shipper.host.number() + " needs care: "
                                 + shipper.checkpointProblem()));
         shown = new Shown(new ArchiveReport(current.settings.location(), current.identity(),
-                shippers.values().stream().map(Shipper::coverage).filter(Objects::nonNull).toList()), problems,
+                shippers.values().stream().map(Shipper::coverage).filter(Objects::nonNull).toList(),
+evictions.evictedMicros(), evictions.beside(current.settings.location())), problems,
                 lagNanos);
     }
 }

@@ -49,9 +49,9 @@ final class MeteredStore implements ObjectStore {
     }
 
     @Override
-    public byte[] read(String name, int mostBytes) throws IOException {
+    public byte[] read(String name, long from, int mostBytes) throws IOException {
         reads.increment();
-        return store.read(name, mostBytes);
+        return store.read(name, from, mostBytes);
     }
 
     @Override

@@ -45,10 +45,12 @@ final class Overview {
     CompletableFuture<ArchiveStatus.Survey> of(ClusterMap map, List<NodeReport> reports) {
         Map<Long, List<Integer>> byIdentity = new TreeMap<>();
         Map<Integer, Coverage> reported = new HashMap<>();
-        for (NodeReport node : reports) {
+        List<ArchiveReport> current = new ArrayList<>();
+for (NodeReport node : reports) {
             ArchiveReport report = node.archive();
             if (report == null || !report.location().equals(destination.settings.location())) continue;
-            if (report.identity() != null)
+            current.add(report);
+if (report.identity() != null)
                 byIdentity.computeIfAbsent(report.identity(), _ -> new ArrayList<>()).add(node.node());
             report.shards().forEach(shard -> reported.merge(shard.shard(), shard,
                     BinaryOperator.maxBy(Comparator.comparingLong(Coverage::untilMicros))));
@@ -62,7 +64,7 @@ final class Overview {
         return (ready.isDone() ? ready : ready.applyToEither(loop.after(WAIT_NANOS), _ -> null)).thenApply(_ -> {
             List<Coverage> all = IntStream.range(0, shards)
                     .mapToObj(shard -> known.getOrDefault(shard, Coverage.of(shard, List.of()))).toList();
-            return new ArchiveStatus.Survey(statusOf(Coverage.ofLedger(all, map.genesis().shards())), List.of());
+            return new ArchiveStatus.Survey(statusOf(Coverage.ofLedger(all, map.genesis().shards()), current), List.of());
         });
     }
 
@@ -83,13 +85,13 @@ final class Overview {
     }
 
     private ArchiveStatus.Survey split(Collection<List<Integer>> groups) {
-        return new ArchiveStatus.Survey(statusOf(List.of()),
+        return new ArchiveStatus.Survey(statusOf(List.of(), List.of()),
                 List.of("The nodes " + groups.stream().map(List::toString).sorted().collect(Collectors.joining(" and "))
                         + " see different archives at " + destination.location
                         + ". Mount the same one on every node."));
     }
 
-    private ArchiveStatus statusOf(List<Span> spans) {
-        return ArchiveStatus.of(destination.location, destination.settings.restoreDays(), spans);
+    private ArchiveStatus statusOf(List<Span> spans, List<ArchiveReport> reports) {
+        return ArchiveStatus.of(destination.location, destination.settings, spans, reports);
     }
 }

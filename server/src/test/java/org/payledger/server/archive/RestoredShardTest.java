@@ -43,7 +43,7 @@ final class RestoredShardTest {
             store.export(cut).join();
         }
         long asOf = LAST_ENTRY + 900_000;
-        RestoredShard.prepare(0, 1, cut, RULES, asOf, List.of(), random);
+        RestoredShard.prepare(0, 1, cut, RULES, asOf, List.of(), _ -> {}, random);
 
         try (DurableStore store = open("new")) {
             store.restore(cut);
@@ -58,8 +58,8 @@ final class RestoredShardTest {
             enter(store, LAST_ENTRY);
             store.export(cut).join();
         }
-        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY + 1, List.of(), random);
-        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY + 2, List.of(), random);
+        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY + 1, List.of(), _ -> {}, random);
+        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY + 2, List.of(), _ -> {}, random);
 
         try (DurableStore store = open("new")) {
             store.restore(cut);
@@ -82,7 +82,7 @@ final class RestoredShardTest {
                     value) -> store.put(Table.REGISTERS, RowKeys.register(name), codec.encode(new Register(2, value))));
             store.export(cut).join();
         }
-        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY + 1, List.of(), random);
+        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY + 1, List.of(), _ -> {}, random);
 
         try (DurableStore store = open("new")) {
             store.restore(cut);

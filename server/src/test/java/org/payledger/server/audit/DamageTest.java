@@ -195,12 +195,12 @@ class DamageTest extends DamageScript {
         long second;
         // No replica can be read meanwhile, so the first cannot end.
         synchronized (rig.ledger) {
-            first = rig.desk(0).verify();
+            first = rig.desk(0).verify(false);
             while (reportOf(first).replicas() == 0)
                 Thread.sleep(5);
-            second = rig.desk(0).verify();
+            second = rig.desk(0).verify(false);
             assertThat(second).isNotEqualTo(first);
-            assertThat(rig.desk(0).verify()).as("those who wait share a run").isEqualTo(second);
+            assertThat(rig.desk(0).verify(false)).as("those who wait share a run").isEqualTo(second);
             assertThat(reportOf(second).replicas()).isZero();
         }
         while (reportOf(second).stage() != Verification.Stage.DONE)

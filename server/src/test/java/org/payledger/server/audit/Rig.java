@@ -24,6 +24,7 @@ import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Volume;
 import org.payledger.ledger.shard.accounts.ReplacedRows;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
@@ -31,6 +32,7 @@ import org.payledger.net.Lane;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
 import org.payledger.server.api.MemoryLedger;
+import org.payledger.server.volumes.VolumeFiles;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.FileCheck;
 import org.payledger.storage.Storage;
@@ -180,6 +182,11 @@ final class Rig implements AutoCloseable {
         }
 
         @Override
+public VolumeFiles filesOf(Volume volume) {
+throw new UnsupportedOperationException();
+}
+
+@Override
         public int shards() {
             return SHARDS;
         }
@@ -327,7 +334,7 @@ final class Rig implements AutoCloseable {
     }
 
     Verification.Report verify() {
-        Verification verification = new Verification(nodes.getFirst(), nodes.getFirst().peers, System.nanoTime());
+        Verification verification = new Verification(nodes.getFirst(), nodes.getFirst().peers, System.nanoTime(), false);
         verification.run();
         return verification.report();
     }

@@ -11,11 +11,13 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.api.Times;
+import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.Restoration;
 import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.objects.Location;
 import org.payledger.server.objects.ObjectStore;
+import org.payledger.server.volumes.VolumeFiles;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Progress;
 import org.payledger.tools.cluster.ArchiveOptions;
@@ -68,13 +70,14 @@ public final class RestoreCommand implements Callable<Integer> {
         PrintWriter out = spec.commandLine().getOut();
         PrintWriter err = spec.commandLine().getErr();
         RestoreSource.Found found = RestoreSource.find(from, asOf == null ? null : microsOf(asOf), err::println);
-        Restoration restoration = found.restoration();
+        ArchiveSettings settings = archive.settings(null);
+Restoration restoration = withHistory(found.restoration(), settings);
         RestorePoint point = restoration.point();
         var directory = new ClusterDirectory(dir);
         ClusterMap empty = ClusterMap
                 .empty(LedgerOptions.replicas(replicas, sites.size()), point.rules(), point.genesis(),
                         point.slots())
-                .withArchive(archive.settings(null));
+                .withArchive(settings);
         boolean isShared = point.replays() != null || Location.isBucket(restoration.location());
         boolean onNodes = fetchOnNodes != null ? fetchOnNodes : isShared && !sites.getFirst().http().isLoopback();
         ClusterMap map = onNodes
@@ -90,7 +93,22 @@ public final class RestoreCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** It copies, since a link would let damage to the cluster reach the source. */
+    private Restoration withHistory(Restoration found, @Nullable ArchiveSettings settings) throws IOException {
+try (Vault source = Vault.at(new Location(found.location()))) {
+List<VolumeFiles.Name> volumes = found.point().volumesIn(source.store);
+if (volumes.isEmpty()) return found;
+if (settings == null) {
+throw new CommandFailure("old history had left this ledger's nodes, so give --archive LOCATION for it."
++ " It is copied there, unless that is " + found.location(), ExitCode.USAGE);
+}
+try (ObjectStore target = settings.location().equals(found.location()) ? null : new Location(settings.location()).open()) {
+return found.withHistory(source.store, new Restoration.History(settings.location(), volumes), target,
+source.scratch().resolve("volume"), spec.commandLine().getErr()::println);
+}
+}
+}
+
+/** It copies, since a link would let damage to the cluster reach the source. */
     private ClusterMap fetchHere(ClusterDirectory directory, ClusterMap empty, List<Site> sites,
             Restoration restoration)
             throws IOException {

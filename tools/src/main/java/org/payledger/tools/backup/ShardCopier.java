@@ -3,9 +3,12 @@ package org.payledger.tools.backup;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -15,6 +18,7 @@ import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.backup.CutRoutes;
 import org.payledger.server.backup.CutRoutes.CutState;
 import org.payledger.server.objects.BadObject;
+import org.payledger.server.volumes.VolumeFiles;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.files.NamedOutputStream;
 import org.payledger.storage.lsm.CheckpointFiles;
@@ -33,7 +37,7 @@ record ShardCopier(CutClient client, Vault vault, Duration remindEvery, LongCons
     private static final Duration POLL = Duration.ofMillis(100);
 
     /** Waits for a cut that has been asked for, and copies the files of which the vault has no sound copy. */
-    RestorePoint.Cut copy(String node, int shard, long timeMicros, Duration patience)
+    RestorePoint.Cut copy(String node, long ledgerId, int shard, long timeMicros, Duration patience)
             throws IOException, NodeFailure, InterruptedException {
         long deadline = System.nanoTime() + patience.toNanos();
         CutState cut = client.request(node, shard, timeMicros);
@@ -44,7 +48,7 @@ record ShardCopier(CutClient client, Vault vault, Duration remindEvery, LongCons
             Thread.sleep(POLL);
             cut = client.request(node, shard, timeMicros);
         }
-        RestorePoint.Cut part = new RestorePoint.Cut(node, cut.manifest());
+        RestorePoint.Cut part = RestorePoint.Cut.of(node, cut.manifest(), Objects.requireNonNullElse(cut.volumes(), List.of()));
         Thread reminder = Thread.startVirtualThread(() -> remind(node, shard, timeMicros));
         try {
             Path manifest = download(node, cut.id(), part.manifest(), 0);
@@ -55,7 +59,8 @@ record ShardCopier(CutClient client, Vault vault, Duration remindEvery, LongCons
                 files.verify(name, copy);
                 vault.keep(copy, name);
             }
-            vault.keep(manifest, part.manifest());
+            for (VolumeFiles.Name volume : part.volumes()) copyVolume(node, cut.id(), new VolumeFiles(vault.store, ledgerId, shard), volume);
+vault.keep(manifest, part.manifest());
         } catch (DamagedStore e) {
             throw new NodeFailure(node, "shard " + shard + " sent a bad file: " + e.getMessage(), false);
         } finally {
@@ -65,7 +70,26 @@ record ShardCopier(CutClient client, Vault vault, Duration remindEvery, LongCons
         return part;
     }
 
-    /** Checking the files that the vault holds can take long, and asks nothing of the node. */
+    /** It goes through the node, which can reach the archive even if this machine cannot. */
+private void copyVolume(String node, String cut, VolumeFiles files, VolumeFiles.Name volume) throws IOException, NodeFailure {
+try {
+List<BadObject> faults = files.copy(volume, (name, bytes) -> {
+try {
+return Files.readAllBytes(download(node, cut, name, bytes));
+} catch (NodeFailure | InterruptedException e) {
+throw new IOException(e);
+} finally {
+Files.deleteIfExists(vault.draftOf(name));
+}
+}, name -> "the archive's " + name + " of shard " + volume.shard(), vault.draftOf("volume-" + volume.shard()));
+if (!faults.isEmpty()) throw faults.getFirst();
+} catch (IOException e) {
+if (e.getCause() instanceof NodeFailure failure) throw failure;
+throw e;
+}
+}
+
+/** Checking the files that the vault holds can take long, and asks nothing of the node. */
     private void remind(String node, int shard, long timeMicros) {
         try {
             while (true) {

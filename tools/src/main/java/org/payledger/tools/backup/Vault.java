@@ -23,6 +23,7 @@ import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.DirectoryStore;
 import org.payledger.server.objects.Location;
 import org.payledger.server.objects.ObjectStore;
+import org.payledger.server.volumes.VolumeFiles;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.lsm.CheckpointFiles;
 import org.payledger.tools.cli.CommandFailure;
@@ -174,7 +175,10 @@ abstract sealed class Vault implements AutoCloseable permits DirectoryVault, Buc
                 if (sound.add(store.describe(shared.folder() + name))) check(files, name);
             }
         }
-        RestorePoint.Replays replays = backup.replays();
+        for (VolumeFiles.Name volume : backup.volumesIn(store)) {
+if (sound.add(location + " " + volume)) new VolumeFiles(store, backup.rules().ledgerId(), volume.shard()).verify(volume);
+}
+RestorePoint.Replays replays = backup.replays();
         for (int shard = 0; replays != null && shard < replays.shards().size(); shard++)
             new ClusterArchive(store, replays.cluster()).shard(shard).verify(replays.shards().get(shard), scratch(),
                     sound);

@@ -81,7 +81,10 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--default-settings", description = "Do not make its nodes checkpoint and retire sub-accounts unusually often.")
     private boolean defaultSettings;
 
-    @Option(names = "--against", paramLabel = "FILE", description = "The cluster.json of a new, disposable cluster.")
+    @Option(names = "--evict", description = "Have history leave its nodes for the archive after a second.")
+private boolean evict;
+
+@Option(names = "--against", paramLabel = "FILE", description = "The cluster.json of a new, disposable cluster.")
     private @Nullable Path against;
 
     @Override
@@ -109,6 +112,7 @@ public final class ChaosCommand implements Callable<Integer> {
                 var bed = new Testbed(root, nodes, shards,
                         port != null ? port : LocalCluster.freePorts(Testbed.ports(nodes)))) {
             if (!defaultSettings) bed.hurry();
+if (evict) bed.evictAtOnce();
             bed.healFrom(list.url());
             bed.start(chosen);
             boolean passed = run(root.resolve("cluster.json"), bed.clientUrls(), list, directory, (trial, clients) -> {

@@ -153,10 +153,11 @@ public final class ClusterCommand {
 
     @Command(name = "archive", description = {
             "Set where the cluster keeps its archive, and wait until that could restore it.",
-            "An earlier archive is left as it is."})
+            "An earlier archive is left as it is, and the history that only it holds is copied."})
     void archive(@Mixin ClusterOptions cluster,
             @Option(names = "--restore-days", paramLabel = "N", description = ArchiveOptions.DAYS
                     + " Default: as it is, or 30") @Nullable Integer days,
+@Option(names = "--hot-days", paramLabel = "N", description = ArchiveOptions.HOT + " Default: as it is") @Nullable String hot,
             @Parameters(arity = "0..1", paramLabel = "LOCATION", description = ArchiveOptions.LOCATION
                     + " Default: as it is") @Nullable String location)
             throws InterruptedException {
@@ -169,11 +170,13 @@ public final class ClusterCommand {
         Map<String, Object> body = new HashMap<>();
         if (location != null) body.put("location", ArchiveOptions.locationOf(location));
         if (days != null) body.put("restore_days", days);
+if (hot != null) body.put("hot_days", ArchiveOptions.hotDaysOf(hot));
         ClusterMap map = record(cluster, client.post(ArchiveRoutes.PATH, body, "members"));
         JsonNode status = statusOf(client);
         for (int poll = 1; status.path("map_version").asLong() < map.version()
-                || !status.path("archive").path("restorable_until").isString(); poll++) {
-            if (poll % POLLS_PER_LINE == 0) sayWaiting("the first checkpoints are being uploaded", status);
+                || !status.path("archive").path("restorable_until").isString()
+|| !status.path("archive").path("history_elsewhere").isEmpty(); poll++) {
+            if (poll % POLLS_PER_LINE == 0) sayWaiting("the first checkpoints, and any old history, are being uploaded", status);
             Thread.sleep(POLL_MILLIS);
             status = statusOf(client);
         }

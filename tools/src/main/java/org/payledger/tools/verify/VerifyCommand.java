@@ -15,6 +15,7 @@ import org.payledger.tools.cli.Output;
 import org.payledger.tools.cli.Progress;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
 /** {@code payledger verify}. */
@@ -24,7 +25,10 @@ import tools.jackson.databind.JsonNode;
 public final class VerifyCommand implements Callable<Integer> {
     private static final Duration POLL = Duration.ofMillis(250);
 
-    @Mixin
+    @Option(names = "--history", description = "Also read the history that has left the nodes, from the archive.")
+private boolean history;
+
+@Mixin
     private ClusterOptions cluster;
 
     @Mixin
@@ -47,7 +51,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     private JsonNode follow(LedgerClient client) throws InterruptedException {
-        JsonNode report = client.post("/v1/verifications", Map.of(), "id", "stage");
+        JsonNode report = client.post("/v1/verifications" + (history ? "?history=true" : ""), Map.of(), "id", "stage");
         try (Progress progress = new Progress(output.err(), "records and sub-accounts")) {
             while (!report.required("stage").asString().equals("done")) {
                 Thread.sleep(POLL);

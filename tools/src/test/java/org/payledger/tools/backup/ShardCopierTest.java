@@ -46,7 +46,7 @@ final class ShardCopierTest {
         try (var _ = vault.lock(); CutClient client = new CutClient(HttpClients.direct(null), "key")) {
             new ShardCopier(client, vault, Duration.ofMillis(10),
                     _ -> reminded.completeOnTimeout(false, 30, TimeUnit.SECONDS).join())
-                    .copy("http://localhost:" + node.getAddress().getPort(), 0, 1, Duration.ofMinutes(1));
+                    .copy("http://localhost:" + node.getAddress().getPort(), 1, 0, 1, Duration.ofMinutes(1));
         } finally {
             node.stop(0);
         }
@@ -58,7 +58,7 @@ final class ShardCopierTest {
         boolean asksForCut = exchange.getRequestMethod().equals("POST");
         if (asksForCut && requests.incrementAndGet() == 3) reminded.complete(true);
         byte[] body = asksForCut
-                ? ConfigFiles.MAPPER.writeValueAsBytes(new CutState("0-1", manifest))
+                ? ConfigFiles.MAPPER.writeValueAsBytes(new CutState("0-1", manifest, null))
                 : Files.readAllBytes(cut.resolve(exchange.getRequestURI().getQuery().split("[=&]", -1)[1]));
         try (exchange) {
             exchange.sendResponseHeaders(200, body.length);

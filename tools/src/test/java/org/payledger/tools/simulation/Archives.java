@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.server.archive.ArchiveStatus;
 import org.payledger.server.archive.Restoration;
 import org.payledger.server.archive.RestorePlanner;
@@ -41,6 +42,7 @@ final class Archives {
     private final boolean isOn;
     private final boolean hasFaults;
     private final boolean damages;
+private final @Nullable Eras eras;
     private final List<Moment> moments = new ArrayList<>();
     private final Set<String> damaged = new TreeSet<>();
     /** For each deleted chunk, a name that is later than all its entries: the next chunk's, if there was one. */
@@ -49,14 +51,15 @@ final class Archives {
     private boolean hasRelented;
 
     /** Make it before the nodes start. */
-    Archives(Cluster cluster) {
+    Archives(Cluster cluster, boolean evicts) {
         this.cluster = cluster;
         bucket = cluster.bucket;
         random = cluster.scheduler.random().split();
-        isOn = random.nextInt(3) == 0 || ALWAYS;
+        isOn = random.nextInt(3) == 0 || ALWAYS || evicts;
         hasFaults = random.nextInt(4) != 0;
         damages = random.nextInt(4) == 0;
-        if (!isOn) return;
+        eras = evicts ? new Eras(cluster, random.split()) : null;
+if (!isOn) return;
         bucket.chunkEvery = Duration.ofMillis(250L << random.nextInt(5));
         bucket.checkpointEvery = Duration.ofSeconds(1L << random.nextInt(1, 8));
         bucket.chunkBytes = 1 << random.nextInt(10, 20);
@@ -72,8 +75,7 @@ final class Archives {
     /** Once the cluster is well, the archive must reach the present, and the status must claim no time that it lacks. */
     void relent() {
         if (!isOn) return;
-        hasRelented = true;
-        bucket.failing.clear();
+        stopFaults();
         if (cluster.map().archive() == null) return;
         int before = moments.size();
         cluster.demand("a snapshot", () -> {
@@ -87,7 +89,13 @@ final class Archives {
         if (damaged.isEmpty()) checkStatus();
     }
 
-    void restore(Backups backups, History history, Consumer<String> log) {
+    void stopFaults() {
+hasRelented = true;
+bucket.failing.clear();
+if (eras != null) eras.relent();
+}
+
+void restore(Backups backups, History history, Consumer<String> log) {
         RestorePlanner planner = cluster.map().archive() == null ? null : bucket.planner(cluster.map()).orElse(null);
         if (planner == null || planner.spans().isEmpty()) return;
         List<Span> spans = planner.spans();
@@ -145,7 +153,8 @@ final class Archives {
     private void tick() {
         if (hasRelented) return;
         noteMoment();
-        if (hasFaults && random.nextInt(6) == 0) strike();
+        if (eras != null) eras.tick();
+if (hasFaults && random.nextInt(6) == 0) strike();
         if (damages && random.nextInt(8) == 0) damage();
         cluster.scheduler.after(Duration.ofMillis(random.nextInt(1500)), this::tick);
     }
@@ -169,7 +178,7 @@ final class Archives {
     }
 
     private void damage() {
-        List<String> names = bucket.store.namesWith("");
+        List<String> names = bucket.store.namesWith("cluster-");
         if (names.isEmpty()) return;
         String name = names.get(random.nextInt(names.size()));
         cluster.diary.note("FAULT: " + name + " is damaged");

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Volume;
 import org.payledger.server.archive.Restoration;
 import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.archive.SharedFiles;
@@ -23,6 +24,7 @@ import org.payledger.server.backup.Cuts;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.objects.ObjectStore;
+import org.payledger.server.volumes.VolumeFiles;
 import org.payledger.simulator.Simulation;
 import org.payledger.simulator.disk.Crash;
 import org.payledger.storage.files.Disk;
@@ -37,6 +39,8 @@ import org.payledger.tools.chaos.history.Views.Transaction;
 final class Backups {
     private static final Duration POLL = Duration.ofMillis(50);
     private static final int POLLS = 60;
+/** Only replacing a damaged object takes a scratch file, and these stores are new. */
+private static final Path UNUSED = Path.of("");
 
     /**
      * @param beganNanos all that was answered before then is in it
@@ -102,14 +106,17 @@ final class Backups {
         var simulation = new Simulation(random.nextLong());
         try (var diary = new Diary(simulation.scheduler(), log)) {
             diary.note("the ledger is restored as of " + point.timeMicros());
-            var restored = new Cluster(simulation, cluster.plan.withoutFaults(), diary,
+            var history = new SimulatedStore(() -> 0);
+Restoration restoration = withHistory(source, history, diary);
+var restored = new Cluster(simulation, cluster.plan.withoutFaults(), diary,
                     ClusterMap.empty(cluster.plan.replicas(), point.rules(), point.genesis(), point.slots()),
                     (shard, directory) -> {
-                        source.restoration.fetch(source.store, shard, Files.createDirectories(directory), random,
+                        restoration.fetch(source.store, shard, Files.createDirectories(directory), random,
                                 new Restoration.Listener(_ -> {}, diary::note));
                         return directory;
                     });
-            for (int id : restored.ids()) {
+            restored.bucket.store.objects.putAll(history.objects);
+for (int id : restored.ids()) {
                 restored.machine(id).shiftClock(Duration.ofNanos(cluster.scheduler.nowNanos()));
                 restored.start(id);
             }
@@ -128,7 +135,16 @@ final class Backups {
         }
     }
 
-    private void poll(Backup backup, NodeProcess source, int shard, int pollsLeft) {
+    private static Restoration withHistory(Source source, ObjectStore archive, Diary diary) {
+try {
+var history = new Restoration.History(Bucket.SETTINGS.location(), source.restoration.point().volumesIn(source.store));
+return source.restoration.withHistory(source.store, history, archive, UNUSED, diary::note);
+} catch (IOException e) {
+throw new UncheckedIOException(e);
+}
+}
+
+private void poll(Backup backup, NodeProcess source, int shard, int pollsLeft) {
         ShardHost host = source.hosts().stream().filter(any -> any.number() == shard).findAny().orElse(null);
         if (host == null || !source.isUp() || pollsLeft == 0) return;
         CompletableFuture<Boolean> ready = source.cuts.request(host, backup.timeMicros);
@@ -148,8 +164,13 @@ final class Backups {
             List<Path> files = Disk.list(source.cuts.directoryOf(Cuts.idOf(shard, backup.timeMicros)));
             for (Path file : files)
                 backup.vault.upload(SharedFiles.ofBackups(backup.vault).folder() + file.getFileName(), file);
-            files.stream().map(file -> file.getFileName().toString()).filter(CheckpointFiles::isManifest)
-                    .forEach(manifest -> backup.cuts.put(shard, new RestorePoint.Cut("", manifest)));
+            List<Volume> volumes = source.cuts.volumesOf(Cuts.idOf(shard, backup.timeMicros));
+long ledgerId = backup.map.rules().ledgerId();
+for (Volume volume : volumes) {
+if (!new VolumeFiles(backup.vault, ledgerId, shard).copy(VolumeFiles.Name.of(volume), new VolumeFiles(cluster.bucket.store, ledgerId, shard), UNUSED).isEmpty()) return;
+}
+files.stream().map(file -> file.getFileName().toString()).filter(CheckpointFiles::isManifest)
+                    .forEach(manifest -> backup.cuts.put(shard, RestorePoint.Cut.of("", manifest, volumes)));
         } catch (IOException | UncheckedIOException | Crash _) {
             return;
         }

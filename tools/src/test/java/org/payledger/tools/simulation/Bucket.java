@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.RestorePlanner;
@@ -31,6 +32,8 @@ final class Bucket {
     Duration chunkEvery = Archiving.DEFAULT.chunkEvery();
     Duration checkpointEvery = Archiving.DEFAULT.checkpointEvery();
     int chunkBytes = Archiving.DEFAULT.chunkBytes();
+@Nullable
+Duration evictAfter;
 
     private final Scheduler scheduler;
     private final SplittableRandom random = new SplittableRandom(0);
@@ -44,7 +47,7 @@ final class Bucket {
         SimulatedStore view = (elsewhere.contains(node) ? new SimulatedStore(() -> 0) : store).failing(
                 () -> luckOf(node),
                 write -> scheduler.after(Duration.ofMillis(random.nextInt(1 << random.nextInt(4, 14))), write));
-        return new Archiving(_ -> view, chunkEvery, checkpointEvery, chunkBytes);
+        return new Archiving(_ -> view, chunkEvery, checkpointEvery, chunkBytes, evictAfter);
     }
 
     /** Surveys a cluster's archive, as {@code restore} does. Empty if that fails. */

@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.ledger.store.Table;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.host.ShardHost;
@@ -239,11 +240,12 @@ final class Invariants {
 
     private Map<String, Long> checksums(StoreView view) {
         Map<String, Long> sums = new TreeMap<>();
+var catalogue = new Catalogue(view);
         for (Table table : Table.values()) {
-            // Each store drops expired rows in its own time.
+            // Each store drops expired and evicted rows in its own time.
             if (table.expires() && cluster.plan.shortKeys()) continue;
             var rows = new CRC32C();
-            view.scan(table, new byte[0], (key, value) -> {
+            view.scan(table, catalogue.firstKept(table, new byte[0]), (key, value) -> {
                 rows.update(key);
                 rows.update(value);
                 return true;
@@ -251,7 +253,7 @@ final class Invariants {
             sums.put(table.name(), rows.getValue());
         }
         var journal = new CRC32C();
-        for (long position = 1; position <= view.lastPosition(); position++)
+        for (long position = catalogue.floor() + 1; position <= view.lastPosition(); position++)
             journal.update(view.read(position));
         sums.put("journal", journal.getValue());
         return sums;

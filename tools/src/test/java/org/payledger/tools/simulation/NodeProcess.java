@@ -201,7 +201,7 @@ final class NodeProcess {
     }
 
     AuditSite auditSite() {
-        return new AuditSite(maps, node().hosts(), node().background());
+        return new AuditSite(maps, node().hosts(), node().background(), node().volumes());
     }
 
     CompletableFuture<ClusterMap> finalizeUpgrade(int version) {

@@ -48,7 +48,9 @@ enum Rare {
     // Only a seed of losses that has an archive can reach this.
     COPY_FROM_THE_ARCHIVE,
     // Few seeds should reach this.
-    READ_ON_A_LOOP;
+    READ_ON_A_LOOP,
+    // Only the seeds with Eras reach this.
+    HISTORY_EVICTED;
 
     /** What a thousand seeds must reach. */
     static final Set<Rare> OF_WHOLE_NODES = EnumSet.range(HALT, EXCESS_AFTER_A_CLOSED_ONE);

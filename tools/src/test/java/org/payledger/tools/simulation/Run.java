@@ -39,7 +39,7 @@ final class Run {
         traffic.addCardsIfDue(seed);
 
         backups = new Backups(cluster);
-        archives = new Archives(cluster);
+        archives = new Archives(cluster, seed >= Eras.FIRST_SEED);
         audits = new Audits(cluster);
         nemesis = new Nemesis(cluster, traffic, backups);
     }
@@ -124,7 +124,8 @@ final class Run {
         } catch (Cluster.Stall stall) {
             var stranding = new Stranding(cluster, traffic);
             if (!stranding.isListed()) throw stall;
-            stranding.check();
+            archives.stopFaults();
+stranding.check();
             cluster.invariants.compareAll();
             return false;
         }

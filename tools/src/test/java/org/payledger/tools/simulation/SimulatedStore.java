@@ -64,11 +64,11 @@ final class SimulatedStore implements ObjectStore {
     }
 
     @Override
-    public byte[] read(String name, int mostBytes) throws IOException {
+    public byte[] read(String name, long from, int mostBytes) throws IOException {
         ask(name);
         Stored object = objects.get(name);
         if (object == null) throw BadObject.missing(this, name);
-        return Arrays.copyOf(object.bytes, Math.min(mostBytes, object.bytes.length));
+        return Arrays.copyOfRange(object.bytes, (int) Math.min(from, object.bytes.length), (int) Math.min(from + mostBytes, object.bytes.length));
     }
 
     @Override

@@ -18,6 +18,7 @@ import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.ShortRecords;
+import org.payledger.ledger.shard.state.HotReader;
 import org.payledger.server.host.ShardHost;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Operation;
@@ -101,9 +102,11 @@ record Stranding(Cluster cluster, Traffic traffic) {
     private List<Recorded> journals() {
         Map<Integer, List<Recorded>> journals = new TreeMap<>();
         leaders().forEach(host -> host.locally((_, store) -> {
-            journals.put(host.number(), LongStream.rangeClosed(1, store.lastPosition())
+            var whole = new HotReader(store);
+whole.supply(position -> Eras.read(cluster, whole.catalogue.volumeOf(position), position));
+journals.put(host.number(), LongStream.rangeClosed(1, store.lastPosition())
                     .mapToObj(
-                            position -> new Recorded(host.number(), position, ShortRecords.read(store::read, position)))
+                            position -> new Recorded(host.number(), position, ShortRecords.read(whole::read, position)))
                     .toList());
             return true;
         }));

@@ -1,6 +1,7 @@
 package org.payledger.ledger.shard.state;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -52,7 +53,13 @@ public final class Catalogue {
         return state.frozen == null ? state.floor : state.frozen.last();
     }
 
-    public List<Volume> volumes() {
+    /** Where a scan from a key must begin, to meet none of the evicted rows that a store has yet to drop. */
+public byte[] firstKept(Table table, byte[] from) {
+byte[] first = table.isByPosition() && state.floor > 0 ? RowKeys.position(state.floor + 1) : RowKeys.FIRST;
+return Arrays.compareUnsigned(from, first) < 0 ? first : from;
+}
+
+public List<Volume> volumes() {
         return IntStream.range(0, state.volumes).mapToObj(this::volume).toList();
     }
 

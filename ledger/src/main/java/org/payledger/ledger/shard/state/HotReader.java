@@ -39,7 +39,12 @@ public class HotReader implements StoreReader {
         supplied = subjects;
     }
 
-    /** Whether only the archive has a transaction. */
+    /** The store itself, whose tables have the frozen transactions as they were when they were frozen. */
+public final StoreReader asFrozen() {
+return rows;
+}
+
+/** Whether only the archive has a transaction. */
     public final boolean isArchived(long position) {
         return position <= catalogue.floor() && !isThawed(position);
     }

@@ -57,12 +57,12 @@ public record ArchiveFaults(Testbed bed) {
         throw new TimeoutException("the status does not say that the archive is down");
     }
 
-    /** The latest chunk of each shard is damaged or missing meanwhile, which is what a new leader has to go on from. */
+    /** The latest chunk of each shard is damaged or missing meanwhile, which is what a new leader has to go on from. So is the latest piece of its history. */
     String damagedDuring(RandomGenerator random, Meanwhile meanwhile)
             throws IOException, InterruptedException, TimeoutException {
         Map<Path, Path> latest = new TreeMap<>();
         for (Path log : logs()) {
-            Disk.list(log).stream().filter(file -> file.getFileName().toString().matches("[0-9]+"))
+            Disk.list(log).stream().filter(file -> file.getFileName().toString().matches("[0-9]+|.*\\.piece"))
                     .forEach(chunk -> latest.put(log, chunk));
         }
         Map<Path, byte[]> sound = new TreeMap<>();
@@ -83,7 +83,7 @@ public record ArchiveFaults(Testbed bed) {
                 if (!deletes || Files.notExists(chunk.getKey())) Files.write(chunk.getKey(), chunk.getValue());
             }
         }
-        return sound.size() + (deletes ? " chunks missing" : " chunks damaged");
+        return sound.size() + (deletes ? " objects missing" : " objects damaged");
     }
 
     Path objects() {
@@ -93,13 +93,15 @@ public record ArchiveFaults(Testbed bed) {
     /** It looks only at folders, since drafts come and go. */
     private List<Path> logs() throws IOException {
         List<Path> folders = List.of(objects());
-        for (int depth = 0; depth < 4; depth++) {
+        List<Path> found = new ArrayList<>();
+for (int depth = 0; depth < 4; depth++) {
             List<Path> within = new ArrayList<>();
             for (Path folder : folders)
                 Disk.list(folder).stream().filter(Files::isDirectory).forEach(within::add);
             folders = within;
+found.addAll(within);
         }
-        return folders.stream().filter(folder -> folder.endsWith("log")).toList();
+        return found.stream().filter(folder -> folder.endsWith("log") || objects().relativize(folder).toString().startsWith("ledger-")).toList();
     }
 
     private void pointAt(Path target) throws IOException {

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -19,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.payledger.server.shipping.Archiving;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cluster.ClusterCommand;
 import org.payledger.tools.cluster.LocalCluster;
@@ -70,7 +73,18 @@ public final class Testbed implements AutoCloseable {
         }
     }
 
-    /** Has the cluster read this list of events, with short delays. */
+    /** Has history leave the nodes after a second, so that ordinary requests and their retries meet it in the archive. */
+public void evictAtOnce() throws IOException {
+for (int node : nodes()) {
+Files.writeString(cluster.directory(node).jvmOptions(), "-D" + Archiving.EVICT_AFTER_MILLIS + "=1000\n", StandardOpenOption.APPEND);
+Path file = cluster.directory(node).firstMap();
+JsonNode map = JSON.readTree(file);
+if (map.path("archive").isObject()) map.withObjectProperty("archive").put("hot_days", 0);
+JSON.writeValue(file, map);
+}
+}
+
+/** Has the cluster read this list of events, with short delays. */
     public void healFrom(URI list) throws IOException {
         for (int node : nodes()) {
             cluster.directory(node).editConfig(json -> json.putObject("healing").put("url", list.toString())

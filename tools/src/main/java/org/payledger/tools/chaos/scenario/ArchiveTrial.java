@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
+import org.payledger.storage.files.Disk;
 import org.payledger.tools.chaos.check.Findings;
 import org.payledger.tools.chaos.history.Views.Transaction;
 import org.payledger.tools.chaos.load.Clients;
@@ -31,8 +32,9 @@ public record ArchiveTrial(Path location, Path work, Path log) {
                 .orElse(Instant.EPOCH);
         health.awaitArchived(last, Stage.PATIENCE);
         var commands = new Commands(log);
+Path archive = work.resolveSibling(work.getFileName() + "-archive");
         int exitCode = commands.exitCode(commands.start(
-                List.of("restore", "--from=" + location, "--dir=" + work, "127.0.0.1:" + LocalCluster.freePorts(2))));
+                List.of("restore", "--from=" + location, "--archive=" + archive, "--dir=" + work, "127.0.0.1:" + LocalCluster.freePorts(2))));
         if (!findings.expect(ARCHIVE, exitCode == 0, () -> "the restore failed: see " + log)) return;
         var cluster = new LocalCluster(work);
         LoadSettings settings = LoadSettings.of(cluster.urls(), cluster.apiKey());
@@ -46,6 +48,7 @@ public record ArchiveTrial(Path location, Path work, Path log) {
             restoredHealth.audit(findings);
         } finally {
             cluster.destroy();
+Disk.deleteTree(archive);
         }
     }
 

@@ -33,11 +33,12 @@ public enum Scenario {
     RESTORED_BACKUP,
     DESTROYED_CLUSTER,
     DESTROYED_SHARDS,
-    OUTDATED_COPY_WITH_ARCHIVE;
+DESTROYED_SHARDS_AFTER_EVICTION,
+OUTDATED_COPY_WITH_ARCHIVE;
 
     /** Each node has a replica of every shard, unless each shard has nodes of its own. */
     int nodes() {
-        return this == OUTDATED_COPY || this == DESTROYED_SHARDS || this == OUTDATED_COPY_WITH_ARCHIVE
+        return this == OUTDATED_COPY || this == DESTROYED_SHARDS || evicts() || this == OUTDATED_COPY_WITH_ARCHIVE
                 ? Stage.SHARDS * replicas()
                 : replicas();
     }
@@ -47,10 +48,15 @@ public enum Scenario {
     }
 
     boolean hasArchive() {
-        return this == DESTROYED_CLUSTER || this == DESTROYED_SHARDS || this == OUTDATED_COPY_WITH_ARCHIVE;
+        return this == DESTROYED_CLUSTER || this == DESTROYED_SHARDS || evicts() || this == OUTDATED_COPY_WITH_ARCHIVE;
     }
 
-    boolean needsMachines() {
+    /** Whether history leaves the nodes at once. */
+boolean evicts() {
+return this == DESTROYED_SHARDS_AFTER_EVICTION;
+}
+
+boolean needsMachines() {
         return switch (this) {
             case RESTORED_MACHINE_CLOCK_BEHIND, UNWRITABLE_DISK, STALE_ORDER, RIVAL_ORDERS, CLOCKS_AHEAD_AT_RESTART ->
                 true;
@@ -88,7 +94,7 @@ public enum Scenario {
             case REVOKED_KEYS -> new AccessScripts(stage, stage.bed()).revokedKeys();
             case RESTORED_BACKUP -> new RestoreScript(stage).fromBackup();
             case DESTROYED_CLUSTER -> new RestoreScript(stage).fromArchive();
-            case DESTROYED_SHARDS -> new ArchiveScripts(stage, stage.bed()).destroyedShards();
+            case DESTROYED_SHARDS, DESTROYED_SHARDS_AFTER_EVICTION -> new ArchiveScripts(stage, stage.bed()).destroyedShards();
             case OUTDATED_COPY_WITH_ARCHIVE -> new ArchiveScripts(stage, stage.bed()).outdatedCopy();
         }
     }

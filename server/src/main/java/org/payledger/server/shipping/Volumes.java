@@ -1,0 +1,75 @@
+package org.payledger.server.shipping;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.calls.VolumePort;
+import org.payledger.ledger.protocol.Volume;
+import org.payledger.runtime.Loop;
+import org.payledger.server.objects.BadObject;
+import org.payledger.server.objects.Location;
+import org.payledger.server.objects.ObjectStore;
+import org.payledger.server.volumes.VolumeCache;
+import org.payledger.server.volumes.VolumeFiles;
+import org.payledger.server.volumes.VolumeReader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The volumes that this node can reach, wherever the catalogues say that they are. Thread-safe. */
+public final class Volumes {
+    private static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 32;
+    private static final long SHOWN_NANOS = TimeUnit.MINUTES.toNanos(1);
+    private static final Logger LOG = LoggerFactory.getLogger(Volumes.class);
+
+    private final Map<String, ObjectStore> stores = new ConcurrentHashMap<>();
+    private final VolumeCache cache = new VolumeCache(CACHE_BYTES);
+    private final Function<Location, ObjectStore> opener;
+    private final Path nodeDirectory;
+    private final LongSupplier ledgerId;
+    private volatile @Nullable Damage damage;
+
+    private record Damage(String what, long metNanos) {}
+
+    public Volumes(Archiving archiving, Path nodeDirectory, LongSupplier ledgerId, MeterRegistry registry) {
+        opener = location -> new MeteredStore(archiving.stores().apply(location), registry);
+        this.nodeDirectory = nodeDirectory;
+        this.ledgerId = ledgerId;
+    }
+
+    /** For a gateway on a loop. */
+    public VolumePort portOn(Loop loop) {
+        return new VolumeReads(loop, this);
+    }
+
+    /** It does not block. */
+    public VolumeFiles at(String location, int shard) {
+        return new VolumeFiles(stores.computeIfAbsent(location, _ -> opener.apply(resolve(location))), ledgerId.getAsLong(), shard);
+    }
+
+    Location resolve(String location) {
+        return new Location(location).from(nodeDirectory);
+    }
+
+    VolumeReader reader(Volume volume) {
+        return new VolumeReader(at(volume.location(), volume.shard()), volume, cache, false);
+    }
+
+    void met(BadObject bad, long nowNanos) {
+        Damage last = damage;
+        String what = String.valueOf(bad.getMessage());
+        if (last == null || !last.what.equals(what)) LOG.error("Archived history cannot be read: {}", what);
+        damage = new Damage(what, nowNanos);
+    }
+
+    /** A sentence for an operator, if a request has lately met a damaged or missing object. */
+    Optional<String> problem(long nowNanos) {
+        return Optional.ofNullable(damage).filter(last -> nowNanos - last.metNanos < SHOWN_NANOS)
+                .map(last -> "Archived history could not be read: " + last.what);
+    }
+}

@@ -1,0 +1,214 @@
+package org.payledger.server.volumes;
+
+import com.github.luben.zstd.Zstd;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Codec;
+import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.protocol.Era;
+import org.payledger.ledger.protocol.Subject;
+import org.payledger.ledger.protocol.Volume;
+import org.payledger.server.objects.BadObject;
+import org.payledger.server.objects.ObjectStore;
+
+/** The objects of one shard's volumes, in one store. */
+public record VolumeFiles(ObjectStore store, long ledgerId, int shard) {
+    /** A volume without its place. */
+    public record Name(int shard, long first, Digest digest) {
+        public static Name of(Volume volume) {
+            return new Name(volume.shard(), volume.era().first(), volume.digest());
+        }
+
+        String root() {
+            return stem(first, digest) + ROOT;
+        }
+    }
+
+    /** Gives all of an object, by its name within the folder. */
+    public interface Source {
+        byte[] read(String name, long expectedBytes) throws IOException;
+    }
+
+    /** A piece or a block: the transactions from a position on. */
+    interface Stretch {
+        long first();
+    }
+
+    record Root(int format, Era era, List<Piece> pieces) {
+        static final Codec<Root> CODEC = Codec.of(Root.class);
+        static final int FORMAT = 1;
+    }
+
+    /** @param digest of its head */
+    record Piece(long first, int headBytes, int bytes, Digest digest) implements Stretch {
+        String name() {
+            return stem(first, digest) + PIECE;
+        }
+    }
+
+    record Head(List<Block> blocks) {
+        static final Codec<Head> CODEC = Codec.of(Head.class);
+    }
+
+    /** @param offset from the end of the head */
+    record Block(long first, int offset, int bytes, int plainBytes, Digest digest) implements Stretch {}
+
+    /** A {@link Subject} in a block, where its position goes without saying. */
+    record Item(byte[] record, List<Subject.Row> rows) {
+        static final Codec<Item> CODEC = Codec.of(Item.class);
+    }
+
+    private static final String ROOT = ".volume";
+    private static final String PIECE = ".piece";
+    private static final Pattern NAME = Pattern.compile("([0-9]{18})-([0-9a-f]{16})([0-9a-f]{16})(\\" + ROOT + "|\\" + PIECE + ")");
+
+    /** The first position of the root or piece that has a name, if it is the name of one. */
+    public static OptionalLong positionOf(String name) {
+        Matcher parts = NAME.matcher(name);
+        return parts.matches() ? OptionalLong.of(Long.parseLong(parts.group(1))) : OptionalLong.empty();
+    }
+
+    /** Every volume that has been written here, even if no catalogue came to list it. */
+    public List<Name> list() throws IOException {
+        return store.list(folder()).stream().map(object -> NAME.matcher(object.name()))
+                .filter(parts -> parts.matches() && parts.group(4).equals(ROOT))
+                .map(parts -> new Name(shard, Long.parseLong(parts.group(1)),
+                        new Digest(HexFormat.fromHexDigitsToLong(parts.group(2)), HexFormat.fromHexDigitsToLong(parts.group(3)))))
+                .toList();
+    }
+
+    /** Some bytes of a root or a piece, unchecked. */
+public byte[] read(String name, long from, int mostBytes) throws IOException {
+return store.read(folder() + name, from, mostBytes);
+}
+
+/** Reads all of a volume, and throws {@link BadObject} if any of it is missing or damaged. */
+    public void verify(Name volume) throws IOException {
+        for (Piece piece : root(volume).pieces) checked(piece, read(piece.name()));
+    }
+
+    /**
+     * Brings here whatever of a volume is missing or damaged, the root last.
+     *
+     * @param origin describes an object of the source, for when it is damaged there
+     * @param scratch a file that it may write and delete
+     * @return what was wrong with the pieces that it could not bring
+     */
+    public List<BadObject> copy(Name volume, Source source, UnaryOperator<String> origin, Path scratch)
+            throws IOException {
+        byte[] root = held(volume.root());
+        boolean lacksRoot = !digestOf(root).equals(volume.digest);
+        if (lacksRoot) root = source.read(volume.root(), 0);
+        if (!digestOf(root).equals(volume.digest)) throw damaged(origin.apply(volume.root()));
+        List<BadObject> faults = new ArrayList<>();
+        for (Piece piece : Root.CODEC.decode(root).pieces) {
+            if (isSound(piece, held(piece.name()))) continue;
+            try {
+                byte[] bytes = source.read(piece.name(), piece.bytes);
+                if (isSound(piece, bytes)) put(piece.name(), bytes, scratch);
+                else faults.add(damaged(origin.apply(piece.name())));
+            } catch (BadObject e) {
+                faults.add(e);
+            }
+        }
+        if (lacksRoot) put(volume.root(), root, scratch);
+        return faults;
+    }
+
+    /** The same, from another store. */
+    public List<BadObject> copy(Name volume, VolumeFiles from, Path scratch) throws IOException {
+        return copy(volume, (name, _) -> from.read(name), from::describe, scratch);
+    }
+
+    Root root(Name volume) throws IOException {
+        return Root.CODEC.decode(checked(volume.root(), read(volume.root()), volume.digest));
+    }
+
+    Head head(Piece piece) throws IOException {
+        return Head.CODEC.decode(checked(piece.name(), store.read(folder() + piece.name(), piece.headBytes), piece.digest));
+    }
+
+    /** A block's items, one after another. */
+    byte[] plain(Piece piece, Block block, byte @Nullable [] wholePiece) throws IOException {
+        int from = piece.headBytes + block.offset;
+        return Zstd.decompress(wholePiece != null
+                ? Arrays.copyOfRange(wholePiece, from, from + block.bytes)
+                : checked(piece.name(), store.read(folder() + piece.name(), from, block.bytes), block.digest), block.plainBytes);
+    }
+
+    byte[] whole(Piece piece) throws IOException {
+        return checked(piece, read(piece.name()));
+    }
+
+    /** A name fixes the contents, so this can only ever replace a damaged object by a sound one, however late it takes effect. */
+    void put(String name, byte[] bytes, Path scratch) throws IOException {
+        if (store.create(folder() + name, bytes) || Arrays.equals(held(name), bytes)) return;
+        try {
+            store.upload(folder() + name, Files.write(scratch, bytes));
+        } finally {
+            Files.deleteIfExists(scratch);
+        }
+    }
+
+    static Digest digestOf(byte[] bytes) {
+        return Digest.of(Hashes.sha256(), bytes);
+    }
+
+    private byte[] read(String name) throws IOException {
+        return store.read(folder() + name);
+    }
+
+    /** No bytes if it is missing. */
+    private byte[] held(String name) throws IOException {
+        try {
+            return read(name);
+        } catch (BadObject _) {
+            return new byte[0];
+        }
+    }
+
+    private byte[] checked(String name, byte[] bytes, Digest digest) throws BadObject {
+        if (!digestOf(bytes).equals(digest)) throw damaged(describe(name));
+        return bytes;
+    }
+
+    private byte[] checked(Piece piece, byte[] bytes) throws BadObject {
+        if (!isSound(piece, bytes)) throw damaged(describe(piece.name()));
+        return bytes;
+    }
+
+    private static boolean isSound(Piece piece, byte[] bytes) {
+        byte[] head = Arrays.copyOf(bytes, piece.headBytes);
+        return bytes.length == piece.bytes && digestOf(head).equals(piece.digest)
+                && Head.CODEC.decode(head).blocks.stream().allMatch(block -> block.digest.equals(digestOf(
+                        Arrays.copyOfRange(bytes, head.length + block.offset, head.length + block.offset + block.bytes))));
+    }
+
+    private static BadObject damaged(String described) {
+        return BadObject.damaged(described, "it does not match its digest");
+    }
+
+    private String describe(String name) {
+        return store.describe(folder() + name);
+    }
+
+    private String folder() {
+        return "ledger-" + HexFormat.of().toHexDigits(ledgerId) + "/shard-" + shard + "/";
+    }
+
+    private static String stem(long first, Digest digest) {
+        return String.format(Locale.ROOT, "%018d-%016x%016x", first, digest.high(), digest.low());
+    }
+}

@@ -1,0 +1,79 @@
+package org.payledger.server.volumes;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Decoder;
+import org.payledger.ledger.protocol.Era;
+import org.payledger.ledger.protocol.Subject;
+import org.payledger.ledger.protocol.Volume;
+import org.payledger.server.objects.BadObject;
+import org.payledger.server.volumes.VolumeFiles.Block;
+import org.payledger.server.volumes.VolumeFiles.Head;
+import org.payledger.server.volumes.VolumeFiles.Item;
+import org.payledger.server.volumes.VolumeFiles.Piece;
+import org.payledger.server.volumes.VolumeFiles.Root;
+import org.payledger.server.volumes.VolumeFiles.Stretch;
+
+/** Reads a volume's transactions. Damage is thrown as {@link BadObject}. One thread at a time uses it. */
+public final class VolumeReader {
+    /** A root is weighed before it is read, by the length of its era. */
+    private static final int POSITIONS_PER_ROOT_BYTE = 256;
+    private static final int LEAST_ROOT_BYTES = 512;
+    private static final int MEMORY_PER_HEAD_BYTE = 3;
+
+    private final VolumeFiles files;
+    private final Volume volume;
+    private final VolumeCache cache;
+    private final boolean inOrder;
+    private @Nullable Piece held;
+    private byte @Nullable [] heldBytes;
+    private List<Subject> latest = List.of();
+
+    /** @param inOrder whether all of it will be read, so that a piece is fetched whole at its first position */
+    public VolumeReader(VolumeFiles files, Volume volume, VolumeCache cache, boolean inOrder) {
+        this.files = files;
+        this.volume = volume;
+        this.cache = cache;
+        this.inOrder = inOrder;
+    }
+
+    public Era era() {
+        return volume.era();
+    }
+
+    public Subject read(long position) throws IOException {
+        if (!era().covers(position)) throw new IllegalArgumentException("no position " + position + " in " + volume);
+        if (latest.isEmpty() || position < latest.getFirst().position() || position > latest.getLast().position())
+            latest = blockOf(position);
+        return latest.get((int) (position - latest.getFirst().position()));
+    }
+
+    private List<Subject> blockOf(long position) throws IOException {
+        Root root = cache.get(volume.digest(), Root.class, LEAST_ROOT_BYTES + (era().last() - era().first()) / POSITIONS_PER_ROOT_BYTE,
+                () -> files.root(VolumeFiles.Name.of(volume)));
+        Piece piece = holding(root.pieces(), position);
+        Head head = cache.get(piece.digest(), Head.class, (long) MEMORY_PER_HEAD_BYTE * piece.headBytes(), () -> files.head(piece));
+        if (inOrder && position == piece.first() && (held == null || held.first() < position)) {
+            heldBytes = files.whole(piece);
+            held = piece;
+        }
+        Block block = holding(head.blocks(), position);
+        var in = new Decoder(cache.get(block.digest(), byte[].class, block.plainBytes(),
+                () -> files.plain(piece, block, piece.equals(held) ? heldBytes : null)));
+        List<Subject> subjects = new ArrayList<>();
+        while (in.hasMore()) {
+            Item item = Item.CODEC.read(in);
+            subjects.add(new Subject(block.first() + subjects.size(), item.record(), item.rows()));
+        }
+        return subjects;
+    }
+
+    private static <T extends Stretch> T holding(List<T> stretches, long position) {
+        int at = Collections.<Stretch>binarySearch(stretches, () -> position, Comparator.comparingLong(Stretch::first));
+        return stretches.get(at < 0 ? ~at - 1 : at);
+    }
+}
