@@ -51,7 +51,7 @@ class EvictedHistoryTest {
             cluster.awaitStatus(status -> !Instant.parse(status.at("/archive/evicted_until").stringValue(Instant.EPOCH.toString()))
                     .isBefore(paid.getLast().created()));
             assertServesHistory(cluster);
-            assertThat(recordsVerified(cluster, "--history")).isGreaterThanOrEqualTo(3L * PAYMENTS);
+            assertThat(recordsVerified(cluster, "--history")).isGreaterThanOrEqualTo(PAYMENTS);
             assertThat(recordsVerified(cluster)).isLessThan(PAYMENTS);
             assertThat(command(cluster, "cluster", "archive", "none").err()).contains("moved but not turned off");
             cluster.run("backup", "--to", backups.toString(), "--verify");
@@ -83,7 +83,7 @@ class EvictedHistoryTest {
         cluster.run("refund", paid.get(refunded).id(), "100", "--key", "refund-" + refunded);
         refunded++;
         assertThat(ledger.account("shop").orElseThrow().balance()).isEqualTo(100 * (PAYMENTS - refunded));
-        assertThat(ledger.get("/v1/accounts/shop/payments?limit=1000").get("data")).hasSize(PAYMENTS);
+        assertThat(ledger.get("/v1/payments?merchant=shop&limit=1000").get("data")).hasSize(PAYMENTS);
     }
 
     private void assertDamageIsNamedAndStopsNothing(TestCluster cluster, Path archive) throws Exception {

@@ -48,7 +48,8 @@ private final @Nullable Eras eras;
     /** For each deleted chunk, a name that is later than all its entries: the next chunk's, if there was one. */
     private final Map<String, String> deleted = new TreeMap<>();
     private boolean isSet;
-    private boolean hasRelented;
+    private boolean isCalm;
+private boolean hasRelented;
 
     /** Make it before the nodes start. */
     Archives(Cluster cluster, boolean evicts) {
@@ -75,7 +76,8 @@ if (!isOn) return;
     /** Once the cluster is well, the archive must reach the present, and the status must claim no time that it lacks. */
     void relent() {
         if (!isOn) return;
-        stopFaults();
+hasRelented = true;
+bucket.failing.clear();
         if (cluster.map().archive() == null) return;
         int before = moments.size();
         cluster.demand("a snapshot", () -> {
@@ -89,10 +91,12 @@ if (!isOn) return;
         if (damaged.isEmpty()) checkStatus();
     }
 
-    void stopFaults() {
-hasRelented = true;
+    /** Where requests need the archive, the calm in which each must be answered includes it. */
+void calm() {
+if (eras == null) return;
+isCalm = true;
 bucket.failing.clear();
-if (eras != null) eras.relent();
+eras.relent();
 }
 
 void restore(Backups backups, History history, Consumer<String> log) {
@@ -154,7 +158,7 @@ void restore(Backups backups, History history, Consumer<String> log) {
         if (hasRelented) return;
         noteMoment();
         if (eras != null) eras.tick();
-if (hasFaults && random.nextInt(6) == 0) strike();
+if (hasFaults && !isCalm && random.nextInt(6) == 0) strike();
         if (damages && random.nextInt(8) == 0) damage();
         cluster.scheduler.after(Duration.ofMillis(random.nextInt(1500)), this::tick);
     }

@@ -26,7 +26,7 @@ final class Eras {
     private final SimulatedStore store;
     private final SplittableRandom random;
     
-    private final boolean damages;
+    private boolean damages;
     /** What an operator will put back from a backup. */
     private final Map<String, SimulatedStore.Stored> damaged = new TreeMap<>();
 
@@ -54,6 +54,7 @@ void tick() {
     }
 
     void relent() {
+damages = false;
         List.copyOf(damaged.keySet()).forEach(this::repair);
     }
 

@@ -124,7 +124,7 @@ final class Run {
         } catch (Cluster.Stall stall) {
             var stranding = new Stranding(cluster, traffic);
             if (!stranding.isListed()) throw stall;
-            archives.stopFaults();
+            
 stranding.check();
             cluster.invariants.compareAll();
             return false;
@@ -146,7 +146,8 @@ stranding.check();
             runFor(random.nextLong(pauseMillis));
         }
         cluster.windows.stopKilling();
-        nemesis.strikeLast();
+        archives.calm();
+nemesis.strikeLast();
         nemesis.relent();
         traffic.settle();
         cluster.demand("a cluster that is well", cluster::isWell);

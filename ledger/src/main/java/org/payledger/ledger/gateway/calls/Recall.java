@@ -2,13 +2,13 @@ package org.payledger.ledger.gateway.calls;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -31,7 +31,9 @@ final class Recall {
     private static final int MOST_BYTES = 6 << 20;
     /** A transaction's rows come along unasked up to this size. Beyond a page, even a query has them thawed. */
     private static final int FEW_ROW_BYTES = 256;
-    private static final int MOST_READ_AHEAD = 2048;
+    private static final int MOST_AT_ONCE = 2048;
+private static final int SHORT_STEP = 32;
+private static final int STEPS_PER_WALK = 32;
     private static final int READ_AHEAD_GROWTH = 8;
 
     private final Calls calls;
@@ -39,7 +41,7 @@ final class Recall {
     private final int shard;
     private final byte[] call;
     private final Function<byte[], CompletableFuture<Reply>> sender;
-    private final Map<Long, Subject> brought = new LinkedHashMap<>();
+    private final NavigableMap<Long, Subject> brought = new TreeMap<>();
     private final Set<Volume> sources = new LinkedHashSet<>();
     private long broughtBytes;
 
@@ -71,16 +73,26 @@ final class Recall {
         })).thenApply(_ -> last[0]);
     }
 
-    /** A query that goes through the journal in order gets ever more of what follows. */
     private List<Long> wanted(Reply.Archived lack) {
-        long needed = lack.positions().getFirst();
-        if (broughtBytes >= FORESEEN_BYTES) return List.of(needed);
-        long inOrder = LongStream.iterate(needed - 1, brought::containsKey, position -> position - 1).count();
-        long last = Math.min(needed + Math.min(MOST_READ_AHEAD, READ_AHEAD_GROWTH * inOrder),
-                lack.volumes().getFirst().era().last());
-        return Stream.concat(lack.positions().stream(), LongStream.rangeClosed(needed, last).boxed()).distinct()
-                .filter(position -> position == needed || !brought.containsKey(position)).toList();
-    }
+long needed = lack.positions().getFirst();
+if (broughtBytes >= FORESEEN_BYTES) return List.of(needed);
+Stream<Long> likely = Stream.concat(ahead(needed), lack.positions().stream().flatMap(this::behind));
+return Stream.concat(lack.positions().stream(), likely).distinct()
+.filter(position -> position == needed || !brought.containsKey(position)).limit(MOST_AT_ONCE).toList();
+}
+
+/** A query that goes through the journal in order gets ever more of what follows. */
+private Stream<Long> ahead(long position) {
+long inOrder = LongStream.iterate(position - 1, brought::containsKey, earlier -> earlier - 1).count();
+return LongStream.rangeClosed(position, position + READ_AHEAD_GROWTH * inOrder).boxed();
+}
+
+/** One that walks back through a busy account gets the stretch in which that walk will end, since it lies in the same few blocks. */
+private Stream<Long> behind(long position) {
+Long from = brought.higherKey(position);
+long length = from == null || from - position > SHORT_STEP ? 0 : STEPS_PER_WALK * Math.max(from - position, 2);
+return LongStream.range(position - length, position).boxed();
+}
 
     /** The first of the result is the one that is needed, since it is the first of the first volume. */
     private CompletableFuture<List<Subject>> fetch(Reply.Archived lack, List<Long> positions) {
