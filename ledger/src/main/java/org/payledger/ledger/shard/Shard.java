@@ -69,6 +69,7 @@ import org.payledger.ledger.shard.payments.OverduePayments;
 import org.payledger.ledger.shard.payments.ParkedNotices;
 import org.payledger.ledger.shard.payments.Payments;
 import org.payledger.ledger.shard.recovery.Fences;
+import org.payledger.ledger.shard.recovery.ForcedTimes;
 import org.payledger.ledger.shard.recovery.ImpliedClaims;
 import org.payledger.ledger.shard.recovery.LostClaims;
 import org.payledger.ledger.shard.recovery.RivalResults;
@@ -238,7 +239,8 @@ public final class Shard {
         header.enter(version);
         if (reachesVersion6) turnovers.noteUpgrade();
         lost.milestones.beginEntry(leaderClockMicros, stopwatch);
-        boolean justForced = forcedQuorums > lost.forcedQuorums();
+        int forcedBefore = lost.forcedQuorums();
+boolean justForced = forcedQuorums > forcedBefore;
         if (header.follows(RuleVersion.V0_3)) lost.noteForcedQuorums(forcedQuorums, leaderClockMicros, reachesVersion6);
         fences.beginEntry();
         long time = jumps.timeOfEntry(leaderClockMicros, stopwatch);
@@ -247,6 +249,7 @@ public final class Shard {
         header.ageing.enter(stopwatch, header.clock, time);
         arriveAt(time);
         if (justForced) fences.fenceEveryClaim();
+if (justForced && header.follows(RuleVersion.V0_6)) ForcedTimes.note(store, forcedBefore, forcedQuorums, time);
     }
 
     /** Before {@link #begin}: says how far the clocks have jumped beyond the entry's date, while the nodes doubt that. */

@@ -14,10 +14,11 @@ import org.payledger.ledger.protocol.Forcing;
  * @param growth the counts of shards that it has known, the latest last
  * @param founded how many shards slots might have been on their way to
  * @param forcings the forced quorums that it has heard of
+ * @param forcedMicros its time at each of its own
  * @param restores how often the ledger has been restored, which only shard 0 knows
  * @param slots as the cluster map had them. Only shard 0 says
  */
-public record Standing(long timeMicros, long position, List<Growth> growth, int founded, List<Forcing> forcings,
+public record Standing(long timeMicros, long position, List<Growth> growth, int founded, List<Forcing> forcings, List<Long> forcedMicros,
         int restores, @Nullable SlotMap slots) {
     private static final int MAX_GROWTHS = 16;
 
@@ -40,11 +41,11 @@ public record Standing(long timeMicros, long position, List<Growth> growth, int 
             all.removeFirst();
             all.set(0, new Growth(all.getFirst().shards(), 0));
         }
-        return new Standing(Math.max(before.timeMicros, endMicros), position, all, founded, forcings, restores,
+        return new Standing(Math.max(before.timeMicros, endMicros), position, all, founded, forcings, forcedMicros, restores,
                 before.slots);
     }
 
     public Standing withSlots(@Nullable SlotMap later) {
-        return new Standing(timeMicros, position, growth, founded, forcings, restores, later);
+        return new Standing(timeMicros, position, growth, founded, forcings, forcedMicros, restores, later);
     }
 }
