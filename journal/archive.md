@@ -1,6 +1,6 @@
 # Shipping the log to an archive
 
-**Outcome:** leaders upload their committed log every 4 s, and one replica an hourly checkpoint. A restore replays each shard to a cut. Old history does not leave the nodes yet.
+**Outcome:** leaders upload their committed log every 4 s, and one replica an hourly checkpoint. A restore replays each shard to a cut. [Old history leaves the nodes](eviction.md) by another mechanism.
 
 ## The problem
 
@@ -66,4 +66,4 @@ The p99 varied by more than 5% between equal runs, so only the CPU figure shows 
 
 ## Left
 
-Old history still stays on the nodes. That needs a replicated floor, volumes and thawing, none of which is begun. Checkpoints of a large shard have not been timed, and nothing has run against Amazon's own S3.
+Checkpoints of a large shard have not been timed, and nothing has run against Amazon's own S3.

@@ -100,4 +100,4 @@ Each was switched on alone in a copy of 8e4656a, for a run of about ten seconds 
 | `revoked-keys` | An admin key is revoked while a node is paused, cut off or down | That node never accepts it |
 | `restored-backup` | A backup taken under load is restored, and callers resend as [the manual](../docs/operating/backup.md#restoring) says | Old answers replay, the balances end the same, and old API keys are off |
 | `destroyed-cluster` | Every node dies under load, and is restored from the archive. The old cluster then runs on beside the new | The same, with at most 10 s lost, and the new cluster's archive restores it |
-| `destroyed-shards`, `outdated-copy-with-archive` | A shard loses every replica, or all but one that missed a forced quorum | It is forced from its archive, and nothing is lost |
+| `destroyed-shards`, `destroyed-shards-after-eviction`, `outdated-copy-with-archive` | A shard loses every replica, or all but one that missed a forced quorum | It is forced from its archive, and nothing is lost |

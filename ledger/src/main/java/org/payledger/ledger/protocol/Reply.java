@@ -348,7 +348,7 @@ public sealed interface Reply {
      * Nothing was done or recorded, since the call needs a transaction that has left the nodes.
      *
      * @param positions that one's, and then those that a query is likely to need next
-     * @param volumes that hold them
+     * @param volumes that hold them, the first one's first, and some that come just before
      */
     @Tag(250)
     @Since(6)

@@ -229,7 +229,7 @@ private final HeapArchive archive = new HeapArchive(world);
         ageAndEvict(40 * DAY);
 
         assertThat(statement(shop, new Range(null, null, newestFirst), 1000)).hasSize(1000);
-        assertThat(archive.reads).isLessThanOrEqualTo(34);
+        assertThat(archive.reads).isLessThanOrEqualTo(32);
     }
 
     private void ageAndEvict(long micros) {

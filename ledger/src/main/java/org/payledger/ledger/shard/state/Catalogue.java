@@ -23,8 +23,11 @@ import org.payledger.ledger.store.Table;
 public final class Catalogue {
     private static final Codec<Stored> STORED = Codec.of(Stored.class);
     private static final Codec<Volume> VOLUME = Codec.of(Volume.class);
+/** A reply also names the volumes just before the position that is needed, into which a walk back may lead. */
+private static final int NEAR_POSITIONS = 256;
+private static final int MOST_NEIGHBOURS = 8;
 
-    private record Stored(int volumes, long floor, long floorTime, @Nullable Era frozen) {}
+private record Stored(int volumes, long floor, long floorTime, @Nullable Era frozen) {}
 
     private final StoreReader rows;
     private Stored state;
@@ -84,7 +87,12 @@ public List<Volume> volumes() {
         for (long position : positions) {
             if (volumes.stream().noneMatch(volume -> volume.era().covers(position))) volumes.add(volumeOf(position));
         }
-        return new Reply.Archived(positions, volumes);
+        Volume earliest = volumes.getFirst();
+for (int left = MOST_NEIGHBOURS; left > 0 && earliest.era().first() > Math.max(1, positions.getFirst() - NEAR_POSITIONS); left--) {
+earliest = volumeOf(earliest.era().first() - 1);
+if (!volumes.contains(earliest)) volumes.add(earliest);
+}
+return new Reply.Archived(positions, volumes);
     }
 
     public void freeze(Store store, Era era) {
