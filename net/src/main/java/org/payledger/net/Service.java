@@ -24,6 +24,6 @@ public enum Service {
     ORDERS,
     /** How far a shard's log has been archived, and who is to upload a checkpoint. */
     ARCHIVE,
-/** Has a replica read a volume back, before its history leaves the nodes. */
-VOLUMES
+    /** Has a replica read a volume back, before its history leaves the nodes. */
+    VOLUMES
 }

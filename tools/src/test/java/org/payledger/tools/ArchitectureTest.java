@@ -39,7 +39,8 @@ final class ArchitectureTest {
             server.host.reads    | server.host.log server.host.verification ledger.. codec consensus runtime storage
             # The archive is read and restored with no node, and no part of a payment's path may use it.
             server.objects       | storage.files
-            server.archive       | server.objects server.api server.auth server.host.log ledger.. codec consensus storage..
+            server.volumes       | server.objects ledger.model ledger.protocol codec
+            server.archive       | server.objects server.volumes server.api server.auth server.host.log ledger.. codec consensus storage..
             # What the processor expects must not come from the code that it checks.
             tools.processor.model | tools.processor.model
             # Everyday commands know the ledger only by its HTTP API.
@@ -73,7 +74,7 @@ final class ArchitectureTest {
     void aNodeHasNoThreadClockOrChanceOfItsOwn() {
         noClasses().that()
                 .resideInAnyPackage("..server.node", "..server.host..", "..server.routing", "..server.cluster",
-                        "..server.shipping", "..server.archive")
+                        "..server.shipping", "..server.archive", "..server.volumes")
                 .should().dependOnClassesThat()
                 .belongToAnyOf(Thread.class, Executors.class, ThreadLocalRandom.class, LockSupport.class)
                 .orShould().callMethod(System.class, "nanoTime").orShould()

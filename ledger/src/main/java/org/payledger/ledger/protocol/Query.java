@@ -275,10 +275,10 @@ public sealed interface Query {
     record ChargeFile(TransactionId payment, String charge) implements Query {}
 
     /**
- * What is next to leave the nodes, if history stays on them for so long. It is answered by a {@link Reply.Eviction}.
- *
- * @param outlastsKeys whether it also stays while its keys do, so that no retry needs the archive
- */
+    * What is next to leave the nodes, if history stays on them for so long. It is answered by a {@link Reply.Eviction}.
+    *
+    * @param outlastsKeys whether it also stays while its keys do, so that no retry needs the archive
+    */
     @Tag(250)
     @Since(6)
     record Evictable(long hotMicros, boolean outlastsKeys) implements Query {}

@@ -74,7 +74,8 @@ final class Eviction {
     private long dueTime(Query.Evictable query) {
         long floor = catalogue.floor();
         long stay = Math.max(query.hotMicros(), query.outlastsKeys() ? keyLifeMicros : 0);
-long latest = Math.min(header.clock - stay, query.outlastsKeys() ? header.ageing.horizon(header.clock) - 1 : Long.MAX_VALUE);
+        long latest = Math.min(header.clock - stay,
+                query.outlastsKeys() ? header.ageing.horizon(header.clock) - 1 : Long.MAX_VALUE);
         if (overdue.lookedUpTo() <= floor
                 || latest - journal.timeOf(floor + 1) < stay / ERAS_PER_STAY) {
             return 0;
@@ -89,7 +90,7 @@ long latest = Math.min(header.clock - stay, query.outlastsKeys() ? header.ageing
         Turnover end = command.turnover();
         long last = end.position();
         if (catalogue.frozen() != null || last <= catalogue.floor() || last >= journal.lastPosition()
-                || last > overdue.lookedUpTo()  || journal.isLost(last, end.time())
+                || last > overdue.lookedUpTo() || journal.isLost(last, end.time())
                 || !journal.head(last + 1).isSeal || !turnovers.hasIndexedOldCharges()) {
             return Reply.OUTDATED;
         }
@@ -153,8 +154,6 @@ long latest = Math.min(header.clock - stay, query.outlastsKeys() ? header.ageing
             hot.supply(null);
         }
     }
-
-    
 
     private Rows<Walk> walks() {
         return new Rows<>(store, Table.REGISTERS, Walk.class);

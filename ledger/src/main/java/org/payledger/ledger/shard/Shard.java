@@ -240,7 +240,7 @@ public final class Shard {
         if (reachesVersion6) turnovers.noteUpgrade();
         lost.milestones.beginEntry(leaderClockMicros, stopwatch);
         int forcedBefore = lost.forcedQuorums();
-boolean justForced = forcedQuorums > forcedBefore;
+        boolean justForced = forcedQuorums > forcedBefore;
         if (header.follows(RuleVersion.V0_3)) lost.noteForcedQuorums(forcedQuorums, leaderClockMicros, reachesVersion6);
         fences.beginEntry();
         long time = jumps.timeOfEntry(leaderClockMicros, stopwatch);
@@ -249,7 +249,7 @@ boolean justForced = forcedQuorums > forcedBefore;
         header.ageing.enter(stopwatch, header.clock, time);
         arriveAt(time);
         if (justForced) fences.fenceEveryClaim();
-if (justForced && header.follows(RuleVersion.V0_6)) ForcedTimes.note(store, forcedBefore, forcedQuorums, time);
+        if (justForced && header.follows(RuleVersion.V0_6)) ForcedTimes.note(store, forcedBefore, forcedQuorums, time);
     }
 
     /** Before {@link #begin}: says how far the clocks have jumped beyond the entry's date, while the nodes doubt that. */

@@ -43,7 +43,7 @@ import org.payledger.ledger.store.Table;
 final class EvictionTest extends CardScript {
     private static final Query.Evictable ONCE_KEYS_EXPIRE = new Query.Evictable(0, true);
 
-private final HeapArchive archive = new HeapArchive(world);
+    private final HeapArchive archive = new HeapArchive(world);
     private final String ann = customer(0, 1_000_000);
 
     EvictionTest() {
@@ -236,7 +236,8 @@ private final HeapArchive archive = new HeapArchive(world);
         sweepAfter(micros);
         for (int shard = 0; shard < 4; shard++) {
             int number = shard;
-            world.await(new Evictor(gateway.calls, shard).run(ONCE_KEYS_EXPIRE, era -> completedFuture(archive.write(number, era))));
+            world.await(new Evictor(gateway.calls, shard).run(ONCE_KEYS_EXPIRE,
+                    era -> completedFuture(archive.write(number, era))));
         }
     }
 

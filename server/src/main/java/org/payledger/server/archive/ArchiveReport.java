@@ -12,4 +12,5 @@ import org.jspecify.annotations.Nullable;
  * @param evictedMicros the latest time of which one of those has evicted history, or 0
  * @param elsewhere the other locations where they still have volumes
  */
-public record ArchiveReport(String location, @Nullable Long identity, List<Coverage> shards, long evictedMicros, List<String> elsewhere) {}
+public record ArchiveReport(String location, @Nullable Long identity, List<Coverage> shards, long evictedMicros,
+        List<String> elsewhere) {}

@@ -18,16 +18,17 @@ public record ArchiveSettings(String location, int restoreDays, @Nullable Intege
     public static final int MAX_RESTORE_DAYS = 36_500;
 
     /** As {@code hotDays}, it means that history never leaves the nodes. */
-public static final int FOR_EVER = 36_500;
-/** A little longer than keys last by default. */
-public static final int DEFAULT_HOT_DAYS = 40;
+    public static final int FOR_EVER = 36_500;
+    /** A little longer than keys last by default. */
+    public static final int DEFAULT_HOT_DAYS = 40;
 
-public ArchiveSettings(String location, int restoreDays) {
-this(location, restoreDays, null);
-}
+    public ArchiveSettings(String location, int restoreDays) {
+        this(location, restoreDays, null);
+    }
 
-public ArchiveSettings {
-if (hotDays != null && (hotDays < 0 || hotDays > FOR_EVER)) throw new IllegalArgumentException("history can stay on the nodes for 0 to " + FOR_EVER + " days");
+    public ArchiveSettings {
+        if (hotDays != null && (hotDays < 0 || hotDays > FOR_EVER))
+            throw new IllegalArgumentException("history can stay on the nodes for 0 to " + FOR_EVER + " days");
         location = new Location(location).text();
         if (restoreDays < 1 || restoreDays > MAX_RESTORE_DAYS)
             throw new IllegalArgumentException("a restore can reach back from 1 to " + MAX_RESTORE_DAYS + " days");
@@ -39,8 +40,8 @@ if (hotDays != null && (hotDays < 0 || hotDays > FOR_EVER)) throw new IllegalArg
     }
 
     /** Null if history stays on the nodes for ever. It does by default with a directory, which is no substitute for three replicas. */
-public @Nullable Integer daysOnNodes() {
-int days = hotDays != null ? hotDays : Location.isBucket(location) ? DEFAULT_HOT_DAYS : FOR_EVER;
-return days == FOR_EVER ? null : days;
-}
+    public @Nullable Integer daysOnNodes() {
+        int days = hotDays != null ? hotDays : Location.isBucket(location) ? DEFAULT_HOT_DAYS : FOR_EVER;
+        return days == FOR_EVER ? null : days;
+    }
 }

@@ -17,8 +17,10 @@ import org.payledger.server.objects.Location;
  * @param historyElsewhere the earlier locations whose volumes have yet to be copied to this one
  */
 public record ArchiveStatus(@Nullable String location, @Nullable Integer restoreDays, @Nullable String restorableFrom,
-        @Nullable String restorableUntil, List<Gap> gaps, @Nullable Integer hotDays, @Nullable String evictedUntil, List<String> historyElsewhere) {
-    public static final ArchiveStatus NONE = new ArchiveStatus(null, null, null, null, List.of(), null, null, List.of());
+        @Nullable String restorableUntil, List<Gap> gaps, @Nullable Integer hotDays, @Nullable String evictedUntil,
+        List<String> historyElsewhere) {
+    public static final ArchiveStatus NONE = new ArchiveStatus(null, null, null, null, List.of(), null, null,
+            List.of());
 
     /** The times after one and before another. Those two can be restored. */
     public record Gap(String after, String before) {}
@@ -28,14 +30,15 @@ public record ArchiveStatus(@Nullable String location, @Nullable Integer restore
         public static final Survey NONE = new Survey(ArchiveStatus.NONE, List.of());
     }
 
-    public static ArchiveStatus of(Location location, ArchiveSettings settings, List<Span> spans, List<ArchiveReport> reports) {
-long evicted = reports.stream().mapToLong(ArchiveReport::evictedMicros).max().orElse(0);
-return new ArchiveStatus(location.text(), settings.restoreDays(),
-spans.isEmpty() ? null : Times.format(spans.getFirst().fromMicros()),
-spans.isEmpty() ? null : Times.format(spans.getLast().untilMicros()),
-IntStream.range(1, spans.size()).mapToObj(i -> new Gap(Times.format(spans.get(i - 1).untilMicros()),
-Times.format(spans.get(i).fromMicros()))).toList(),
-settings.daysOnNodes(), evicted == 0 ? null : Times.format(evicted),
-reports.stream().flatMap(report -> report.elsewhere().stream()).distinct().sorted().toList());
-}
+    public static ArchiveStatus of(Location location, ArchiveSettings settings, List<Span> spans,
+            List<ArchiveReport> reports) {
+        long evicted = reports.stream().mapToLong(ArchiveReport::evictedMicros).max().orElse(0);
+        return new ArchiveStatus(location.text(), settings.restoreDays(),
+                spans.isEmpty() ? null : Times.format(spans.getFirst().fromMicros()),
+                spans.isEmpty() ? null : Times.format(spans.getLast().untilMicros()),
+                IntStream.range(1, spans.size()).mapToObj(i -> new Gap(Times.format(spans.get(i - 1).untilMicros()),
+                        Times.format(spans.get(i).fromMicros()))).toList(),
+                settings.daysOnNodes(), evicted == 0 ? null : Times.format(evicted),
+                reports.stream().flatMap(report -> report.elsewhere().stream()).distinct().sorted().toList());
+    }
 }

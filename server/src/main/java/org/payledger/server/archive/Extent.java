@@ -25,12 +25,15 @@ public record Extent(Stretch stretch, List<Checkpoint.Name> checkpoints, Chunk.@
     /** The same, but not beyond where a stretch that outranks it has taken its place. */
     long untilMicrosAmong(List<Extent> all) {
         return all.stream().filter(other -> Stretch.BY_RANK.compare(other.stretch, stretch) > 0)
-                .mapToLong(other -> Math.min(other.fromMicros(), other.partedFrom(stretch)) - 1).reduce(untilMicros(), Math::min);
+                .mapToLong(other -> Math.min(other.fromMicros(), other.partedFrom(stretch)) - 1)
+                .reduce(untilMicros(), Math::min);
     }
 
-/** When a forced quorum made this lineage another. A lineage that was given up may have run far beyond that. */
-private long partedFrom(Stretch other) {
-List<Long> times = last == null || Stretch.BY_LINEAGE.compare(stretch, other) == 0 ? List.of() : last.end().forcedMicros();
-return times.isEmpty() ? Long.MAX_VALUE : times.get(Math.min(other.forcedQuorums(), times.size() - 1));
-}
+    /** When a forced quorum made this lineage another. A lineage that was given up may have run far beyond that. */
+    private long partedFrom(Stretch other) {
+        List<Long> times = last == null || Stretch.BY_LINEAGE.compare(stretch, other) == 0
+                ? List.of()
+                : last.end().forcedMicros();
+        return times.isEmpty() ? Long.MAX_VALUE : times.get(Math.min(other.forcedQuorums(), times.size() - 1));
+    }
 }

@@ -39,34 +39,36 @@ public record Restoration(String location, RestorePoint point, List<String> revo
     public record Listener(LongConsumer copied, Consumer<String> warn) {}
 
     /** The volumes that the new cluster's archive has, and its location. */
-public record History(String location, List<VolumeFiles.Name> volumes) {}
+    public record History(String location, List<VolumeFiles.Name> volumes) {}
 
-public Restoration(String location, RestorePoint point, List<String> revoked) {
-this(location, point, revoked, null);
-}
+    public Restoration(String location, RestorePoint point, List<String> revoked) {
+        this(location, point, revoked, null);
+    }
 
-/**
- * Makes the new cluster's archive hold the history that had left the nodes. What is damaged does not stop a restore.
- *
- * @param archive its store, or null if that is the one which is restored from
- * @param scratch a file that it may write and delete
- */
-public Restoration withHistory(ObjectStore store, History wanted, @Nullable ObjectStore archive, Path scratch, Consumer<String> warn) throws IOException {
-long ledgerId = point.rules().ledgerId();
-for (int i = 0; archive != null && i < wanted.volumes.size(); i++) {
-VolumeFiles.Name name = wanted.volumes.get(i);
-List<BadObject> faults;
-try {
-faults = new VolumeFiles(archive, ledgerId, name.shard()).copy(name, new VolumeFiles(store, ledgerId, name.shard()), scratch);
-} catch (BadObject e) {
-faults = List.of(e);
-}
-faults.forEach(fault -> warn.accept("Some old history will not be readable: " + fault.getMessage()));
-}
-return new Restoration(location, point, revoked, wanted);
-}
+    /**
+     * Makes the new cluster's archive hold the history that had left the nodes. What is damaged does not stop a restore.
+     *
+     * @param archive its store, or null if that is the one which is restored from
+     * @param scratch a file that it may write and delete
+     */
+    public Restoration withHistory(ObjectStore store, History wanted, @Nullable ObjectStore archive, Path scratch,
+            Consumer<String> warn) throws IOException {
+        long ledgerId = point.rules().ledgerId();
+        for (int i = 0; archive != null && i < wanted.volumes.size(); i++) {
+            VolumeFiles.Name name = wanted.volumes.get(i);
+            List<BadObject> faults;
+            try {
+                faults = new VolumeFiles(archive, ledgerId, name.shard()).copy(name,
+                        new VolumeFiles(store, ledgerId, name.shard()), scratch);
+            } catch (BadObject e) {
+                faults = List.of(e);
+            }
+            faults.forEach(fault -> warn.accept("Some old history will not be readable: " + fault.getMessage()));
+        }
+        return new Restoration(location, point, revoked, wanted);
+    }
 
-public static Restoration read(Path file) throws IOException {
+    public static Restoration read(Path file) throws IOException {
         return CODEC.decode(FORMAT.read(file));
     }
 
@@ -89,23 +91,25 @@ public static Restoration read(Path file) throws IOException {
         } else if (shard < point.cuts().size()) {
             SharedFiles.ofBackups(store).fetchAll(point.cuts().get(shard).manifest(), into, listener.copied());
         }
-        RestoredShard.prepare(shard, point.shards(), into, point.rules(), point.timeMicros(), revoked, rows -> relocateVolumes(rows, listener.warn()), random.split());
+        RestoredShard.prepare(shard, point.shards(), into, point.rules(), point.timeMicros(), revoked,
+                rows -> relocateVolumes(rows, listener.warn()), random.split());
     }
 
     /** A volume that the source lacks had yet to be copied from an earlier archive. The new cluster goes on with that. */
-private void relocateVolumes(Store rows, Consumer<String> warn) {
-var catalogue = new Catalogue(rows);
-Set<VolumeFiles.Name> held = history == null ? Set.of() : new HashSet<>(history.volumes);
-for (Volume volume : catalogue.volumes()) {
-if (history != null && held.contains(VolumeFiles.Name.of(volume))) {
-catalogue.relocate(rows, volume.at(history.location));
-} else {
-warn.accept("Some history of shard " + volume.shard() + " up to " + Times.format(volume.era().time()) + " is not in " + location + ", and will be read from " + volume.location());
-}
-}
-}
+    private void relocateVolumes(Store rows, Consumer<String> warn) {
+        var catalogue = new Catalogue(rows);
+        Set<VolumeFiles.Name> held = history == null ? Set.of() : new HashSet<>(history.volumes);
+        for (Volume volume : catalogue.volumes()) {
+            if (history != null && held.contains(VolumeFiles.Name.of(volume))) {
+                catalogue.relocate(rows, volume.at(history.location));
+            } else {
+                warn.accept("Some history of shard " + volume.shard() + " up to " + Times.format(volume.era().time())
+                        + " is not in " + location + ", and will be read from " + volume.location());
+            }
+        }
+    }
 
-private void replay(ShardArchive archive, RestorePoint.Route route, Path into, Replay.Workshop workshop)
+    private void replay(ShardArchive archive, RestorePoint.Route route, Path into, Replay.Workshop workshop)
             throws IOException {
         long timeMicros = point.timeMicros();
         try (Replay replay = Replay.from(archive, route.stretch(), route.checkpoint(), workshop)) {

@@ -27,14 +27,15 @@ public record RestorePoint(long timeMicros, LedgerRules rules, SlotMap genesis, 
 
     /** The next backup asks the same node, since only that replica has the files already copied. */
     public record Cut(String nodeUrl, String manifest, @Since(6) @Nullable List<VolumeFiles.Name> storedVolumes) {
-/** A cut of a shard whose history is all on the nodes has the bytes that earlier releases wrote. */
-public static Cut of(String nodeUrl, String manifest, List<Volume> volumes) {
-return new Cut(nodeUrl, manifest, volumes.isEmpty() ? null : volumes.stream().map(VolumeFiles.Name::of).toList());
-}
+        /** A cut of a shard whose history is all on the nodes has the bytes that earlier releases wrote. */
+        public static Cut of(String nodeUrl, String manifest, List<Volume> volumes) {
+            return new Cut(nodeUrl, manifest,
+                    volumes.isEmpty() ? null : volumes.stream().map(VolumeFiles.Name::of).toList());
+        }
 
-public List<VolumeFiles.Name> volumes() {
-return storedVolumes == null ? List.of() : storedVolumes;
-}
+        public List<VolumeFiles.Name> volumes() {
+            return storedVolumes == null ? List.of() : storedVolumes;
+        }
 
         public Cut {
             if (!CheckpointFiles.isManifest(manifest) || !manifest.matches("[a-z0-9][a-z0-9.-]*"))
@@ -66,14 +67,15 @@ return storedVolumes == null ? List.of() : storedVolumes;
     }
 
     /** The volumes in a store that it may need. Only replaying a shard would tell exactly. */
-public List<VolumeFiles.Name> volumesIn(ObjectStore store) throws IOException {
-List<VolumeFiles.Name> all = new ArrayList<>();
-cuts.forEach(cut -> all.addAll(cut.volumes()));
-for (int shard = 0; replays != null && shard < shards(); shard++) all.addAll(new VolumeFiles(store, rules.ledgerId(), shard).list());
-return all;
-}
+    public List<VolumeFiles.Name> volumesIn(ObjectStore store) throws IOException {
+        List<VolumeFiles.Name> all = new ArrayList<>();
+        cuts.forEach(cut -> all.addAll(cut.volumes()));
+        for (int shard = 0; replays != null && shard < shards(); shard++)
+            all.addAll(new VolumeFiles(store, rules.ledgerId(), shard).list());
+        return all;
+    }
 
-/** How many shards held anything. */
+    /** How many shards held anything. */
     public int shards() {
         return replays == null ? cuts.size() : replays.shards().size();
     }

@@ -60,7 +60,7 @@ public final class RestoredShard {
                         REGISTER.encode(new Register(restoresOf(store) + 1L, Codec.of(Long.class).encode(timeMicros))));
             }
             amend.accept(store);
-Disk.deleteTree(checkpoint);
+            Disk.deleteTree(checkpoint);
             store.export(checkpoint).join();
         } finally {
             Disk.deleteTree(work);

@@ -18,7 +18,8 @@ import org.payledger.ledger.protocol.Forcing;
  * @param restores how often the ledger has been restored, which only shard 0 knows
  * @param slots as the cluster map had them. Only shard 0 says
  */
-public record Standing(long timeMicros, long position, List<Growth> growth, int founded, List<Forcing> forcings, List<Long> forcedMicros,
+public record Standing(long timeMicros, long position, List<Growth> growth, int founded, List<Forcing> forcings,
+        List<Long> forcedMicros,
         int restores, @Nullable SlotMap slots) {
     private static final int MAX_GROWTHS = 16;
 
@@ -41,7 +42,8 @@ public record Standing(long timeMicros, long position, List<Growth> growth, int 
             all.removeFirst();
             all.set(0, new Growth(all.getFirst().shards(), 0));
         }
-        return new Standing(Math.max(before.timeMicros, endMicros), position, all, founded, forcings, forcedMicros, restores,
+        return new Standing(Math.max(before.timeMicros, endMicros), position, all, founded, forcings, forcedMicros,
+                restores,
                 before.slots);
     }
 

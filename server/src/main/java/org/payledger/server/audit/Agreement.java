@@ -23,7 +23,9 @@ record Agreement(HotReader view, Peers peers, int peer, Findings findings) {
     record Prints(long sealPosition, byte[] hashes) {
         static Prints of(HotReader view, long first, int count) {
             MessageDigest sha256 = Hashes.sha256();
-            int present = first <= view.catalogue.floor() ? 0 : Math.clamp(view.lastPosition() - first + 1, 0, Math.min(count, MAX_PRINTS));
+            int present = first <= view.catalogue.floor()
+                    ? 0
+                    : Math.clamp(view.lastPosition() - first + 1, 0, Math.min(count, MAX_PRINTS));
             ByteBuffer hashes = ByteBuffer.allocate(present * Long.BYTES);
             for (int i = 0; i < present; i++) {
                 hashes.put(sha256.digest(view.read(first + i)), 0, Long.BYTES);
@@ -61,15 +63,15 @@ record Agreement(HotReader view, Peers peers, int peer, Findings findings) {
     }
 
     private @Nullable Recorded recordAt(long position) {
-try {
-return JournalReader.recordAt(view, findings.shard(), position);
-} catch (Evicted _) {
-// It is the success of a payment that has left the nodes.
-return null;
-}
-}
+        try {
+            return JournalReader.recordAt(view, findings.shard(), position);
+        } catch (Evicted _) {
+            // It is the success of a payment that has left the nodes.
+            return null;
+        }
+    }
 
-private boolean agreesAt(long position) {
+    private boolean agreesAt(long position) {
         return firstDifference(position, 1) < 0;
     }
 

@@ -90,7 +90,7 @@ final class Desk implements AutoCloseable {
      * is running share the next.
      */
     synchronized long verify(boolean history) {
-if (next != null && next.readsHistory == history) return next.job();
+        if (next != null && next.readsHistory == history) return next.job();
         Verification asked = new Verification(site, peers, new SecureRandom().nextLong(1L << 48), history);
         next = asked;
         verifications.add(asked);
@@ -122,7 +122,8 @@ if (next != null && next.readsHistory == history) return next.job();
         return switch (question) {
             case Question.Fingerprints(int shard, long first, int count) -> {
                 try (StoreView view = site.view(shard).join()) {
-                    yield Codec.of(Agreement.Prints.class).encode(Agreement.Prints.of(new HotReader(view), first, count));
+                    yield Codec.of(Agreement.Prints.class)
+                            .encode(Agreement.Prints.of(new HotReader(view), first, count));
                 }
             }
             case Question.Inspect(long job, int shard, Boolean history) -> {
@@ -211,7 +212,8 @@ if (next != null && next.readsHistory == history) return next.job();
         Findings disagreements = known.fresh();
         try (StoreView view = site.view(question.shard()).join()) {
             for (int peer : question.others()) {
-                if (peer != peers.self()) new Agreement(new HotReader(view), peers, peer, disagreements).check(List.of());
+                if (peer != peers.self())
+                    new Agreement(new HotReader(view), peers, peer, disagreements).check(List.of());
             }
         }
         return disagreements.all().isEmpty();
@@ -226,7 +228,8 @@ if (next != null && next.readsHistory == history) return next.job();
     private byte[] progress(int shard, Inspection inspection) {
         Inspection.Progress progress = inspection.progress();
         progress.findings().stream()
-                .filter(finding -> finding.kind() != Finding.Kind.DISAGREEMENT && finding.kind() != Finding.Kind.ARCHIVE && !finding.mayAwaitMending())
+                .filter(finding -> finding.kind() != Finding.Kind.DISAGREEMENT && finding.kind() != Finding.Kind.ARCHIVE
+                        && !finding.mayAwaitMending())
                 .forEach(replicaFindings.apply(shard)::add);
         return Codec.of(Inspection.Progress.class).encode(progress);
     }

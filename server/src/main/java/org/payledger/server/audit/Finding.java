@@ -25,9 +25,9 @@ public record Finding(Kind kind, int node, int shard, String subject, String det
         DIVERGENCE,
         /** An account's kind, or what has happened to a transaction, is not stored as the journal has it. */
         STATE,
-/** An object of the archived history is damaged or missing. That is no replica's fault. */
-ARCHIVE
-}
+        /** An object of the archived history is damaged or missing. That is no replica's fault. */
+        ARCHIVE
+    }
 
     /** Whether a correct ledger can show this while a forced quorum has yet to be mended. */
     boolean mayAwaitMending() {

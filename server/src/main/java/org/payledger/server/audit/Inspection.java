@@ -121,11 +121,13 @@ final class Inspection {
         start(workers, () -> {
             catchUp();
             // What is written meanwhile is only sampled, or the check might never catch up with it.
-            Sample sample = new Sample(site.sampledRecords(), fromView(view -> new Catalogue(view).floor()), fromView(StoreView::lastPosition));
+            Sample sample = new Sample(site.sampledRecords(), fromView(view -> new Catalogue(view).floor()),
+                    fromView(StoreView::lastPosition));
             patiently(() -> site.checkLog(shard).join()).ifPresent(findings::addLogDamage);
             keys = new KeyCheck(surelyRetainedAfter(keyHorizon), scratch("keys"));
             Rights rights = new Rights(site, findings, true);
-            Pass pass = new Pass(findings, rights, patiently(() -> site.checkFiles(shard).join()), sample, history ? new ArchivedRecords(site) : null,
+            Pass pass = new Pass(findings, rights, patiently(() -> site.checkFiles(shard).join()), sample,
+                    history ? new ArchivedRecords(site) : null,
                     (_, position, time, cause) -> keys.observe(position, time, cause));
             for (boolean complete = false; !complete;) {
                 Courtesy step = new Courtesy();
@@ -265,9 +267,10 @@ final class Inspection {
             try {
                 step.run();
             } catch (ArchivedRecords.Unreadable e) {
-if (e.isDamage) findings.add(Finding.Kind.ARCHIVE, "the archived history", "cannot be read: " + e.getMessage());
-failure = "its archived history cannot be read: " + e.getMessage();
-} catch (DamagedStore | MalformedException e) {
+                if (e.isDamage)
+                    findings.add(Finding.Kind.ARCHIVE, "the archived history", "cannot be read: " + e.getMessage());
+                failure = "its archived history cannot be read: " + e.getMessage();
+            } catch (DamagedStore | MalformedException e) {
                 findings.add(Finding.Kind.UNREADABLE, "the store", "cannot be read: " + e.getMessage());
                 failure = "its store is damaged";
                 if (e instanceof DamagedStore damage) site.reportFault(shard, damage);

@@ -61,9 +61,9 @@ final class JournalReader {
     /** The cause of the last record, until the checks that read the view again are done. They go on in the next view if need be. */
     private @Nullable Cause unfinished;
     private boolean holdCounted;
-/** By their last positions, the eras whose holds' ends are counted in {@link ClosingSums}. */
-private final NavigableMap<Long, Era> closed = new TreeMap<>();
-private boolean isClosing;
+    /** By their last positions, the eras whose holds' ends are counted in {@link ClosingSums}. */
+    private final NavigableMap<Long, Era> closed = new TreeMap<>();
+    private boolean isClosing;
 
     /** Starts at the beginning, and shows every transaction to the observer. */
     JournalReader(Findings findings, @Nullable Observer observer) {
@@ -81,22 +81,24 @@ private boolean isClosing;
     }
 
     /**
- * Starts at the seal after the floor, for a sink that has the closing sums up to there.
- *
- * @param closing the frozen era, if its closing sums are being made
- */
-static JournalReader atFloor(Findings findings, @Nullable Observer observer, HotReader view, @Nullable Era closing) {
-JournalReader reader = new JournalReader(findings, observer);
-reader.position = view.catalogue.floor();
-reader.vouchedPosition = reader.position;
-Recorded next = reader.position == 0 ? null : recordAt(view, findings.shard(), reader.position + 1);
-if (next != null && next.cause() instanceof Cause.Seal seal) reader.chain = seal.chain();
-Stream.concat(view.catalogue.volumes().stream().map(Volume::era), Stream.ofNullable(closing)).forEach(era -> reader.closed.put(era.last(), era));
-reader.isClosing = closing != null;
-return reader;
-}
+    * Starts at the seal after the floor, for a sink that has the closing sums up to there.
+    *
+    * @param closing the frozen era, if its closing sums are being made
+    */
+    static JournalReader atFloor(Findings findings, @Nullable Observer observer, HotReader view,
+            @Nullable Era closing) {
+        JournalReader reader = new JournalReader(findings, observer);
+        reader.position = view.catalogue.floor();
+        reader.vouchedPosition = reader.position;
+        Recorded next = reader.position == 0 ? null : recordAt(view, findings.shard(), reader.position + 1);
+        if (next != null && next.cause() instanceof Cause.Seal seal) reader.chain = seal.chain();
+        Stream.concat(view.catalogue.volumes().stream().map(Volume::era), Stream.ofNullable(closing))
+                .forEach(era -> reader.closed.put(era.last(), era));
+        reader.isClosing = closing != null;
+        return reader;
+    }
 
-/** Starts anywhere, only to read the figures. What it finds about the chain means nothing. */
+    /** Starts anywhere, only to read the figures. What it finds about the chain means nothing. */
     static JournalReader after(long position, Findings findings) {
         JournalReader reader = new JournalReader(findings, (Observer) null);
         reader.position = position;
@@ -222,18 +224,18 @@ return reader;
             if (payment.hold() != null) release(view, payment.hold(), sink);
         } else if (cause instanceof Cause.Hold hold) {
             boolean hadEnded = isClosing && hadEndedWhenFrozen(view);
-add(hold, Figure.RESERVED, sink);
-if (hadEnded) add(hold, Figure.RELEASED, sink);
+            add(hold, Figure.RESERVED, sink);
+            if (hadEnded) add(hold, Figure.RELEASED, sink);
         } else if (cause instanceof Cause.HoldEnd end) {
             release(view, end.hold(), sink);
         }
     }
 
     private boolean hadEndedWhenFrozen(StoreReader view) {
-return view instanceof HotReader hot && hot.asFrozen().get(Table.STATES, RowKeys.position(position)) != null;
-}
+        return view instanceof HotReader hot && hot.asFrozen().get(Table.STATES, RowKeys.position(position)) != null;
+    }
 
-/** Sums the amounts' halves apart, so that no values can wrap round to zero. */
+    /** Sums the amounts' halves apart, so that no values can wrap round to zero. */
     private void checkSum(StoreReader view, String currency) {
         long high = 0;
         long low = 0;
@@ -250,8 +252,8 @@ return view instanceof HotReader hot && hot.asFrozen().get(Table.STATES, RowKeys
 
     private void release(StoreReader view, Cause.Earlier earlier, Figure.Sink sink) {
         Map.Entry<Long, Era> era = closed.ceilingEntry(position - earlier.positions());
-if (era != null && position <= era.getValue().frozenPosition()) return;
-Recorded placed = earlier.positions() > 0 && earlier.positions() < position
+        if (era != null && position <= era.getValue().frozenPosition()) return;
+        Recorded placed = earlier.positions() > 0 && earlier.positions() < position
                 ? recordAt(view, findings.shard(), position - earlier.positions())
                 : null;
         if (placed != null && placed.cause() instanceof Cause.Hold hold) {

@@ -158,7 +158,7 @@ final class KeyCheck implements AutoCloseable {
     /** Leaves out what is no later than a time, since those keys may have expired while the check ran. */
     void name(StoreReader view, long[] unclaimed, long stillRetainedAfter, Findings findings) {
         long floor = new Catalogue(view).floor();
-List<Recorded> left = LongStream.of(unclaimed).filter(position -> position > floor)
+        List<Recorded> left = LongStream.of(unclaimed).filter(position -> position > floor)
                 .mapToObj(position -> JournalReader.recordAt(view, findings.shard(), position))
                 .filter(Objects::nonNull).filter(recorded -> recorded.time() > stillRetainedAfter)
                 .limit(MAX_NAMED - named).toList();

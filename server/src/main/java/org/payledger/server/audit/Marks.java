@@ -55,7 +55,7 @@ final class Marks {
         long at = position;
         while (at > previousPosition && at <= view.lastPosition()) {
             if (at <= view.catalogue.floor()) return stored;
-Recorded recorded = JournalReader.recordAt(view, findings.shard(), at);
+            Recorded recorded = JournalReader.recordAt(view, findings.shard(), at);
             Entry entry = recorded == null ? null : entryOf(recorded);
             if (entry == null || entry.back() < 0) break;
             expected = expected.add(Exact.valueOf(entry.amount()));

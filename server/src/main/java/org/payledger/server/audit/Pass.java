@@ -32,16 +32,16 @@ final class Pass {
 
     private final Findings findings;
     private final Rights rights;
-    
+
     private final FileCheck files;
     private final Sweep sweep;
     private final JournalReader.Observer observer;
-private final @Nullable ArchivedRecords history;
-private Sketch sketch = new Sketch(SlotMap.SLOTS);
-private JournalReader first;
-/** Up to here, the sketch has the closing sums in place of the records. */
-private long floor;
-private long observed;
+    private final @Nullable ArchivedRecords history;
+    private Sketch sketch = new Sketch(SlotMap.SLOTS);
+    private JournalReader first;
+    /** Up to here, the sketch has the closing sums in place of the records. */
+    private long floor;
+    private long observed;
     private final BitSet suspects = new BitSet(SlotMap.SLOTS);
     private Tallies tallies = new Tallies(suspects::get);
     private final StoredAccount stored;
@@ -56,12 +56,13 @@ private long observed;
     private long accountsInSlot;
 
     /**
- * The observer sees each transaction once.
- *
- * @param history null to start from the closing sums of what has left the nodes
- */
-    Pass(Findings findings, Rights rights, FileCheck files, Sample sample, @Nullable ArchivedRecords history, JournalReader.Observer observer) {
-this.history = history;
+    * The observer sees each transaction once.
+    *
+    * @param history null to start from the closing sums of what has left the nodes
+    */
+    Pass(Findings findings, Rights rights, FileCheck files, Sample sample, @Nullable ArchivedRecords history,
+            JournalReader.Observer observer) {
+        this.history = history;
         this.findings = findings;
         this.rights = rights;
         this.files = files;
@@ -70,13 +71,13 @@ this.history = history;
         balances = new RunningBalances(sample.wholeUpTo(), RUNNING_BALANCES_BYTES, this::position);
         this.sweep = new Sweep(new Marks(findings, sample, balances), sequels);
         this.observer = (view, position, time, cause) -> {
-if (position <= observed) return;
-sequels.checkRecord(view, position, cause);
-observer.observe(view, position, time, cause);
-observed = position;
-};
-first = new JournalReader(findings, this.observer);
-}
+            if (position <= observed) return;
+            sequels.checkRecord(view, position, cause);
+            observer.observe(view, position, time, cause);
+            observed = position;
+        };
+        first = new JournalReader(findings, this.observer);
+    }
 
     long records() {
         return first.position() - floor;
@@ -100,10 +101,10 @@ first = new JournalReader(findings, this.observer);
         filesChecked = filesChecked || files.advance(() -> System.nanoTime() - deadlineNanos >= 0);
         if (!filesChecked) return false;
         newRecords = seenPosition < 0 ? 0 : store.lastPosition() - seenPosition;
-seenPosition = store.lastPosition();
-try {
-var view = new HotReader(store);
-if (history != null) history.supply(view);
+        seenPosition = store.lastPosition();
+        try {
+            var view = new HotReader(store);
+            if (history != null) history.supply(view);
             balancesChecked = balancesChecked || checkBalancesAboveFloor(view, deadlineNanos);
             return balancesChecked && sweep.advance(view, newRecords, deadlineNanos);
         } catch (ViewTakenBack _) {
@@ -112,28 +113,29 @@ if (history != null) history.supply(view);
     }
 
     /** It starts again from the floor whenever it needs a record below that. */
-private boolean checkBalancesAboveFloor(HotReader view, long deadlineNanos) {
-try {
-return checkBalances(view, deadlineNanos);
-} catch (Evicted evicted) {
-if (floor == view.catalogue.floor()) {
-findings.add(Finding.Kind.STATE, "the hold at position " + evicted.positions().getFirst(), "left the nodes while it was open");
-return true;
-}
-JournalReader reader = JournalReader.atFloor(findings, observer, view, null);
-sketch = Objects.requireNonNull(ClosingSums.at(view));
-first = reader;
-floor = view.catalogue.floor();
-second = null;
-tallies = new Tallies(suspects::get);
-suspects.clear();
-nextSlot = 0;
-accounts = 0;
-return checkBalancesAboveFloor(view, deadlineNanos);
-}
-}
+    private boolean checkBalancesAboveFloor(HotReader view, long deadlineNanos) {
+        try {
+            return checkBalances(view, deadlineNanos);
+        } catch (Evicted evicted) {
+            if (floor == view.catalogue.floor()) {
+                findings.add(Finding.Kind.STATE, "the hold at position " + evicted.positions().getFirst(),
+                        "left the nodes while it was open");
+                return true;
+            }
+            JournalReader reader = JournalReader.atFloor(findings, observer, view, null);
+            sketch = Objects.requireNonNull(ClosingSums.at(view));
+            first = reader;
+            floor = view.catalogue.floor();
+            second = null;
+            tallies = new Tallies(suspects::get);
+            suspects.clear();
+            nextSlot = 0;
+            accounts = 0;
+            return checkBalancesAboveFloor(view, deadlineNanos);
+        }
+    }
 
-private boolean checkBalances(StoreReader view, long deadlineNanos) {
+    private boolean checkBalances(StoreReader view, long deadlineNanos) {
         if (second == null) {
             if (!balances.load(view, deadlineNanos)) return false;
             if (!read(first, view, balances.beside(sketch), deadlineNanos)) return false;
@@ -141,10 +143,11 @@ private boolean checkBalances(StoreReader view, long deadlineNanos) {
             if (nextSlot < SlotMap.SLOTS) return false;
             if (suspects.isEmpty()) return true;
             limitSuspects();
-if (floor > 0) {
-suspects.stream().forEach(slot -> findings.add(Finding.Kind.BALANCE, "an account of slot " + slot, "differs from its entries, and `payledger verify --history` names it"));
-return true;
-}
+            if (floor > 0) {
+                suspects.stream().forEach(slot -> findings.add(Finding.Kind.BALANCE, "an account of slot " + slot,
+                        "differs from its entries, and `payledger verify --history` names it"));
+                return true;
+            }
             second = JournalReader.after(0, findings.fresh());
         }
         if (!read(second, view, tallies, deadlineNanos)) return false;

@@ -247,10 +247,10 @@ final class RowComparison {
         if (table == Table.STATES && Sequels.isOfTransaction(key)) {
             try (StoreView view = site.view(shard).join()) {
                 Recorded recorded = Sequels.recordOf(new HotReader(view), shard, RowKeys.positionOf(key));
-if (recorded != null) return findings.subjectOf(recorded);
-} catch (Evicted _) {
-// It has left the nodes since it was compared.
-}
+                if (recorded != null) return findings.subjectOf(recorded);
+            } catch (Evicted _) {
+                // It has left the nodes since it was compared.
+            }
         }
         return "the row " + HexFormat.of().formatHex(key);
     }

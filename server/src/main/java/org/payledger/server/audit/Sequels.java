@@ -40,15 +40,15 @@ final class Sequels {
     }
 
     /** Checks that the rows show what a record did, unless they have left the nodes. */
-void checkRecord(StoreReader view, long here, Cause cause) {
-try {
-compareRecord(view, here, cause);
-} catch (Evicted _) {
-// They were checked while they were here.
-}
-}
+    void checkRecord(StoreReader view, long here, Cause cause) {
+        try {
+            compareRecord(view, here, cause);
+        } catch (Evicted _) {
+            // They were checked while they were here.
+        }
+    }
 
-private void compareRecord(StoreReader view, long here, Cause cause) {
+    private void compareRecord(StoreReader view, long here, Cause cause) {
         switch (cause) {
             case Cause.Reversal reversal -> expect(view, here, reversal.reverses(), "reversed",
                     sequel -> sequel instanceof Sequel.Reversed reversed && reversed.by().position() == here);
@@ -76,13 +76,13 @@ private void compareRecord(StoreReader view, long here, Cause cause) {
     /** Checks that the journal has what a row says. */
     void checkRow(StoreReader view, byte[] key, byte[] value) {
         try {
-if (isOfTransaction(key)) compareRow(view, RowKeys.positionOf(key), value);
-} catch (Evicted _) {
-// A thawed transaction may name a later one that is not.
-}
-}
+            if (isOfTransaction(key)) compareRow(view, RowKeys.positionOf(key), value);
+        } catch (Evicted _) {
+            // A thawed transaction may name a later one that is not.
+        }
+    }
 
-private void compareRow(StoreReader view, long position, byte[] value) {
+    private void compareRow(StoreReader view, long position, byte[] value) {
         boolean borneOut = switch (decode(value)) {
             case Sequel.Reversed reversed -> causeAt(view, reversed.by().position()) instanceof Cause.Reversal by
                     && reversed.by().position() - by.reverses().positions() == position;

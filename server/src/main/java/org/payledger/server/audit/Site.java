@@ -74,9 +74,9 @@ public interface Site {
     Path findingsFile(int shard);
 
     /** Where a volume's objects are. */
-VolumeFiles filesOf(Volume volume);
+    VolumeFiles filesOf(Volume volume);
 
-/** The size of the scrub's {@link Sample}. */
+    /** The size of the scrub's {@link Sample}. */
     default long sampledRecords() {
         return 100_000;
     }

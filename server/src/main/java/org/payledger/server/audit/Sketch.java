@@ -25,40 +25,40 @@ final class Sketch implements Figure.Sink {
 
     /** @param slots all of the slot map's, or 1 for a single sum */
     Sketch(int slots) {
-this(slots, new SecureRandom().nextLong());
-}
+        this(slots, new SecureRandom().nextLong());
+    }
 
-Sketch(int slots, long seed) {
-this.seed = seed;
+    Sketch(int slots, long seed) {
+        this.seed = seed;
         this.slots = slots;
         bySlot = new WideSums(slots);
     }
 
     /** Goes on from {@link ClosingSums}, and so has their weights. */
-static Sketch decode(byte[] stored) {
-var in = new Decoder(stored);
-var sketch = new Sketch(SlotMap.SLOTS, in.readFixed());
-while (in.hasMore()) {
-int slot = in.readInt();
-if (slot < 0 || slot >= SlotMap.SLOTS) throw new MalformedException("the closing sums name no slot");
-sketch.bySlot.addProduct(slot, 1, in.readFixed(), in.readFixed());
-}
-return sketch;
-}
+    static Sketch decode(byte[] stored) {
+        var in = new Decoder(stored);
+        var sketch = new Sketch(SlotMap.SLOTS, in.readFixed());
+        while (in.hasMore()) {
+            int slot = in.readInt();
+            if (slot < 0 || slot >= SlotMap.SLOTS) throw new MalformedException("the closing sums name no slot");
+            sketch.bySlot.addProduct(slot, 1, in.readFixed(), in.readFixed());
+        }
+        return sketch;
+    }
 
-byte[] encode() {
-var out = new Encoder(256);
-out.writeFixed(seed);
-for (int slot = 0; slot < slots; slot++) {
-if (bySlot.isZero(slot)) continue;
-out.writeInt(slot);
-out.writeFixed(bySlot.get(slot).high());
-out.writeFixed(bySlot.get(slot).low());
-}
-return out.take();
-}
+    byte[] encode() {
+        var out = new Encoder(256);
+        out.writeFixed(seed);
+        for (int slot = 0; slot < slots; slot++) {
+            if (bySlot.isZero(slot)) continue;
+            out.writeInt(slot);
+            out.writeFixed(bySlot.get(slot).high());
+            out.writeFixed(bySlot.get(slot).low());
+        }
+        return out.take();
+    }
 
-@Override
+    @Override
     public void select(Slice account, String currency) {
         selectedHash = hash(hash(account), currency);
         selectedSlot = slots == 1 ? 0 : SlotMap.slotOf(account.bytes, account.offset, account.length);

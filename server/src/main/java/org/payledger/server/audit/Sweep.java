@@ -34,14 +34,14 @@ final class Sweep {
         for (Table table = tables.peek(); table != null; table = tables.peek()) {
             boolean ofMarks = table == Table.MARKS;
             boolean ofThawed = table == Table.THAWED;
-boolean[] late = {false};
+            boolean[] late = {false};
             view.scan(table, view.catalogue.firstKept(table, cursor), (key, value) -> {
                 late[0] = ++rows % ROWS_PER_CLOCK_READING == 0 && (ofMarks || rows > least)
                         && System.nanoTime() - deadlineNanos >= 0;
                 if (late[0]) return false;
                 if (ofMarks) marks.check(view, key, value);
                 else if (!ofThawed) sequels.checkRow(view, key, value);
-else if (ThawedKeys.isState(key)) sequels.checkRow(view, ThawedKeys.original(key), value);
+                else if (ThawedKeys.isState(key)) sequels.checkRow(view, ThawedKeys.original(key), value);
                 // The least key after this one.
                 cursor = Arrays.copyOf(key, key.length + 1);
                 return true;

@@ -50,7 +50,7 @@ final class Verification {
 
     final boolean readsHistory;
 
-private final Site site;
+    private final Site site;
     private final Peers peers;
     private final long job;
     private final Map<Replica, Progress> progress = new ConcurrentSkipListMap<>(
@@ -61,7 +61,7 @@ private final Site site;
     private volatile boolean metMending;
 
     Verification(Site site, Peers peers, long job, boolean readsHistory) {
-this.readsHistory = readsHistory;
+        this.readsHistory = readsHistory;
         this.site = site;
         this.peers = peers;
         this.job = job;

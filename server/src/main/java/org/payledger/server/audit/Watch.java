@@ -104,19 +104,19 @@ final class Watch implements AutoCloseable {
     }
 
     /** A replica that was away may have been given a checkpoint without the records that come next. A scrub covers those. */
-private long followUnlessEvicted(HotReader view) {
-try {
-return follow(view);
-} catch (Evicted _) {
-close();
-tail = null;
-scrubDueNanos = System.nanoTime();
-return 0;
-}
-}
+    private long followUnlessEvicted(HotReader view) {
+        try {
+            return follow(view);
+        } catch (Evicted _) {
+            close();
+            tail = null;
+            scrubDueNanos = System.nanoTime();
+            return 0;
+        }
+    }
 
-/** Returns the number of new records. */
-private long follow(HotReader view) {
+    /** Returns the number of new records. */
+    private long follow(HotReader view) {
         if (tail == null) tail = new JournalReader(findings, view);
         long fresh = view.lastPosition() - tail.position();
         if (fresh < 0) throw new Unchecked("the replica has gone back to its checkpoint");

@@ -34,20 +34,21 @@ public final class CutRoutes {
     public static final int PART_BYTES = 1 << 18;
 
     /** The answer to a request for a cut, which names its manifest and its volumes once it is ready. */
-    public record CutState(String id, @Nullable String manifest, @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Volume> volumes) {}
+    public record CutState(String id, @Nullable String manifest,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Volume> volumes) {}
 
     private interface FileWork {
         Response run() throws IOException;
     }
 
     private final Cuts cuts;
-private final Volumes volumes;
+    private final Volumes volumes;
     private final IntConsumer awaited;
     private final IntFunction<@Nullable ShardHost> hosts;
 
     /** @param awaited is told of a shard whose time has yet to pass a cut's */
     public CutRoutes(Cuts cuts, IntFunction<@Nullable ShardHost> hosts, IntConsumer awaited, Volumes volumes) {
-this.volumes = volumes;
+        this.volumes = volumes;
         this.awaited = awaited;
         this.cuts = cuts;
         this.hosts = hosts;
@@ -71,7 +72,8 @@ this.volumes = volumes;
         String id = Cuts.idOf(shard, timeMicros);
         return cuts.request(host, timeMicros).thenCompose(ready -> {
             if (!ready) awaited.accept(shard);
-            return offLoop(() -> Response.of(200, new CutState(id, ready ? manifestOf(id) : null, ready ? cuts.volumesOf(id) : null)));
+            return offLoop(() -> Response.of(200,
+                    new CutState(id, ready ? manifestOf(id) : null, ready ? cuts.volumesOf(id) : null)));
         });
     }
 
@@ -88,11 +90,12 @@ this.volumes = volumes;
         }
         long offset = (long) query.integer("part", 0, Integer.MAX_VALUE, 0) * PART_BYTES;
         long position = VolumeFiles.positionOf(name).orElse(0);
-for (Volume volume : cuts.volumesOf(request.parameter())) {
-if (!volume.era().covers(position)) continue;
-return offLoop(() -> new Response(200, "application/octet-stream", volumes.at(volume.location(), volume.shard()).read(name, offset, PART_BYTES)));
-}
-Path file = cuts.directoryOf(request.parameter()).resolve(name);
+        for (Volume volume : cuts.volumesOf(request.parameter())) {
+            if (!volume.era().covers(position)) continue;
+            return offLoop(() -> new Response(200, "application/octet-stream",
+                    volumes.at(volume.location(), volume.shard()).read(name, offset, PART_BYTES)));
+        }
+        Path file = cuts.directoryOf(request.parameter()).resolve(name);
         return offLoop(() -> {
             if (Files.notExists(file)) throw new Problem(404, "not_found", "the cut has no file " + name);
             try (InputStream in = Files.newInputStream(file)) {

@@ -23,7 +23,7 @@ public final class Cuts {
     private static final class Cut {
         volatile long usedNanos = System.nanoTime();
         volatile boolean released;
-volatile List<Volume> volumes = List.of();
+        volatile List<Volume> volumes = List.of();
         volatile @Nullable CompletableFuture<Void> export;
     }
 
@@ -52,7 +52,7 @@ volatile List<Volume> volumes = List.of();
             if (cut.export != null || shard.cutAt(timeMicros,
                     () -> cuts.computeIfPresent(id, (_, wanted) -> {
                         wanted.volumes = new Catalogue(store).volumes();
-wanted.export = store.export(root.resolve(id));
+                        wanted.export = store.export(root.resolve(id));
                         return wanted;
                     }))) {
                 return cut;
@@ -64,21 +64,22 @@ wanted.export = store.export(root.resolve(id));
 
     /** The directory of a cut that is ready. */
     public Path directoryOf(String id) {
-ready(id);
-return root.resolve(id);
-}
+        ready(id);
+        return root.resolve(id);
+    }
 
-/** The volumes that a cut which is ready lists. */
-public List<Volume> volumesOf(String id) {
-return ready(id).volumes;
-}
+    /** The volumes that a cut which is ready lists. */
+    public List<Volume> volumesOf(String id) {
+        return ready(id).volumes;
+    }
 
-private Cut ready(String id) {
-Cut cut = cuts.get(id);
-if (cut == null || !isReady(cut)) throw new Problem(404, "not_found", "no cut " + Problem.quote(id) + " is ready");
-cut.usedNanos = System.nanoTime();
-return cut;
-}
+    private Cut ready(String id) {
+        Cut cut = cuts.get(id);
+        if (cut == null || !isReady(cut))
+            throw new Problem(404, "not_found", "no cut " + Problem.quote(id) + " is ready");
+        cut.usedNanos = System.nanoTime();
+        return cut;
+    }
 
     void release(String id) {
         Cut cut = cuts.get(id);

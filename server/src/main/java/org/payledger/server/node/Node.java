@@ -84,7 +84,7 @@ public final class Node {
     private final FirstTime firstTime;
     private final Hosts hosts;
     private final Archiver archiver;
-private final Volumes volumes;
+    private final Volumes volumes;
     private final Routing routing;
     private final BackgroundGateway background;
     private final ClusterContext cluster;
@@ -104,8 +104,9 @@ private final Volumes volumes;
         Loops loops = environment.loops();
         maps = environment.maps();
         loop = loops.first();
-        volumes = new Volumes(environment.archiving(), environment.directory().root(), () -> maps.current().rules().ledgerId(), environment.registry());
-clock = new MedianClock(network.self(), loop::wallMicros, loop::nanoTime);
+        volumes = new Volumes(environment.archiving(), environment.directory().root(),
+                () -> maps.current().rules().ledgerId(), environment.registry());
+        clock = new MedianClock(network.self(), loop::wallMicros, loop::nanoTime);
         firstTime = new FirstTime(() -> background().call(gateway -> gateway.tick(0)), loop::nanoTime);
         var digests = new DigestExchange(network);
         hosts = new Hosts(environment.directory(),
@@ -126,7 +127,8 @@ clock = new MedianClock(network.self(), loop::wallMicros, loop::nanoTime);
         cluster.gossip().carry(hosts);
         cluster.gossip().carry(new HindranceMeter(loop, environment.cpuNanos(),
                 () -> hosts.all().stream().mapToLong(host -> host.replica().writeNanos()).max().orElse(0)));
-        archiver = new Archiver(loop, maps, hosts, network, environment.directory(), environment.archiving(), background.gateway().calls, volumes, environment.registry());
+        archiver = new Archiver(loop, maps, hosts, network, environment.directory(), environment.archiving(),
+                background.gateway().calls, volumes, environment.registry());
         inquests = new Inquests(cluster, network, hosts);
         reconciler = new NodeReconciler(cluster, environment.directory(), hosts, inquests);
         rollCall = new RollCall(cluster, this::firstShard);
@@ -190,9 +192,9 @@ clock = new MedianClock(network.self(), loop::wallMicros, loop::nanoTime);
     }
 
     private Gateway gateway(Loop owner, ShardPort port, Supplier<SlotMap> slots) {
-var gateway = new Gateway(port, maps.current().rules(), slots, this::switchedOn);
-gateway.calls.readHistoryFrom(volumes.portOn(owner));
-return gateway;
+        var gateway = new Gateway(port, maps.current().rules(), slots, this::switchedOn);
+        gateway.calls.readHistoryFrom(volumes.portOn(owner));
+        return gateway;
     }
 
     public BackgroundGateway background() {
@@ -212,10 +214,10 @@ return gateway;
     }
 
     public Volumes volumes() {
-return volumes;
-}
+        return volumes;
+    }
 
-public MedianClock clock() {
+    public MedianClock clock() {
         return clock;
     }
 

@@ -21,11 +21,11 @@ public final class BadObject extends IOException {
 
     public static BadObject damaged(ObjectStore store, String name, String how) {
         return damaged(store.describe(name), how);
-}
+    }
 
-public static BadObject damaged(String described, String how) {
-return new BadObject(described + " is damaged: " + how, false);
-}
+    public static BadObject damaged(String described, String how) {
+        return new BadObject(described + " is damaged: " + how, false);
+    }
 
     public boolean isMissing() {
         return missing;

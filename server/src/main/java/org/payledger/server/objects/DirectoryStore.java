@@ -72,8 +72,8 @@ public record DirectoryStore(Path root) implements ObjectStore {
 
     @Override
     public byte[] read(String name, long from, int mostBytes) throws IOException {
-try (SeekableByteChannel file = Files.newByteChannel(root.resolve(name))) {
-return Channels.newInputStream(file.position(from)).readNBytes(mostBytes);
+        try (SeekableByteChannel file = Files.newByteChannel(root.resolve(name))) {
+            return Channels.newInputStream(file.position(from)).readNBytes(mostBytes);
         } catch (NoSuchFileException _) {
             throw BadObject.missing(this, name);
         } catch (IOException e) {

@@ -26,11 +26,11 @@ public interface ObjectStore extends AutoCloseable {
     void upload(String name, Path file) throws IOException;
 
     /** Reads so many of an object's bytes, or the rest if it has fewer. */
-byte[] read(String name, long from, int mostBytes) throws IOException;
+    byte[] read(String name, long from, int mostBytes) throws IOException;
 
-default byte[] read(String name, int mostBytes) throws IOException {
-return read(name, 0, mostBytes);
-}
+    default byte[] read(String name, int mostBytes) throws IOException {
+        return read(name, 0, mostBytes);
+    }
 
     default byte[] read(String name) throws IOException {
         return read(name, Integer.MAX_VALUE);

@@ -42,11 +42,11 @@ public record AuditSite(Maps maps, Hosts hosts, BackgroundGateway background, Vo
     }
 
     @Override
-public VolumeFiles filesOf(Volume volume) {
-return volumes.at(volume.location(), volume.shard());
-}
+    public VolumeFiles filesOf(Volume volume) {
+        return volumes.at(volume.location(), volume.shard());
+    }
 
-@Override
+    @Override
     public int shards() {
         return maps.current().slots().shards();
     }

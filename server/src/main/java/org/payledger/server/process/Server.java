@@ -131,7 +131,8 @@ public final class Server implements AutoCloseable {
         clockAlarms = new ClockAlarms(node.clock()::jumpMicros,
                 () -> hosts.all().stream().mapToLong(ShardHost::lagMicros).max().orElse(0));
         clockAlarms.addTo(registry);
-        auditor = keep(new Auditor(new AuditSite(maps, hosts, node.background(), node.volumes()), environment.network(), registry));
+        auditor = keep(new Auditor(new AuditSite(maps, hosts, node.background(), node.volumes()), environment.network(),
+                registry));
         keep(new ExceptionCounts(first, hosts, node.background().gateway(), registry));
         var census = new Census(environment.network(), this::report);
         Routes routes = operatorsRoutes(first, census);

@@ -20,9 +20,11 @@ public final class ArchiveRoutes {
 
     private ArchiveRoutes() {}
 
-    public static void addTo(Routes routes, Archiver archiver, ClusterApi cluster, Maps maps, BackgroundGateway background) {
+    public static void addTo(Routes routes, Archiver archiver, ClusterApi cluster, Maps maps,
+            BackgroundGateway background) {
         routes.post(PATH, Permission.ADMIN, request -> {
-            ArchiveSettings settings = settingsOf(request.fields("location", "restore_days", "hot_days"), maps.current().archive());
+            ArchiveSettings settings = settingsOf(request.fields("location", "restore_days", "hot_days"),
+                    maps.current().archive());
             return archiver.tryOut(settings).exceptionally(failure -> {
                 throw new Problem(422, "cluster_change_refused",
                         "the node cannot write to the archive: " + Destination.reasonOf(failure));
@@ -30,10 +32,14 @@ public final class ArchiveRoutes {
         });
         routes.delete(PATH, Permission.ADMIN, request -> {
             request.query();
-            return background.call(gateway -> maps.current().archive() == null ? completedFuture(false) : Evictor.hasEvicted(gateway.calls)).thenCompose(evicted -> {
-if (evicted) throw new Problem(422, "cluster_change_refused", "some history is only in the archive, so that can be moved but not turned off");
-return cluster.change(map -> map.withArchive(null));
-});
+            return background.call(gateway -> maps.current().archive() == null
+                    ? completedFuture(false)
+                    : Evictor.hasEvicted(gateway.calls)).thenCompose(evicted -> {
+                        if (evicted)
+                            throw new Problem(422, "cluster_change_refused",
+                                    "some history is only in the archive, so that can be moved but not turned off");
+                        return cluster.change(map -> map.withArchive(null));
+                    });
         });
     }
 
@@ -42,8 +48,8 @@ return cluster.change(map -> map.withArchive(null));
         int days = old == null ? ArchiveSettings.DEFAULT_RESTORE_DAYS : old.restoreDays();
         if (body.has("restore_days")) days = (int) body.integer("restore_days", 1, ArchiveSettings.MAX_RESTORE_DAYS);
         Integer hotDays = old == null ? null : old.hotDays();
-if (body.has("hot_days")) hotDays = (int) body.integer("hot_days", 0, ArchiveSettings.FOR_EVER);
-if (old != null && !body.has("location")) return new ArchiveSettings(old.location(), days, hotDays);
+        if (body.has("hot_days")) hotDays = (int) body.integer("hot_days", 0, ArchiveSettings.FOR_EVER);
+        if (old != null && !body.has("location")) return new ArchiveSettings(old.location(), days, hotDays);
         String location = body.string("location");
         if (!Location.isBucket(location) && !location.startsWith("/"))
             throw body.invalid("location", "must be s3://bucket/prefix, or a directory's whole path");

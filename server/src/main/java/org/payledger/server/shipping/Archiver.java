@@ -57,9 +57,9 @@ public final class Archiver implements AutoCloseable {
     private final Map<Integer, Shipper> shippers = new TreeMap<>();
     private final Map<Integer, Long> shipped = new ConcurrentHashMap<>();
     private final Volumes volumes;
-private final Evictions evictions;
-private final Chore rounds;
-private final Chore evicting;
+    private final Evictions evictions;
+    private final Chore rounds;
+    private final Chore evicting;
     private @Nullable Destination destination;
     private @Nullable Overview overview;
     private boolean probing;
@@ -69,13 +69,13 @@ private final Chore evicting;
     private volatile Shown shown = new Shown(null, List.of(), 0);
 
     /**
- * Make it before the replicas are opened.
- *
- * @param calls those of a gateway on the same loop
- */
+    * Make it before the replicas are opened.
+    *
+    * @param calls those of a gateway on the same loop
+    */
     public Archiver(Loop loop, Maps maps, Hosts hosts, Network network, NodeDirectory directory, Archiving archiving,
-Calls calls, Volumes volumes, MeterRegistry registry) {
-this.volumes = volumes;
+            Calls calls, Volumes volumes, MeterRegistry registry) {
+        this.volumes = volumes;
         this.loop = loop;
         this.maps = maps;
         this.hosts = hosts;
@@ -85,9 +85,11 @@ this.volumes = volumes;
         this.registry = registry;
         archivist = new Archivist(network.self(), loop, directory.archiveUploads());
         copies = new Copies(loop, directory, maps, hosts, this::destination);
-        evictions = new Evictions(loop, maps, hosts, network, calls, volumes, archiving, directory.data().resolve("volume.draft"));
-evicting = new Chore(loop, "archive old history", archiving.chunkEvery().dividedBy(ROUNDS_PER_CHUNK), evictions::round);
-hosts.keepLogsAfter(
+        evictions = new Evictions(loop, maps, hosts, network, calls, volumes, archiving,
+                directory.data().resolve("volume.draft"));
+        evicting = new Chore(loop, "archive old history", archiving.chunkEvery().dividedBy(ROUNDS_PER_CHUNK),
+                evictions::round);
+        hosts.keepLogsAfter(
                 shard -> maps.current().archive() == null ? Long.MAX_VALUE : shipped.getOrDefault(shard, 0L));
         network.serve(Service.ARCHIVE, (_, request, responder) -> {
             Notice notice = Notice.CODEC.decode(request);
@@ -128,7 +130,7 @@ hosts.keepLogsAfter(
     @Override
     public void close() {
         rounds.close();
-evicting.close();
+        evicting.close();
     }
 
     private void round() {
@@ -137,8 +139,8 @@ evicting.close();
                 .anyMatch(host -> host.replica().status().leader() == ReplicaStatus.NO_LEADER);
         if (current != null || lacksLeader) copies.look();
         evictions.look();
-if (current == null) {
-shown = new Shown(null, historyProblems(""), 0);
+        if (current == null) {
+            shown = new Shown(null, historyProblems(""), 0);
             return;
         }
         shippers.values()
@@ -214,11 +216,14 @@ shown = new Shown(null, historyProblems(""), 0);
     }
 
     private List<String> historyProblems(String location) {
-return Stream.concat(evictions.beside(location).stream().map(other -> "Some history is only in " + other + ". Keep that until it has been copied to the cluster's archive"),
-Stream.of(evictions.problem(), volumes.problem(loop.nanoTime())).flatMap(Optional::stream)).toList();
-}
+        return Stream.concat(
+                evictions.beside(location).stream()
+                        .map(other -> "Some history is only in " + other
+                                + ". Keep that until it has been copied to the cluster's archive"),
+                Stream.of(evictions.problem(), volumes.problem(loop.nanoTime())).flatMap(Optional::stream)).toList();
+    }
 
-private void show() {
+    private void show() {
         Destination current = destination;
         if (current == null) return;
         List<String> problems = new ArrayList<>(historyProblems(current.settings.location()));
@@ -239,7 +244,7 @@ private void show() {
                                 + shipper.checkpointProblem()));
         shown = new Shown(new ArchiveReport(current.settings.location(), current.identity(),
                 shippers.values().stream().map(Shipper::coverage).filter(Objects::nonNull).toList(),
-evictions.evictedMicros(), evictions.beside(current.settings.location())), problems,
+                evictions.evictedMicros(), evictions.beside(current.settings.location())), problems,
                 lagNanos);
     }
 }

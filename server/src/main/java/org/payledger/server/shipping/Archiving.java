@@ -18,7 +18,7 @@ import org.payledger.server.objects.ObjectStore;
 public record Archiving(Function<Location, ObjectStore> stores, Duration chunkEvery, Duration checkpointEvery,
         int chunkBytes, @Nullable Duration evictAfter) {
     public static final String EVICT_AFTER_MILLIS = "payledger.evictAfterMillis";
-/** An idle shard's clock moves once a second, so the archive stays within 5 s and one upload of the present. */
+    /** An idle shard's clock moves once a second, so the archive stays within 5 s and one upload of the present. */
     public static final Archiving DEFAULT = new Archiving(Location::open, Duration.ofSeconds(4), Duration.ofHours(1),
             16 << 20, Optional.ofNullable(Long.getLong(EVICT_AFTER_MILLIS)).map(Duration::ofMillis).orElse(null));
 }

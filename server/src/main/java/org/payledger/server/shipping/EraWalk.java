@@ -70,8 +70,10 @@ final class EraWalk {
                 .thenCompose(taken -> loop.offload(Loop.Workers.BACKGROUND, () -> {
                     try (StoreView view = taken.orElseThrow(() -> new IOException("its replica is behind"))) {
                         var hot = new HotReader(view);
-                        if (!era.equals(hot.catalogue.frozen())) throw new IOException("its replica has another era frozen, or none");
-                        List<Subject> subjects = FrozenSubjects.read(view, first, Math.min(era.last(), first + POSITIONS_PER_STEP - 1));
+                        if (!era.equals(hot.catalogue.frozen()))
+                            throw new IOException("its replica has another era frozen, or none");
+                        List<Subject> subjects = FrozenSubjects.read(view, first,
+                                Math.min(era.last(), first + POSITIONS_PER_STEP - 1));
                         sums.readTo(hot, subjects.getLast().position());
                         visitor.take(subjects);
                         return subjects.getLast().position();
@@ -84,7 +86,8 @@ final class EraWalk {
 
     private <T> CompletableFuture<T> patiently(Supplier<CompletableFuture<T>> step) {
         CompletableFuture<T> result = step.get();
-        for (int tries = 1; tries < TRIES; tries++) result = result.exceptionallyCompose(_ -> loop.after(PAUSE_NANOS).thenCompose(_ -> step.get()));
+        for (int tries = 1; tries < TRIES; tries++)
+            result = result.exceptionallyCompose(_ -> loop.after(PAUSE_NANOS).thenCompose(_ -> step.get()));
         return result;
     }
 }

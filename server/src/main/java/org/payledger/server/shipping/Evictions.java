@@ -62,12 +62,13 @@ final class Evictions {
     private final Volumes volumes;
     private final ReadBacks readBacks;
     private final int pieceBytes;
-private final @Nullable Duration evictAfter;
+    private final @Nullable Duration evictAfter;
     private final Path scratch;
     private final Map<Integer, Failure> failures = new TreeMap<>();
     private final Map<Integer, Listed> listed = new TreeMap<>();
 
-    Evictions(Loop loop, Maps maps, Hosts hosts, Network network, Calls calls, Volumes volumes, Archiving archiving, Path scratch) {
+    Evictions(Loop loop, Maps maps, Hosts hosts, Network network, Calls calls, Volumes volumes, Archiving archiving,
+            Path scratch) {
         this.loop = loop;
         this.maps = maps;
         this.hosts = hosts;
@@ -75,7 +76,7 @@ private final @Nullable Duration evictAfter;
         this.volumes = volumes;
         this.scratch = scratch;
         pieceBytes = Math.min(MOST_PIECE_BYTES, archiving.chunkBytes());
-evictAfter = archiving.evictAfter();
+        evictAfter = archiving.evictAfter();
         readBacks = new ReadBacks(loop, maps, hosts, network, volumes);
     }
 
@@ -84,15 +85,17 @@ evictAfter = archiving.evictAfter();
         listed.keySet().removeIf(shard -> hosts.get(shard) == null);
         for (ShardHost host : hosts.all()) {
             if (!host.leads()) failures.remove(host.number());
-            catalogueOf(host).thenAccept(all -> listed.put(host.number(), new Listed(all.isEmpty() ? 0 : all.getLast().era().time(),
-                    all.stream().map(Volume::location).collect(Collectors.toSet()))));
+            catalogueOf(host).thenAccept(
+                    all -> listed.put(host.number(), new Listed(all.isEmpty() ? 0 : all.getLast().era().time(),
+                            all.stream().map(Volume::location).collect(Collectors.toSet()))));
         }
     }
 
     /** Does what is due on each shard. It does not fail. */
     CompletableFuture<?> round() {
         CompletableFuture<Void> done = Chore.DONE;
-        for (ShardHost host : hosts.all()) done = done.thenCompose(_ -> tend(host));
+        for (ShardHost host : hosts.all())
+            done = done.thenCompose(_ -> tend(host));
         return done;
     }
 
@@ -102,14 +105,17 @@ evictAfter = archiving.evictAfter();
 
     /** The other locations where volumes lie. */
     List<String> beside(String location) {
-        return listed.values().stream().flatMap(shard -> shard.locations.stream()).filter(other -> !other.equals(location))
+        return listed.values().stream().flatMap(shard -> shard.locations.stream())
+                .filter(other -> !other.equals(location))
                 .map(other -> volumes.resolve(other).text()).distinct().sorted().toList();
     }
 
     /** A sentence for an operator. */
     Optional<String> problem() {
-        return failures.entrySet().stream().filter(each -> loop.nanoTime() - each.getValue().sinceNanos > PATIENCE_NANOS)
-                .map(each -> "The old history of shard " + each.getKey() + " cannot be put in the archive: " + each.getValue().reason)
+        return failures.entrySet().stream()
+                .filter(each -> loop.nanoTime() - each.getValue().sinceNanos > PATIENCE_NANOS)
+                .map(each -> "The old history of shard " + each.getKey() + " cannot be put in the archive: "
+                        + each.getValue().reason)
                 .findFirst();
     }
 
@@ -117,35 +123,42 @@ evictAfter = archiving.evictAfter();
         ArchiveSettings settings = maps.current().archive();
         Failure last = failures.get(host.number());
         long began = loop.nanoTime();
-        if (settings == null || !host.leads() || !host.isTrusted() || (last != null && began - last.retryNanos < 0)) return Chore.DONE;
+        if (settings == null || !host.leads() || !host.isTrusted() || (last != null && began - last.retryNanos < 0))
+            return Chore.DONE;
         return catalogueOf(host).thenCompose(all -> relocate(all, settings.location()))
                 .thenCompose(_ -> evict(host, settings)).handle((_, failure) -> {
                     failures.remove(host.number());
                     if (failure == null || !host.leads()) return null;
                     String reason = Destination.reasonOf(failure);
-                    if (last == null) LOG.warn("Could not archive the old history of shard {}: {}", host.number(), reason);
+                    if (last == null)
+                        LOG.warn("Could not archive the old history of shard {}: {}", host.number(), reason);
                     long now = loop.nanoTime();
-                    failures.put(host.number(), new Failure(reason, last == null ? now : last.sinceNanos, now + REST_FACTOR * (now - began)));
+                    failures.put(host.number(), new Failure(reason, last == null ? now : last.sinceNanos,
+                            now + REST_FACTOR * (now - began)));
                     return null;
                 });
     }
 
     /** Empty while the replica is behind. */
     private CompletableFuture<List<Volume>> catalogueOf(ShardHost host) {
-        return host.locally((_, store) -> new Catalogue(store).volumes()).handleAsync((all, _) -> all == null ? List.of() : all, loop);
+        return host.locally((_, store) -> new Catalogue(store).volumes())
+                .handleAsync((all, _) -> all == null ? List.of() : all, loop);
     }
 
     private CompletableFuture<Boolean> evict(ShardHost host, ArchiveSettings settings) {
         Integer days = settings.daysOnNodes();
         if (days == null) return completedFuture(false);
-        var due = new Query.Evictable(TimeUnit.MICROSECONDS.convert(Objects.requireNonNullElse(evictAfter, Duration.ofDays(days))), evictAfter == null);
-return new Evictor(calls, host.number()).run(due, era -> {
+        var due = new Query.Evictable(
+                TimeUnit.MICROSECONDS.convert(Objects.requireNonNullElse(evictAfter, Duration.ofDays(days))),
+                evictAfter == null);
+        return new Evictor(calls, host.number()).run(due, era -> {
             var writer = new VolumeWriter(volumes.at(settings.location(), host.number()), era, pieceBytes, scratch);
             var walk = new EraWalk(loop, host, maps.current().rules(), era);
             return walk.run(into(writer)).thenCompose(sums -> walk.onWorker(writer::finish).thenCompose(digest -> {
                 var volume = new Volume(host.number(), era, settings.location(), digest);
                 return readBacks.confirm(host, volume, sums).thenApply(_ -> {
-                    if (!settings.equals(maps.current().archive())) throw new Unavailable("the archive's settings have changed", false);
+                    if (!settings.equals(maps.current().archive()))
+                        throw new Unavailable("the archive's settings have changed", false);
                     return new Command.Evict(volume, sums);
                 });
             }));

@@ -30,7 +30,8 @@ record Mark(LogMark log, Standing standing, Supplier<List<String>> revoked, long
         byte[] keys = isFirst ? store.get(Table.REGISTERS, RowKeys.register(KeyTable.REGISTER)) : null;
         var standing = new Standing(shard.clock(), status.lastPosition(),
                 List.of(new Standing.Growth(shard.slots().shards(), 0)), map.slotsAmongFounded().shards(),
-                shard.forcings(), ForcedTimes.in(store, shard.forcedQuorums()), isFirst ? RestoredShard.restoresOf(store) : 0, isFirst ? map.slots() : null);
+                shard.forcings(), ForcedTimes.in(store, shard.forcedQuorums()),
+                isFirst ? RestoredShard.restoresOf(store) : 0, isFirst ? map.slots() : null);
         return new Mark(host.replica().appliedLog().end(), standing,
                 () -> keys == null ? List.of() : KeyTable.of(Codec.of(Register.class).decode(keys)).revoked(),
                 host.loop().nanoTime());

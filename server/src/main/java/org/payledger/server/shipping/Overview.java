@@ -46,11 +46,11 @@ final class Overview {
         Map<Long, List<Integer>> byIdentity = new TreeMap<>();
         Map<Integer, Coverage> reported = new HashMap<>();
         List<ArchiveReport> current = new ArrayList<>();
-for (NodeReport node : reports) {
+        for (NodeReport node : reports) {
             ArchiveReport report = node.archive();
             if (report == null || !report.location().equals(destination.settings.location())) continue;
             current.add(report);
-if (report.identity() != null)
+            if (report.identity() != null)
                 byIdentity.computeIfAbsent(report.identity(), _ -> new ArrayList<>()).add(node.node());
             report.shards().forEach(shard -> reported.merge(shard.shard(), shard,
                     BinaryOperator.maxBy(Comparator.comparingLong(Coverage::untilMicros))));
@@ -64,7 +64,8 @@ if (report.identity() != null)
         return (ready.isDone() ? ready : ready.applyToEither(loop.after(WAIT_NANOS), _ -> null)).thenApply(_ -> {
             List<Coverage> all = IntStream.range(0, shards)
                     .mapToObj(shard -> known.getOrDefault(shard, Coverage.of(shard, List.of()))).toList();
-            return new ArchiveStatus.Survey(statusOf(Coverage.ofLedger(all, map.genesis().shards()), current), List.of());
+            return new ArchiveStatus.Survey(statusOf(Coverage.ofLedger(all, map.genesis().shards()), current),
+                    List.of());
         });
     }
 

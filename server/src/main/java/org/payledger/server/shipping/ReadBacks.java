@@ -62,8 +62,10 @@ final class ReadBacks {
 
     /** Fails unless some other replica finds the same rows and sums. Where shards have no other, this one reads the volume back. */
     CompletableFuture<Boolean> confirm(ShardHost host, Volume volume, byte[] closingSums) {
-        List<Integer> others = host.replica().status().members().stream().filter(node -> node != network.self()).toList();
-        CompletableFuture<Boolean> confirmed = CompletableFuture.failedFuture(new IOException("no other replica can read its volume back"));
+        List<Integer> others = host.replica().status().members().stream().filter(node -> node != network.self())
+                .toList();
+        CompletableFuture<Boolean> confirmed = CompletableFuture
+                .failedFuture(new IOException("no other replica can read its volume back"));
         for (int node : others.isEmpty() && maps.current().replicas() == 1 ? List.of(network.self()) : others) {
             confirmed = confirmed.exceptionallyCompose(_ -> ask(node, volume, digestOf(closingSums)));
         }
@@ -71,13 +73,16 @@ final class ReadBacks {
     }
 
     private CompletableFuture<Boolean> ask(int node, Volume volume, Digest closingSums) {
-        return Futures.loop(true, _ -> network.call(node, Service.VOLUMES, Lane.CONTROL, VOLUME.encode(volume), CALL_MILLIS)
-                .thenApply(VERDICT::decode).thenCompose(verdict -> {
-                    if (closingSums.equals(verdict.closingSums)) return completedFuture(Optional.empty());
-                    if (verdict.closingSums == null && verdict.problem == null) return loop.after(POLL_NANOS).thenApply(_ -> Optional.of(true));
-                    return CompletableFuture.failedFuture(new IOException("node " + node + " does not confirm its volume, since "
-                            + Objects.requireNonNullElse(verdict.problem, "it has other closing sums")));
-                }));
+        return Futures.loop(true,
+                _ -> network.call(node, Service.VOLUMES, Lane.CONTROL, VOLUME.encode(volume), CALL_MILLIS)
+                        .thenApply(VERDICT::decode).thenCompose(verdict -> {
+                            if (closingSums.equals(verdict.closingSums)) return completedFuture(Optional.empty());
+                            if (verdict.closingSums == null && verdict.problem == null)
+                                return loop.after(POLL_NANOS).thenApply(_ -> Optional.of(true));
+                            return CompletableFuture.failedFuture(new IOException("node " + node
+                                    + " does not confirm its volume, since "
+                                    + Objects.requireNonNullElse(verdict.problem, "it has other closing sums")));
+                        }));
     }
 
     /** Each verdict is given once, and a later question has the volume read again. */
@@ -95,7 +100,8 @@ final class ReadBacks {
     }
 
     private CompletableFuture<Verdict> compare(ShardHost host, Volume volume) {
-        var reader = new VolumeReader(volumes.at(volume.location(), volume.shard()), volume, new VolumeCache(CACHE_BYTES), true);
+        var reader = new VolumeReader(volumes.at(volume.location(), volume.shard()), volume,
+                new VolumeCache(CACHE_BYTES), true);
         return new EraWalk(loop, host, maps.current().rules(), volume.era()).run(new EraWalk.Visitor() {
             private List<Subject> own = List.of();
 
@@ -107,11 +113,15 @@ final class ReadBacks {
             @Override
             public void settle() throws IOException {
                 for (Subject subject : own) {
-                    if (!Arrays.equals(Subject.CODEC.encode(subject), Subject.CODEC.encode(reader.read(subject.position()))))
-                        throw new IOException("its replica differs at position " + subject.position() + ". Run `payledger verify`");
+                    if (!Arrays.equals(Subject.CODEC.encode(subject),
+                            Subject.CODEC.encode(reader.read(subject.position()))))
+                        throw new IOException(
+                                "its replica differs at position " + subject.position() + ". Run `payledger verify`");
                 }
             }
-        }).handle((sums, failure) -> failure == null ? new Verdict(digestOf(sums), null) : new Verdict(null, Destination.reasonOf(failure)));
+        }).handle((sums, failure) -> failure == null
+                ? new Verdict(digestOf(sums), null)
+                : new Verdict(null, Destination.reasonOf(failure)));
     }
 
     private static Digest digestOf(byte[] closingSums) {

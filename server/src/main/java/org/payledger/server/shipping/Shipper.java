@@ -188,7 +188,8 @@ final class Shipper {
         if (hasLog || !latest.log().sharesLineageWith(LogMark.START)) return tailAt(latest, rank);
         SlotMap genesis = maps.current().genesis();
         return new Tail(Stretch.after(LogMark.START, rank), 0, 0, new Standing(0, 0,
-                List.of(new Standing.Growth(genesis.shards(), 0)), 0, List.of(), List.of(), 0, host.number() == 0 ? genesis : null));
+                List.of(new Standing.Growth(genesis.shards(), 0)), 0, List.of(), List.of(), 0,
+                host.number() == 0 ? genesis : null));
     }
 
     private static Tail tailAt(Mark mark, int rank) {

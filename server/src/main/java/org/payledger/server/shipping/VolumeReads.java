@@ -46,7 +46,8 @@ final class VolumeReads implements VolumePort {
         List<Subject> run() throws IOException {
             VolumeReader reader = volumes.reader(volume);
             List<Subject> found = new ArrayList<>();
-            for (long position : positions) found.add(reader.read(position));
+            for (long position : positions)
+                found.add(reader.read(position));
             return found;
         }
     }
@@ -65,11 +66,14 @@ final class VolumeReads implements VolumePort {
     @Override
     public CompletableFuture<List<Subject>> read(Volume volume, List<Long> positions) {
         if (overdue >= MOST_OVERDUE) return CompletableFuture.failedFuture(silence());
-        if (waiting.size() >= MOST_WAITING) return CompletableFuture.failedFuture(new Unavailable("too many requests wait for the archive", true));
+        if (waiting.size() >= MOST_WAITING)
+            return CompletableFuture.failedFuture(new Unavailable("too many requests wait for the archive", true));
         Map<Long, List<Long>> near = positions.stream().sorted()
-                .collect(Collectors.groupingBy(position -> position / NEAR_POSITIONS, TreeMap::new, Collectors.toList()));
+                .collect(Collectors.groupingBy(position -> position / NEAR_POSITIONS, TreeMap::new,
+                        Collectors.toList()));
         return Futures.all(List.copyOf(near.values()), some -> enqueue(new Read(volume, some))).thenApply(lists -> {
-            Map<Long, Subject> found = lists.stream().flatMap(List::stream).collect(Collectors.toMap(Subject::position, each -> each));
+            Map<Long, Subject> found = lists.stream().flatMap(List::stream)
+                    .collect(Collectors.toMap(Subject::position, each -> each));
             return positions.stream().map(position -> Objects.requireNonNull(found.get(position))).toList();
         });
     }
@@ -95,7 +99,9 @@ final class VolumeReads implements VolumePort {
                 if (read.isDone()) overdue--;
                 if (failure instanceof BadObject bad) volumes.met(bad, loop.nanoTime());
                 if (failure == null) read.complete(found);
-                else read.completeExceptionally(Unavailable.ofArchive("that cannot be read: " + Destination.reasonOf(failure)));
+                else
+                    read.completeExceptionally(
+                            Unavailable.ofArchive("that cannot be read: " + Destination.reasonOf(failure)));
                 resume();
             });
         }

@@ -49,7 +49,8 @@ public final class Volumes {
 
     /** It does not block. */
     public VolumeFiles at(String location, int shard) {
-        return new VolumeFiles(stores.computeIfAbsent(location, _ -> opener.apply(resolve(location))), ledgerId.getAsLong(), shard);
+        return new VolumeFiles(stores.computeIfAbsent(location, _ -> opener.apply(resolve(location))),
+                ledgerId.getAsLong(), shard);
     }
 
     Location resolve(String location) {

@@ -54,7 +54,8 @@ public final class VolumeCache {
         Cached known = entries.putIfAbsent(digest, own);
         if (known != null) return known;
         bytes += own.bytes;
-        while (bytes > mostBytes) bytes -= entries.pollFirstEntry().getValue().bytes;
+        while (bytes > mostBytes)
+            bytes -= entries.pollFirstEntry().getValue().bytes;
         return own;
     }
 

@@ -72,7 +72,8 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard) {
 
     private static final String ROOT = ".volume";
     private static final String PIECE = ".piece";
-    private static final Pattern NAME = Pattern.compile("([0-9]{18})-([0-9a-f]{16})([0-9a-f]{16})(\\" + ROOT + "|\\" + PIECE + ")");
+    private static final Pattern NAME = Pattern
+            .compile("([0-9]{18})-([0-9a-f]{16})([0-9a-f]{16})(\\" + ROOT + "|\\" + PIECE + ")");
 
     /** The first position of the root or piece that has a name, if it is the name of one. */
     public static OptionalLong positionOf(String name) {
@@ -85,18 +86,20 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard) {
         return store.list(folder()).stream().map(object -> NAME.matcher(object.name()))
                 .filter(parts -> parts.matches() && parts.group(4).equals(ROOT))
                 .map(parts -> new Name(shard, Long.parseLong(parts.group(1)),
-                        new Digest(HexFormat.fromHexDigitsToLong(parts.group(2)), HexFormat.fromHexDigitsToLong(parts.group(3)))))
+                        new Digest(HexFormat.fromHexDigitsToLong(parts.group(2)),
+                                HexFormat.fromHexDigitsToLong(parts.group(3)))))
                 .toList();
     }
 
     /** Some bytes of a root or a piece, unchecked. */
-public byte[] read(String name, long from, int mostBytes) throws IOException {
-return store.read(folder() + name, from, mostBytes);
-}
+    public byte[] read(String name, long from, int mostBytes) throws IOException {
+        return store.read(folder() + name, from, mostBytes);
+    }
 
-/** Reads all of a volume, and throws {@link BadObject} if any of it is missing or damaged. */
+    /** Reads all of a volume, and throws {@link BadObject} if any of it is missing or damaged. */
     public void verify(Name volume) throws IOException {
-        for (Piece piece : root(volume).pieces) checked(piece, read(piece.name()));
+        for (Piece piece : root(volume).pieces)
+            checked(piece, read(piece.name()));
     }
 
     /**
@@ -118,7 +121,8 @@ return store.read(folder() + name, from, mostBytes);
             try {
                 byte[] bytes = source.read(piece.name(), piece.bytes);
                 if (isSound(piece, bytes)) put(piece.name(), bytes, scratch);
-                else faults.add(damaged(origin.apply(piece.name())));
+                else
+                    faults.add(damaged(origin.apply(piece.name())));
             } catch (BadObject e) {
                 faults.add(e);
             }
@@ -137,7 +141,8 @@ return store.read(folder() + name, from, mostBytes);
     }
 
     Head head(Piece piece) throws IOException {
-        return Head.CODEC.decode(checked(piece.name(), store.read(folder() + piece.name(), piece.headBytes), piece.digest));
+        return Head.CODEC
+                .decode(checked(piece.name(), store.read(folder() + piece.name(), piece.headBytes), piece.digest));
     }
 
     /** A block's items, one after another. */
@@ -145,7 +150,8 @@ return store.read(folder() + name, from, mostBytes);
         int from = piece.headBytes + block.offset;
         return Zstd.decompress(wholePiece != null
                 ? Arrays.copyOfRange(wholePiece, from, from + block.bytes)
-                : checked(piece.name(), store.read(folder() + piece.name(), from, block.bytes), block.digest), block.plainBytes);
+                : checked(piece.name(), store.read(folder() + piece.name(), from, block.bytes), block.digest),
+                block.plainBytes);
     }
 
     byte[] whole(Piece piece) throws IOException {
@@ -193,7 +199,8 @@ return store.read(folder() + name, from, mostBytes);
         byte[] head = Arrays.copyOf(bytes, piece.headBytes);
         return bytes.length == piece.bytes && digestOf(head).equals(piece.digest)
                 && Head.CODEC.decode(head).blocks.stream().allMatch(block -> block.digest.equals(digestOf(
-                        Arrays.copyOfRange(bytes, head.length + block.offset, head.length + block.offset + block.bytes))));
+                        Arrays.copyOfRange(bytes, head.length + block.offset,
+                                head.length + block.offset + block.bytes))));
     }
 
     private static BadObject damaged(String described) {

@@ -53,10 +53,12 @@ public final class VolumeReader {
     }
 
     private List<Subject> blockOf(long position) throws IOException {
-        Root root = cache.get(volume.digest(), Root.class, LEAST_ROOT_BYTES + (era().last() - era().first()) / POSITIONS_PER_ROOT_BYTE,
+        Root root = cache.get(volume.digest(), Root.class,
+                LEAST_ROOT_BYTES + (era().last() - era().first()) / POSITIONS_PER_ROOT_BYTE,
                 () -> files.root(VolumeFiles.Name.of(volume)));
         Piece piece = holding(root.pieces(), position);
-        Head head = cache.get(piece.digest(), Head.class, (long) MEMORY_PER_HEAD_BYTE * piece.headBytes(), () -> files.head(piece));
+        Head head = cache.get(piece.digest(), Head.class, (long) MEMORY_PER_HEAD_BYTE * piece.headBytes(),
+                () -> files.head(piece));
         if (inOrder && position == piece.first() && (held == null || held.first() < position)) {
             heldBytes = files.whole(piece);
             held = piece;

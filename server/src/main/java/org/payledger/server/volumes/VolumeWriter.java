@@ -58,7 +58,8 @@ public final class VolumeWriter {
 
     /** Uploads the pieces that are full. */
     public void flush() throws IOException {
-        for (; !unsent.isEmpty(); unsent.remove()) files.put(unsent.element().name, unsent.element().bytes, scratch);
+        for (; !unsent.isEmpty(); unsent.remove())
+            files.put(unsent.element().name, unsent.element().bytes, scratch);
     }
 
     /** Uploads the root, once all the transactions have been added, and returns the volume's digest. */

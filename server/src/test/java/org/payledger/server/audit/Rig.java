@@ -182,11 +182,11 @@ final class Rig implements AutoCloseable {
         }
 
         @Override
-public VolumeFiles filesOf(Volume volume) {
-throw new UnsupportedOperationException();
-}
+        public VolumeFiles filesOf(Volume volume) {
+            throw new UnsupportedOperationException();
+        }
 
-@Override
+        @Override
         public int shards() {
             return SHARDS;
         }
@@ -334,7 +334,8 @@ throw new UnsupportedOperationException();
     }
 
     Verification.Report verify() {
-        Verification verification = new Verification(nodes.getFirst(), nodes.getFirst().peers, System.nanoTime(), false);
+        Verification verification = new Verification(nodes.getFirst(), nodes.getFirst().peers, System.nanoTime(),
+                false);
         verification.run();
         return verification.report();
     }

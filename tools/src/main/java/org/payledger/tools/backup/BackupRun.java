@@ -90,7 +90,8 @@ final class BackupRun {
                 return true;
             });
             List<RestorePoint.Cut> parts = everyShard(shards,
-                    shard -> copier.copy(nodes.get(shard), map.rules().ledgerId(), shard, timeMicros, PATIENCE.plus(lead)));
+                    shard -> copier.copy(nodes.get(shard), map.rules().ledgerId(), shard, timeMicros,
+                            PATIENCE.plus(lead)));
             if (map().slotsAfterMove().shards() > founded) throw shardsAreBeingAdded();
             // A shard records where its slots go before they arrive, and a snapshot counts every shard that is so named.
             if (shards < founded && ledger.snapshot().partitions() > shards) throw shardsAreBeingAdded();

@@ -71,7 +71,7 @@ public final class RestoreCommand implements Callable<Integer> {
         PrintWriter err = spec.commandLine().getErr();
         RestoreSource.Found found = RestoreSource.find(from, asOf == null ? null : microsOf(asOf), err::println);
         ArchiveSettings settings = archive.settings(null);
-Restoration restoration = withHistory(found.restoration(), settings);
+        Restoration restoration = withHistory(found.restoration(), settings);
         RestorePoint point = restoration.point();
         var directory = new ClusterDirectory(dir);
         ClusterMap empty = ClusterMap
@@ -94,21 +94,23 @@ Restoration restoration = withHistory(found.restoration(), settings);
     }
 
     private Restoration withHistory(Restoration found, @Nullable ArchiveSettings settings) throws IOException {
-try (Vault source = Vault.at(new Location(found.location()))) {
-List<VolumeFiles.Name> volumes = found.point().volumesIn(source.store);
-if (volumes.isEmpty()) return found;
-if (settings == null) {
-throw new CommandFailure("old history had left this ledger's nodes, so give --archive LOCATION for it."
-+ " It is copied there, unless that is " + found.location(), ExitCode.USAGE);
-}
-try (ObjectStore target = settings.location().equals(found.location()) ? null : new Location(settings.location()).open()) {
-return found.withHistory(source.store, new Restoration.History(settings.location(), volumes), target,
-source.scratch().resolve("volume"), spec.commandLine().getErr()::println);
-}
-}
-}
+        try (Vault source = Vault.at(new Location(found.location()))) {
+            List<VolumeFiles.Name> volumes = found.point().volumesIn(source.store);
+            if (volumes.isEmpty()) return found;
+            if (settings == null) {
+                throw new CommandFailure("old history had left this ledger's nodes, so give --archive LOCATION for it."
+                        + " It is copied there, unless that is " + found.location(), ExitCode.USAGE);
+            }
+            try (ObjectStore target = settings.location().equals(found.location())
+                    ? null
+                    : new Location(settings.location()).open()) {
+                return found.withHistory(source.store, new Restoration.History(settings.location(), volumes), target,
+                        source.scratch().resolve("volume"), spec.commandLine().getErr()::println);
+            }
+        }
+    }
 
-/** It copies, since a link would let damage to the cluster reach the source. */
+    /** It copies, since a link would let damage to the cluster reach the source. */
     private ClusterMap fetchHere(ClusterDirectory directory, ClusterMap empty, List<Site> sites,
             Restoration restoration)
             throws IOException {

@@ -48,7 +48,8 @@ record ShardCopier(CutClient client, Vault vault, Duration remindEvery, LongCons
             Thread.sleep(POLL);
             cut = client.request(node, shard, timeMicros);
         }
-        RestorePoint.Cut part = RestorePoint.Cut.of(node, cut.manifest(), Objects.requireNonNullElse(cut.volumes(), List.of()));
+        RestorePoint.Cut part = RestorePoint.Cut.of(node, cut.manifest(),
+                Objects.requireNonNullElse(cut.volumes(), List.of()));
         Thread reminder = Thread.startVirtualThread(() -> remind(node, shard, timeMicros));
         try {
             Path manifest = download(node, cut.id(), part.manifest(), 0);
@@ -59,8 +60,9 @@ record ShardCopier(CutClient client, Vault vault, Duration remindEvery, LongCons
                 files.verify(name, copy);
                 vault.keep(copy, name);
             }
-            for (VolumeFiles.Name volume : part.volumes()) copyVolume(node, cut.id(), new VolumeFiles(vault.store, ledgerId, shard), volume);
-vault.keep(manifest, part.manifest());
+            for (VolumeFiles.Name volume : part.volumes())
+                copyVolume(node, cut.id(), new VolumeFiles(vault.store, ledgerId, shard), volume);
+            vault.keep(manifest, part.manifest());
         } catch (DamagedStore e) {
             throw new NodeFailure(node, "shard " + shard + " sent a bad file: " + e.getMessage(), false);
         } finally {
@@ -71,25 +73,27 @@ vault.keep(manifest, part.manifest());
     }
 
     /** It goes through the node, which can reach the archive even if this machine cannot. */
-private void copyVolume(String node, String cut, VolumeFiles files, VolumeFiles.Name volume) throws IOException, NodeFailure {
-try {
-List<BadObject> faults = files.copy(volume, (name, bytes) -> {
-try {
-return Files.readAllBytes(download(node, cut, name, bytes));
-} catch (NodeFailure | InterruptedException e) {
-throw new IOException(e);
-} finally {
-Files.deleteIfExists(vault.draftOf(name));
-}
-}, name -> "the archive's " + name + " of shard " + volume.shard(), vault.draftOf("volume-" + volume.shard()));
-if (!faults.isEmpty()) throw faults.getFirst();
-} catch (IOException e) {
-if (e.getCause() instanceof NodeFailure failure) throw failure;
-throw e;
-}
-}
+    private void copyVolume(String node, String cut, VolumeFiles files, VolumeFiles.Name volume)
+            throws IOException, NodeFailure {
+        try {
+            List<BadObject> faults = files.copy(volume, (name, bytes) -> {
+                try {
+                    return Files.readAllBytes(download(node, cut, name, bytes));
+                } catch (NodeFailure | InterruptedException e) {
+                    throw new IOException(e);
+                } finally {
+                    Files.deleteIfExists(vault.draftOf(name));
+                }
+            }, name -> "the archive's " + name + " of shard " + volume.shard(),
+                    vault.draftOf("volume-" + volume.shard()));
+            if (!faults.isEmpty()) throw faults.getFirst();
+        } catch (IOException e) {
+            if (e.getCause() instanceof NodeFailure failure) throw failure;
+            throw e;
+        }
+    }
 
-/** Checking the files that the vault holds can take long, and asks nothing of the node. */
+    /** Checking the files that the vault holds can take long, and asks nothing of the node. */
     private void remind(String node, int shard, long timeMicros) {
         try {
             while (true) {

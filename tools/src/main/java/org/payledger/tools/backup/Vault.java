@@ -176,9 +176,10 @@ abstract sealed class Vault implements AutoCloseable permits DirectoryVault, Buc
             }
         }
         for (VolumeFiles.Name volume : backup.volumesIn(store)) {
-if (sound.add(location + " " + volume)) new VolumeFiles(store, backup.rules().ledgerId(), volume.shard()).verify(volume);
-}
-RestorePoint.Replays replays = backup.replays();
+            if (sound.add(location + " " + volume))
+                new VolumeFiles(store, backup.rules().ledgerId(), volume.shard()).verify(volume);
+        }
+        RestorePoint.Replays replays = backup.replays();
         for (int shard = 0; replays != null && shard < replays.shards().size(); shard++)
             new ClusterArchive(store, replays.cluster()).shard(shard).verify(replays.shards().get(shard), scratch(),
                     sound);

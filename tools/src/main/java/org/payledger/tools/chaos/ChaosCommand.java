@@ -82,9 +82,9 @@ public final class ChaosCommand implements Callable<Integer> {
     private boolean defaultSettings;
 
     @Option(names = "--evict", description = "Have history leave its nodes for the archive after a second.")
-private boolean evict;
+    private boolean evict;
 
-@Option(names = "--against", paramLabel = "FILE", description = "The cluster.json of a new, disposable cluster.")
+    @Option(names = "--against", paramLabel = "FILE", description = "The cluster.json of a new, disposable cluster.")
     private @Nullable Path against;
 
     @Override
@@ -112,7 +112,7 @@ private boolean evict;
                 var bed = new Testbed(root, nodes, shards,
                         port != null ? port : LocalCluster.freePorts(Testbed.ports(nodes)))) {
             if (!defaultSettings) bed.hurry();
-if (evict) bed.evictAtOnce();
+            if (evict) bed.evictAtOnce();
             bed.healFrom(list.url());
             bed.start(chosen);
             boolean passed = run(root.resolve("cluster.json"), bed.clientUrls(), list, directory, (trial, clients) -> {

@@ -18,7 +18,7 @@ public final class ArchiveOptions {
     static final String LOCATION = "A directory that every node has mounted, s3://bucket/prefix, or `none`.";
     static final String DAYS = "How many days back `restore --as-of` reaches.";
     static final String HOT = "How many days history stays on the nodes at least, or `forever`. Older history is only in the archive.";
-static final String NO_ARCHIVE = "There is no archive, so losing the cluster loses everything since the last backup."
+    static final String NO_ARCHIVE = "There is no archive, so losing the cluster loses everything since the last backup."
             + " `payledger cluster archive LOCATION` sets one.";
 
     @Option(names = "--archive", paramLabel = "LOCATION", description = LOCATION
@@ -28,10 +28,11 @@ static final String NO_ARCHIVE = "There is no archive, so losing the cluster los
     @Option(names = "--restore-days", paramLabel = "N", description = DAYS + " Default: 30")
     private @Nullable Integer days;
 
-    @Option(names = "--hot-days", paramLabel = "N", description = HOT + " Default: 40 with a bucket, and otherwise forever")
-private @Nullable String hot;
+    @Option(names = "--hot-days", paramLabel = "N", description = HOT
+            + " Default: 40 with a bucket, and otherwise forever")
+    private @Nullable String hot;
 
-/** Null for no archive. */
+    /** Null for no archive. */
     public @Nullable ArchiveSettings settings(@Nullable String defaultLocation) {
         String chosen = location == null ? defaultLocation : location.equals(NONE) ? null : locationOf(location);
         if (days != null && (days < 1 || days > ArchiveSettings.MAX_RESTORE_DAYS))
@@ -39,10 +40,10 @@ private @Nullable String hot;
                     ExitCode.USAGE);
         if (chosen == null && days != null) throw new CommandFailure("--restore-days needs --archive", ExitCode.USAGE);
         if (chosen == null && hot != null) throw new CommandFailure("--hot-days needs --archive", ExitCode.USAGE);
-return chosen == null
+        return chosen == null
                 ? null
                 : new ArchiveSettings(chosen, Objects.requireNonNullElse(days, ArchiveSettings.DEFAULT_RESTORE_DAYS),
-hot == null ? null : hotDaysOf(hot));
+                        hot == null ? null : hotDaysOf(hot));
     }
 
     /** Refuses options that an existing cluster contradicts. */
@@ -50,7 +51,8 @@ hot == null ? null : hotDaysOf(hot));
         String present = settings == null ? NONE : settings.from(node.root()).text();
         boolean agrees = (location == null || present.equals(location.equals(NONE) ? NONE : locationOf(location)))
                 && (days == null || (settings != null && days == settings.restoreDays()))
-&& (hot == null || (settings != null && hotDaysOf(hot) == Objects.requireNonNullElse(settings.daysOnNodes(), ArchiveSettings.FOR_EVER)));
+                && (hot == null || (settings != null && hotDaysOf(hot) == Objects
+                        .requireNonNullElse(settings.daysOnNodes(), ArchiveSettings.FOR_EVER)));
         if (!agrees) {
             throw new CommandFailure(
                     "the cluster in this directory has another --archive, --restore-days or --hot-days: leave them out,"
@@ -59,12 +61,14 @@ hot == null ? null : hotDaysOf(hot));
     }
 
     static int hotDaysOf(String text) {
-if (text.equals("forever")) return ArchiveSettings.FOR_EVER;
-if (text.matches("[0-9]{1,5}") && Integer.parseInt(text) <= ArchiveSettings.FOR_EVER) return Integer.parseInt(text);
-throw new CommandFailure("--hot-days must be from 0 to " + ArchiveSettings.FOR_EVER + ", or `forever`", ExitCode.USAGE);
-}
+        if (text.equals("forever")) return ArchiveSettings.FOR_EVER;
+        if (text.matches("[0-9]{1,5}") && Integer.parseInt(text) <= ArchiveSettings.FOR_EVER)
+            return Integer.parseInt(text);
+        throw new CommandFailure("--hot-days must be from 0 to " + ArchiveSettings.FOR_EVER + ", or `forever`",
+                ExitCode.USAGE);
+    }
 
-static String locationOf(String text) {
+    static String locationOf(String text) {
         try {
             return LocalPaths.parseLocation(text).text();
         } catch (TypeConversionException e) {
@@ -83,7 +87,9 @@ static String locationOf(String text) {
                         .map(gap -> ", but not between " + gap.path("after").asString() + " and "
                                 + gap.path("before").asString())
                         .collect(Collectors.joining())
-+ "."
-+ (archive.path("evicted_until").isString() ? " Some history up to " + archive.path("evicted_until").asString() + " is only there." : "");
+                + "."
+                + (archive.path("evicted_until").isString()
+                        ? " Some history up to " + archive.path("evicted_until").asString() + " is only there."
+                        : "");
     }
 }

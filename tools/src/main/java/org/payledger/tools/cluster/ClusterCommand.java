@@ -157,7 +157,8 @@ public final class ClusterCommand {
     void archive(@Mixin ClusterOptions cluster,
             @Option(names = "--restore-days", paramLabel = "N", description = ArchiveOptions.DAYS
                     + " Default: as it is, or 30") @Nullable Integer days,
-@Option(names = "--hot-days", paramLabel = "N", description = ArchiveOptions.HOT + " Default: as it is") @Nullable String hot,
+            @Option(names = "--hot-days", paramLabel = "N", description = ArchiveOptions.HOT
+                    + " Default: as it is") @Nullable String hot,
             @Parameters(arity = "0..1", paramLabel = "LOCATION", description = ArchiveOptions.LOCATION
                     + " Default: as it is") @Nullable String location)
             throws InterruptedException {
@@ -170,13 +171,14 @@ public final class ClusterCommand {
         Map<String, Object> body = new HashMap<>();
         if (location != null) body.put("location", ArchiveOptions.locationOf(location));
         if (days != null) body.put("restore_days", days);
-if (hot != null) body.put("hot_days", ArchiveOptions.hotDaysOf(hot));
+        if (hot != null) body.put("hot_days", ArchiveOptions.hotDaysOf(hot));
         ClusterMap map = record(cluster, client.post(ArchiveRoutes.PATH, body, "members"));
         JsonNode status = statusOf(client);
         for (int poll = 1; status.path("map_version").asLong() < map.version()
                 || !status.path("archive").path("restorable_until").isString()
-|| !status.path("archive").path("history_elsewhere").isEmpty(); poll++) {
-            if (poll % POLLS_PER_LINE == 0) sayWaiting("the first checkpoints, and any old history, are being uploaded", status);
+                || !status.path("archive").path("history_elsewhere").isEmpty(); poll++) {
+            if (poll % POLLS_PER_LINE == 0)
+                sayWaiting("the first checkpoints, and any old history, are being uploaded", status);
             Thread.sleep(POLL_MILLIS);
             status = statusOf(client);
         }

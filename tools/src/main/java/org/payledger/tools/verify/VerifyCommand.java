@@ -26,9 +26,9 @@ public final class VerifyCommand implements Callable<Integer> {
     private static final Duration POLL = Duration.ofMillis(250);
 
     @Option(names = "--history", description = "Also read the history that has left the nodes, from the archive.")
-private boolean history;
+    private boolean history;
 
-@Mixin
+    @Mixin
     private ClusterOptions cluster;
 
     @Mixin

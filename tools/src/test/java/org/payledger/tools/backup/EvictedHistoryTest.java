@@ -44,12 +44,16 @@ class EvictedHistoryTest {
             LedgerClient ledger = cluster.client().build();
             ledger.createAccount(NewAccount.merchant("shop", "USD")).join().orThrow();
             ledger.createAccount(NewAccount.customer("ann", "USD", 1_000_000)).join().orThrow();
-            while (paid.size() < PAYMENTS) paid.add(ledger.pay("key-" + paid.size(), new NewPayment("ann", "shop", 100, 0, "USD")).join().orThrow());
-            assertThat(ledger.get("/v1/status").at("/archive/hot_days").isNull()).as("a directory keeps history on the nodes").isTrue();
+            while (paid.size() < PAYMENTS)
+                paid.add(ledger.pay("key-" + paid.size(), new NewPayment("ann", "shop", 100, 0, "USD")).join()
+                        .orThrow());
+            assertThat(ledger.get("/v1/status").at("/archive/hot_days").isNull())
+                    .as("a directory keeps history on the nodes").isTrue();
 
             cluster.run("cluster", "archive", "--hot-days", "0");
-            cluster.awaitStatus(status -> !Instant.parse(status.at("/archive/evicted_until").stringValue(Instant.EPOCH.toString()))
-                    .isBefore(paid.getLast().created()));
+            cluster.awaitStatus(
+                    status -> !Instant.parse(status.at("/archive/evicted_until").stringValue(Instant.EPOCH.toString()))
+                            .isBefore(paid.getLast().created()));
             assertServesHistory(cluster);
             assertThat(recordsVerified(cluster, "--history")).isGreaterThanOrEqualTo(PAYMENTS);
             assertThat(recordsVerified(cluster)).isLessThan(PAYMENTS);
@@ -67,7 +71,10 @@ class EvictedHistoryTest {
         int refundedThen = refunded;
         for (Path source : List.of(moved, backups)) {
             String name = "from-" + source.getFileName();
-            assertThat(restore(name, "--from", source.toString(), "--archive", root.resolve(name + "-archive").toString()).status()).isZero();
+            assertThat(
+                    restore(name, "--from", source.toString(), "--archive", root.resolve(name + "-archive").toString())
+                            .status())
+                    .isZero();
             Disk.deleteTree(source);
             try (TestCluster restored = TestCluster.start(root.resolve(name))) {
                 refunded = refundedThen;
@@ -89,7 +96,8 @@ class EvictedHistoryTest {
     private void assertDamageIsNamedAndStopsNothing(TestCluster cluster, Path archive) throws Exception {
         Path piece;
         try (Stream<Path> files = Files.walk(Disk.list(archive).getLast())) {
-            piece = files.filter(file -> file.toString().endsWith(".piece")).max(Comparator.comparingLong(file -> file.toFile().length())).orElseThrow();
+            piece = files.filter(file -> file.toString().endsWith(".piece"))
+                    .max(Comparator.comparingLong(file -> file.toFile().length())).orElseThrow();
         }
         byte[] sound = Files.readAllBytes(piece);
         byte[] damaged = sound.clone();
@@ -99,7 +107,8 @@ class EvictedHistoryTest {
         TestCluster.Run verified = command(cluster, "verify", "--history");
         assertThat(verified.status()).isOne();
         assertThat(verified.out()).contains(piece + " is damaged");
-        assertThat(command(cluster, "backup", "--to", root.resolve("other").toString()).err()).contains(piece.getFileName().toString(), "damaged");
+        assertThat(command(cluster, "backup", "--to", root.resolve("other").toString()).err())
+                .contains(piece.getFileName().toString(), "damaged");
         cluster.run("verify");
         Files.write(piece, sound);
         cluster.run("verify", "--history");
@@ -110,7 +119,8 @@ class EvictedHistoryTest {
             for (int node : made.nodes()) {
                 Path file = made.directory(node).firstMap();
                 JsonNode map = Json.MAPPER.readTree(file);
-                map.withObjectProperty("rules").put("window_micros", 5_000_000).put("retention_micros", 1_000_000).put("pending_micros", 1_000_000);
+                map.withObjectProperty("rules").put("window_micros", 5_000_000).put("retention_micros", 1_000_000)
+                        .put("pending_micros", 1_000_000);
                 Json.MAPPER.writeValue(file, map);
             }
         }
@@ -122,7 +132,8 @@ class EvictedHistoryTest {
     }
 
     private TestCluster.Run restore(String name, String... options) throws IOException {
-        return TestCluster.command(join(options, "restore", "--dir", root.resolve(name).toString(), "127.0.0.1:" + LocalCluster.freePorts(2)));
+        return TestCluster.command(join(options, "restore", "--dir", root.resolve(name).toString(),
+                "127.0.0.1:" + LocalCluster.freePorts(2)));
     }
 
     private static TestCluster.Run command(TestCluster cluster, String... arguments) {

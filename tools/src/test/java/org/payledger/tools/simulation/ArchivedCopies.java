@@ -40,8 +40,8 @@ final class ArchivedCopies {
                 if (answer.news().toString().contains("now has")) cluster.diary.reached.add(Rare.COPY_FROM_THE_ARCHIVE);
             }
             // As the command does. A node that has died would otherwise serve it after the order, and so void that.
-open.request.withdraw();
-asked.remove(shard);
+            open.request.withdraw();
+            asked.remove(shard);
             return true;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

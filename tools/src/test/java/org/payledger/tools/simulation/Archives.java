@@ -42,14 +42,14 @@ final class Archives {
     private final boolean isOn;
     private final boolean hasFaults;
     private final boolean damages;
-private final @Nullable Eras eras;
+    private final @Nullable Eras eras;
     private final List<Moment> moments = new ArrayList<>();
     private final Set<String> damaged = new TreeSet<>();
     /** For each deleted chunk, a name that is later than all its entries: the next chunk's, if there was one. */
     private final Map<String, String> deleted = new TreeMap<>();
     private boolean isSet;
     private boolean isCalm;
-private boolean hasRelented;
+    private boolean hasRelented;
 
     /** Make it before the nodes start. */
     Archives(Cluster cluster, boolean evicts) {
@@ -60,7 +60,7 @@ private boolean hasRelented;
         hasFaults = random.nextInt(4) != 0;
         damages = random.nextInt(4) == 0;
         eras = evicts ? new Eras(cluster, random.split()) : null;
-if (!isOn) return;
+        if (!isOn) return;
         bucket.chunkEvery = Duration.ofMillis(250L << random.nextInt(5));
         bucket.checkpointEvery = Duration.ofSeconds(1L << random.nextInt(1, 8));
         bucket.chunkBytes = 1 << random.nextInt(10, 20);
@@ -76,8 +76,8 @@ if (!isOn) return;
     /** Once the cluster is well, the archive must reach the present, and the status must claim no time that it lacks. */
     void relent() {
         if (!isOn) return;
-hasRelented = true;
-bucket.failing.clear();
+        hasRelented = true;
+        bucket.failing.clear();
         if (cluster.map().archive() == null) return;
         int before = moments.size();
         cluster.demand("a snapshot", () -> {
@@ -92,14 +92,14 @@ bucket.failing.clear();
     }
 
     /** Where requests need the archive, the calm in which each must be answered includes it. */
-void calm() {
-if (eras == null) return;
-isCalm = true;
-bucket.failing.clear();
-eras.relent();
-}
+    void calm() {
+        if (eras == null) return;
+        isCalm = true;
+        bucket.failing.clear();
+        eras.relent();
+    }
 
-void restore(Backups backups, History history, Consumer<String> log) {
+    void restore(Backups backups, History history, Consumer<String> log) {
         RestorePlanner planner = cluster.map().archive() == null ? null : bucket.planner(cluster.map()).orElse(null);
         if (planner == null || planner.spans().isEmpty()) return;
         List<Span> spans = planner.spans();
@@ -158,7 +158,7 @@ void restore(Backups backups, History history, Consumer<String> log) {
         if (hasRelented) return;
         noteMoment();
         if (eras != null) eras.tick();
-if (hasFaults && !isCalm && random.nextInt(6) == 0) strike();
+        if (hasFaults && !isCalm && random.nextInt(6) == 0) strike();
         if (damages && random.nextInt(8) == 0) damage();
         cluster.scheduler.after(Duration.ofMillis(random.nextInt(1500)), this::tick);
     }

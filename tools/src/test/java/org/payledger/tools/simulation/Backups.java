@@ -39,8 +39,8 @@ import org.payledger.tools.chaos.history.Views.Transaction;
 final class Backups {
     private static final Duration POLL = Duration.ofMillis(50);
     private static final int POLLS = 60;
-/** Only replacing a damaged object takes a scratch file, and these stores are new. */
-private static final Path UNUSED = Path.of("");
+    /** Only replacing a damaged object takes a scratch file, and these stores are new. */
+    private static final Path UNUSED = Path.of("");
 
     /**
      * @param beganNanos all that was answered before then is in it
@@ -107,8 +107,8 @@ private static final Path UNUSED = Path.of("");
         try (var diary = new Diary(simulation.scheduler(), log)) {
             diary.note("the ledger is restored as of " + point.timeMicros());
             var history = new SimulatedStore(() -> 0);
-Restoration restoration = withHistory(source, history, diary);
-var restored = new Cluster(simulation, cluster.plan.withoutFaults(), diary,
+            Restoration restoration = withHistory(source, history, diary);
+            var restored = new Cluster(simulation, cluster.plan.withoutFaults(), diary,
                     ClusterMap.empty(cluster.plan.replicas(), point.rules(), point.genesis(), point.slots()),
                     (shard, directory) -> {
                         restoration.fetch(source.store, shard, Files.createDirectories(directory), random,
@@ -116,7 +116,7 @@ var restored = new Cluster(simulation, cluster.plan.withoutFaults(), diary,
                         return directory;
                     });
             restored.bucket.store.objects.putAll(history.objects);
-for (int id : restored.ids()) {
+            for (int id : restored.ids()) {
                 restored.machine(id).shiftClock(Duration.ofNanos(cluster.scheduler.nowNanos()));
                 restored.start(id);
             }
@@ -136,15 +136,16 @@ for (int id : restored.ids()) {
     }
 
     private static Restoration withHistory(Source source, ObjectStore archive, Diary diary) {
-try {
-var history = new Restoration.History(Bucket.SETTINGS.location(), source.restoration.point().volumesIn(source.store));
-return source.restoration.withHistory(source.store, history, archive, UNUSED, diary::note);
-} catch (IOException e) {
-throw new UncheckedIOException(e);
-}
-}
+        try {
+            var history = new Restoration.History(Bucket.SETTINGS.location(),
+                    source.restoration.point().volumesIn(source.store));
+            return source.restoration.withHistory(source.store, history, archive, UNUSED, diary::note);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
-private void poll(Backup backup, NodeProcess source, int shard, int pollsLeft) {
+    private void poll(Backup backup, NodeProcess source, int shard, int pollsLeft) {
         ShardHost host = source.hosts().stream().filter(any -> any.number() == shard).findAny().orElse(null);
         if (host == null || !source.isUp() || pollsLeft == 0) return;
         CompletableFuture<Boolean> ready = source.cuts.request(host, backup.timeMicros);
@@ -165,11 +166,13 @@ private void poll(Backup backup, NodeProcess source, int shard, int pollsLeft) {
             for (Path file : files)
                 backup.vault.upload(SharedFiles.ofBackups(backup.vault).folder() + file.getFileName(), file);
             List<Volume> volumes = source.cuts.volumesOf(Cuts.idOf(shard, backup.timeMicros));
-long ledgerId = backup.map.rules().ledgerId();
-for (Volume volume : volumes) {
-if (!new VolumeFiles(backup.vault, ledgerId, shard).copy(VolumeFiles.Name.of(volume), new VolumeFiles(cluster.bucket.store, ledgerId, shard), UNUSED).isEmpty()) return;
-}
-files.stream().map(file -> file.getFileName().toString()).filter(CheckpointFiles::isManifest)
+            long ledgerId = backup.map.rules().ledgerId();
+            for (Volume volume : volumes) {
+                if (!new VolumeFiles(backup.vault, ledgerId, shard).copy(VolumeFiles.Name.of(volume),
+                        new VolumeFiles(cluster.bucket.store, ledgerId, shard), UNUSED).isEmpty())
+                    return;
+            }
+            files.stream().map(file -> file.getFileName().toString()).filter(CheckpointFiles::isManifest)
                     .forEach(manifest -> backup.cuts.put(shard, RestorePoint.Cut.of("", manifest, volumes)));
         } catch (IOException | UncheckedIOException | Crash _) {
             return;

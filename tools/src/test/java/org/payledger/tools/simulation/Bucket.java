@@ -32,8 +32,8 @@ final class Bucket {
     Duration chunkEvery = Archiving.DEFAULT.chunkEvery();
     Duration checkpointEvery = Archiving.DEFAULT.checkpointEvery();
     int chunkBytes = Archiving.DEFAULT.chunkBytes();
-@Nullable
-Duration evictAfter;
+    @Nullable
+    Duration evictAfter;
 
     private final Scheduler scheduler;
     private final SplittableRandom random = new SplittableRandom(0);

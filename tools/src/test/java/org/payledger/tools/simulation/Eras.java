@@ -25,7 +25,7 @@ final class Eras {
     private final Cluster cluster;
     private final SimulatedStore store;
     private final SplittableRandom random;
-    
+
     private boolean damages;
     /** What an operator will put back from a backup. */
     private final Map<String, SimulatedStore.Stored> damaged = new TreeMap<>();
@@ -39,22 +39,22 @@ final class Eras {
     }
 
     static Subject read(Cluster cluster, Volume volume, long position) {
-var files = new VolumeFiles(cluster.bucket.store, cluster.map().rules().ledgerId(), volume.shard());
-try {
-return new VolumeReader(files, volume, new VolumeCache(0), false).read(position);
-} catch (IOException e) {
-throw new UncheckedIOException(e);
-}
-}
+        var files = new VolumeFiles(cluster.bucket.store, cluster.map().rules().ledgerId(), volume.shard());
+        try {
+            return new VolumeReader(files, volume, new VolumeCache(0), false).read(position);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
-void tick() {
+    void tick() {
         cluster.running().forEach(node -> node.hosts().forEach(host -> host.locally(
-(_, rows) -> new Catalogue(rows).floor() > 0 && cluster.diary.reached.add(Rare.HISTORY_EVICTED))));
+                (_, rows) -> new Catalogue(rows).floor() > 0 && cluster.diary.reached.add(Rare.HISTORY_EVICTED))));
         if (damages && random.nextInt(4) == 0) damage();
     }
 
     void relent() {
-damages = false;
+        damages = false;
         List.copyOf(damaged.keySet()).forEach(this::repair);
     }
 
@@ -66,7 +66,8 @@ damages = false;
         damaged.put(name, new SimulatedStore.Stored(sound.bytes().clone(), sound.modifiedMillis()));
         cluster.diary.note("FAULT: " + name + " is damaged for a while");
         if (random.nextBoolean()) store.objects.remove(name);
-        else store.flipBit(name, random);
+        else
+            store.flipBit(name, random);
         cluster.scheduler.after(Duration.ofMillis(random.nextInt(5000)), () -> repair(name));
     }
 

@@ -240,7 +240,7 @@ final class Invariants {
 
     private Map<String, Long> checksums(StoreView view) {
         Map<String, Long> sums = new TreeMap<>();
-var catalogue = new Catalogue(view);
+        var catalogue = new Catalogue(view);
         for (Table table : Table.values()) {
             // Each store drops expired and evicted rows in its own time.
             if (table.expires() && cluster.plan.shortKeys()) continue;

@@ -20,7 +20,8 @@ final class ReadBackTest {
             archive.script.runFor(40);
 
             assertThat(floorsOf(archive)).containsOnly(0L);
-            assertThat(archive.problems()).anyMatch(problem -> problem.matches(".*does not confirm its volume, since .* is missing"));
+            assertThat(archive.problems())
+                    .anyMatch(problem -> problem.matches(".*does not confirm its volume, since .* is missing"));
 
             archive.bucket.elsewhere.clear();
             archive.passDays(0, 0);

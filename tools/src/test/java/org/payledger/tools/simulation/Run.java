@@ -124,8 +124,8 @@ final class Run {
         } catch (Cluster.Stall stall) {
             var stranding = new Stranding(cluster, traffic);
             if (!stranding.isListed()) throw stall;
-            
-stranding.check();
+
+            stranding.check();
             cluster.invariants.compareAll();
             return false;
         }
@@ -147,7 +147,7 @@ stranding.check();
         }
         cluster.windows.stopKilling();
         archives.calm();
-nemesis.strikeLast();
+        nemesis.strikeLast();
         nemesis.relent();
         traffic.settle();
         cluster.demand("a cluster that is well", cluster::isWell);

@@ -195,30 +195,30 @@ final class ShippingTest {
     }
 
     @Test
-void aLineageThatRanAheadOfItsSuccessorRestoresNoTimeAfterTheForcing() throws IOException {
-try (var archive = new ArchiveScript(Plan.calm())) {
-Script script = archive.script;
-long before = archive.depositAndShip();
-script.kill(2);
-script.runFor(60);
-archive.depositAndShip();
-archive.depositAndShip();
-script.kill(0, 1);
-archive.cluster.machine(2).shiftClock(Duration.ofSeconds(-50));
-archive.bucket.failing.put(2, 1.0);
-script.start(2);
-script.force(2, 0);
-long after = archive.deposit();
-script.runFor(5);
-archive.bucket.failing.clear();
-script.runFor(20);
+    void aLineageThatRanAheadOfItsSuccessorRestoresNoTimeAfterTheForcing() throws IOException {
+        try (var archive = new ArchiveScript(Plan.calm())) {
+            Script script = archive.script;
+            long before = archive.depositAndShip();
+            script.kill(2);
+            script.runFor(60);
+            archive.depositAndShip();
+            archive.depositAndShip();
+            script.kill(0, 1);
+            archive.cluster.machine(2).shiftClock(Duration.ofSeconds(-50));
+            archive.bucket.failing.put(2, 1.0);
+            script.start(2);
+            script.force(2, 0);
+            long after = archive.deposit();
+            script.runFor(5);
+            archive.bucket.failing.clear();
+            script.runFor(20);
 
-assertThatThrownBy(() -> archive.balanceAt(after)).isInstanceOf(RestorePlanner.NotRestorable.class);
-assertThat(archive.balanceAt(before)).isOne();
-}
-}
+            assertThatThrownBy(() -> archive.balanceAt(after)).isInstanceOf(RestorePlanner.NotRestorable.class);
+            assertThat(archive.balanceAt(before)).isOne();
+        }
+    }
 
-@Test
+    @Test
     void theArchiveFollowsACopyThatWasForcedLessOftenThanTheSurvivorThatItReplaces() throws IOException {
         try (var archive = new ArchiveScript(Plan.calm())) {
             Script script = archive.script;

@@ -68,7 +68,8 @@ final class SimulatedStore implements ObjectStore {
         ask(name);
         Stored object = objects.get(name);
         if (object == null) throw BadObject.missing(this, name);
-        return Arrays.copyOfRange(object.bytes, (int) Math.min(from, object.bytes.length), (int) Math.min(from + mostBytes, object.bytes.length));
+        return Arrays.copyOfRange(object.bytes, (int) Math.min(from, object.bytes.length),
+                (int) Math.min(from + mostBytes, object.bytes.length));
     }
 
     @Override

@@ -43,13 +43,13 @@ final class SimulationTest {
     }
 
     @Test
-void keepsEveryPromiseWhileHistoryLeavesTheNodesWithinSeconds() {
-List<Run.Result> results = LongStream.range(Eras.FIRST_SEED, Eras.FIRST_SEED + 8).parallel()
-.mapToObj(seed -> seed % 2 == 0 ? Run.of(seed) : Run.ofLosses(seed, _ -> {}, _ -> {})).toList();
-assertThat(results.stream().flatMap(result -> result.reached().stream())).contains(Rare.HISTORY_EVICTED);
-}
+    void keepsEveryPromiseWhileHistoryLeavesTheNodesWithinSeconds() {
+        List<Run.Result> results = LongStream.range(Eras.FIRST_SEED, Eras.FIRST_SEED + 8).parallel()
+                .mapToObj(seed -> seed % 2 == 0 ? Run.of(seed) : Run.ofLosses(seed, _ -> {}, _ -> {})).toList();
+        assertThat(results.stream().flatMap(result -> result.reached().stream())).contains(Rare.HISTORY_EVICTED);
+    }
 
-@Test
+    @Test
     void aSeedReplaysExactly() {
         List<Run.Result> results = LongStream.of(4, 5, 4, 5).parallel().mapToObj(Run::of).toList();
         assertThat(results.subList(0, 2)).isEqualTo(results.subList(2, 4));

@@ -103,8 +103,8 @@ record Stranding(Cluster cluster, Traffic traffic) {
         Map<Integer, List<Recorded>> journals = new TreeMap<>();
         leaders().forEach(host -> host.locally((_, store) -> {
             var whole = new HotReader(store);
-whole.supply(position -> Eras.read(cluster, whole.catalogue.volumeOf(position), position));
-journals.put(host.number(), LongStream.rangeClosed(1, store.lastPosition())
+            whole.supply(position -> Eras.read(cluster, whole.catalogue.volumeOf(position), position));
+            journals.put(host.number(), LongStream.rangeClosed(1, store.lastPosition())
                     .mapToObj(
                             position -> new Recorded(host.number(), position, ShortRecords.read(whole::read, position)))
                     .toList());

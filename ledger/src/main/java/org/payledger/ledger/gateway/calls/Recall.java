@@ -32,8 +32,8 @@ final class Recall {
     /** A transaction's rows come along unasked up to this size. Beyond a page, even a query has them thawed. */
     private static final int FEW_ROW_BYTES = 256;
     private static final int MOST_AT_ONCE = 2048;
-private static final int SHORT_STEP = 64;
-private static final int WALKED_POSITIONS = 256;
+    private static final int SHORT_STEP = 64;
+    private static final int WALKED_POSITIONS = 256;
     private static final int READ_AHEAD_GROWTH = 8;
 
     private final Calls calls;
@@ -74,36 +74,40 @@ private static final int WALKED_POSITIONS = 256;
     }
 
     private List<Long> wanted(Reply.Archived lack) {
-long needed = lack.positions().getFirst();
-if (broughtBytes >= FORESEEN_BYTES) return List.of(needed);
-boolean mayWalk = brought.isEmpty() && Frames.QUERIES.decode(call).asOf() != 0;
-Stream<Long> likely = Stream.concat(ahead(needed), lack.positions().stream().flatMap(position -> behind(position, mayWalk && position == needed)));
-return Stream.concat(lack.positions().stream(), likely).distinct()
-.filter(position -> position == needed || !brought.containsKey(position)).limit(MOST_AT_ONCE).toList();
-}
+        long needed = lack.positions().getFirst();
+        if (broughtBytes >= FORESEEN_BYTES) return List.of(needed);
+        boolean mayWalk = brought.isEmpty() && Frames.QUERIES.decode(call).asOf() != 0;
+        Stream<Long> likely = Stream.concat(ahead(needed),
+                lack.positions().stream().flatMap(position -> behind(position, mayWalk && position == needed)));
+        return Stream.concat(lack.positions().stream(), likely).distinct()
+                .filter(position -> position == needed || !brought.containsKey(position)).limit(MOST_AT_ONCE).toList();
+    }
 
-/** A query that goes through the journal in order gets ever more of what follows. */
-private Stream<Long> ahead(long position) {
-long inOrder = LongStream.iterate(position - 1, brought::containsKey, earlier -> earlier - 1).count();
-return LongStream.rangeClosed(position, position + READ_AHEAD_GROWTH * inOrder).boxed();
-}
+    /** A query that goes through the journal in order gets ever more of what follows. */
+    private Stream<Long> ahead(long position) {
+        long inOrder = LongStream.iterate(position - 1, brought::containsKey, earlier -> earlier - 1).count();
+        return LongStream.rangeClosed(position, position + READ_AHEAD_GROWTH * inOrder).boxed();
+    }
 
-/** One that walks back through a busy account gets what lies just before, which is mostly in the same block. */
-private Stream<Long> behind(long position, boolean isFirstOfAWalk) {
-Long from = brought.higherKey(position);
-boolean isNear = from != null && from - position <= SHORT_STEP;
-long length = isNear || isFirstOfAWalk ? WALKED_POSITIONS : 0;
-return LongStream.range(position - length, position).boxed();
-}
+    /** One that walks back through a busy account gets what lies just before, which is mostly in the same block. */
+    private Stream<Long> behind(long position, boolean isFirstOfAWalk) {
+        Long from = brought.higherKey(position);
+        boolean isNear = from != null && from - position <= SHORT_STEP;
+        long length = isNear || isFirstOfAWalk ? WALKED_POSITIONS : 0;
+        return LongStream.range(position - length, position).boxed();
+    }
 
     /** The first is the one that is needed. The others are only guesses, and are left out if they cannot be read. */
-private CompletableFuture<List<Subject>> fetch(Reply.Archived lack, List<Long> positions) {
-CompletableFuture<List<Subject>> needed = archive.read(lack.volumes().getFirst(), positions.subList(0, 1));
-return Futures.all(lack.volumes(), volume -> {
-List<Long> likely = positions.stream().skip(1).filter(volume.era()::covers).toList();
-return likely.isEmpty() ? completedFuture(List.<Subject>of()) : archive.read(volume, likely).exceptionally(_ -> List.of());
-}).thenCombine(needed, (lists, first) -> Stream.concat(first.stream(), lists.stream().flatMap(List::stream)).toList());
-}
+    private CompletableFuture<List<Subject>> fetch(Reply.Archived lack, List<Long> positions) {
+        CompletableFuture<List<Subject>> needed = archive.read(lack.volumes().getFirst(), positions.subList(0, 1));
+        return Futures.all(lack.volumes(), volume -> {
+            List<Long> likely = positions.stream().skip(1).filter(volume.era()::covers).toList();
+            return likely.isEmpty()
+                    ? completedFuture(List.<Subject>of())
+                    : archive.read(volume, likely).exceptionally(_ -> List.of());
+        }).thenCombine(needed,
+                (lists, first) -> Stream.concat(first.stream(), lists.stream().flatMap(List::stream)).toList());
+    }
 
     private CompletableFuture<Boolean> bring(Reply.Archived lack, List<Subject> found) {
         Subject needed = found.getFirst();

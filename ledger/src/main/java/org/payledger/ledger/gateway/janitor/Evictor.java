@@ -22,7 +22,8 @@ public record Evictor(Calls calls, int shard) {
      *
      * @param archivist writes an era's volume, and completes only once another replica has read it back
      */
-    public CompletableFuture<Boolean> run(Query.Evictable due, Function<Era, CompletableFuture<Command.Evict>> archivist) {
+    public CompletableFuture<Boolean> run(Query.Evictable due,
+            Function<Era, CompletableFuture<Command.Evict>> archivist) {
         return calls.read(shard, due).thenCompose(this::freezeIfDue)
                 .thenCompose(reply -> reply instanceof Reply.Eviction(_, Era era, _) && era != null
                         ? thawWatched().thenCompose(_ -> archivist.apply(era))
@@ -32,13 +33,14 @@ public record Evictor(Calls calls, int shard) {
     }
 
     /** Whether any shard has history that only the archive holds. */
-public static CompletableFuture<Boolean> hasEvicted(Calls calls) {
-Query query = new Query.Evictable(LedgerRules.FOR_EVER, true);
-return EveryShard.statuses(calls).thenCompose(all -> Futures.all(IntStream.range(0, all.size()).boxed().toList(), shard -> calls.read(shard, query)))
-.thenApply(replies -> replies.stream().anyMatch(reply -> ((Reply.Eviction) reply).floor() > 0));
-}
+    public static CompletableFuture<Boolean> hasEvicted(Calls calls) {
+        Query query = new Query.Evictable(LedgerRules.FOR_EVER, true);
+        return EveryShard.statuses(calls).thenCompose(
+                all -> Futures.all(IntStream.range(0, all.size()).boxed().toList(), shard -> calls.read(shard, query)))
+                .thenApply(replies -> replies.stream().anyMatch(reply -> ((Reply.Eviction) reply).floor() > 0));
+    }
 
-private CompletableFuture<Reply> freezeIfDue(Reply next) {
+    private CompletableFuture<Reply> freezeIfDue(Reply next) {
         if (!(next instanceof Reply.Eviction(_, _, long dueTime)) || dueTime == 0) return completedFuture(next);
         // If a page is not enough, the janitor has yet to sum the journal that far.
         return calls.read(shard, new Query.Summing(dueTime, null))

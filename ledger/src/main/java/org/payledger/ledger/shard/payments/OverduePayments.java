@@ -51,7 +51,7 @@ public final class OverduePayments {
 
     /** The silent payments among the next records that are old enough. */
     public Reply find() {
-if (rules.pendingMicros() == LedgerRules.FOR_EVER) return Reply.ABSENT;
+        if (rules.pendingMicros() == LedgerRules.FOR_EVER) return Reply.ABSENT;
         List<Long> pending = new ArrayList<>();
         long upTo = header.overduePosition;
         for (long end = Math.min(journal.lastPosition(), upTo + Query.Overdue.PAGE); upTo < end; upTo++) {
@@ -62,11 +62,11 @@ if (rules.pendingMicros() == LedgerRules.FOR_EVER) return Reply.ABSENT;
     }
 
     /** {@link #find} reads no record up to this position again. */
-public long lookedUpTo() {
-return rules.pendingMicros() == LedgerRules.FOR_EVER ? journal.lastPosition() : header.overduePosition;
-}
+    public long lookedUpTo() {
+        return rules.pendingMicros() == LedgerRules.FOR_EVER ? journal.lastPosition() : header.overduePosition;
+    }
 
-public Reply flag(Command.FlagOverdue command) {
+    public Reply flag(Command.FlagOverdue command) {
         if (command.upTo() > journal.lastPosition()) return Reply.ABSENT;
         for (long position : command.positions()) {
             if (position > journal.floor() && isSilent(position))

@@ -25,7 +25,8 @@ public final class ForcedTimes {
     /** Takes the log entry that raises the count from one number to another. */
     public static void note(Store rows, int before, int after, long time) {
         List<Long> all = new ArrayList<>(in(rows, before));
-        while (all.size() < after) all.add(time);
+        while (all.size() < after)
+            all.add(time);
         rows.put(Table.REGISTERS, RowKeys.FORCED_TIMES, CODEC.encode(new Stored(all)));
     }
 }

@@ -23,11 +23,11 @@ import org.payledger.ledger.store.Table;
 public final class Catalogue {
     private static final Codec<Stored> STORED = Codec.of(Stored.class);
     private static final Codec<Volume> VOLUME = Codec.of(Volume.class);
-/** A reply also names the volumes just before the position that is needed, into which a walk back may lead. */
-private static final int NEAR_POSITIONS = 256;
-private static final int MOST_NEIGHBOURS = 8;
+    /** A reply also names the volumes just before the position that is needed, into which a walk back may lead. */
+    private static final int NEAR_POSITIONS = 256;
+    private static final int MOST_NEIGHBOURS = 8;
 
-private record Stored(int volumes, long floor, long floorTime, @Nullable Era frozen) {}
+    private record Stored(int volumes, long floor, long floorTime, @Nullable Era frozen) {}
 
     private final StoreReader rows;
     private Stored state;
@@ -57,12 +57,12 @@ private record Stored(int volumes, long floor, long floorTime, @Nullable Era fro
     }
 
     /** Where a scan from a key must begin, to meet none of the evicted rows that a store has yet to drop. */
-public byte[] firstKept(Table table, byte[] from) {
-byte[] first = table.isByPosition() && state.floor > 0 ? RowKeys.position(state.floor + 1) : RowKeys.FIRST;
-return Arrays.compareUnsigned(from, first) < 0 ? first : from;
-}
+    public byte[] firstKept(Table table, byte[] from) {
+        byte[] first = table.isByPosition() && state.floor > 0 ? RowKeys.position(state.floor + 1) : RowKeys.FIRST;
+        return Arrays.compareUnsigned(from, first) < 0 ? first : from;
+    }
 
-public List<Volume> volumes() {
+    public List<Volume> volumes() {
         return IntStream.range(0, state.volumes).mapToObj(this::volume).toList();
     }
 
@@ -88,11 +88,12 @@ public List<Volume> volumes() {
             if (volumes.stream().noneMatch(volume -> volume.era().covers(position))) volumes.add(volumeOf(position));
         }
         Volume earliest = volumes.getFirst();
-for (int left = MOST_NEIGHBOURS; left > 0 && earliest.era().first() > Math.max(1, positions.getFirst() - NEAR_POSITIONS); left--) {
-earliest = volumeOf(earliest.era().first() - 1);
-if (!volumes.contains(earliest)) volumes.add(earliest);
-}
-return new Reply.Archived(positions, volumes);
+        for (int left = MOST_NEIGHBOURS; left > 0
+                && earliest.era().first() > Math.max(1, positions.getFirst() - NEAR_POSITIONS); left--) {
+            earliest = volumeOf(earliest.era().first() - 1);
+            if (!volumes.contains(earliest)) volumes.add(earliest);
+        }
+        return new Reply.Archived(positions, volumes);
     }
 
     public void freeze(Store store, Era era) {

@@ -40,11 +40,11 @@ public class HotReader implements StoreReader {
     }
 
     /** The store itself, whose tables have the frozen transactions as they were when they were frozen. */
-public final StoreReader asFrozen() {
-return rows;
-}
+    public final StoreReader asFrozen() {
+        return rows;
+    }
 
-/** Whether only the archive has a transaction. */
+    /** Whether only the archive has a transaction. */
     public final boolean isArchived(long position) {
         return position <= catalogue.floor() && !isThawed(position);
     }

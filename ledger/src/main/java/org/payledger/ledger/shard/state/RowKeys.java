@@ -47,7 +47,7 @@ public final class RowKeys {
     public static final byte[] ENDING = {'m', 'e'};
     public static final byte[] INTAKES = {'m', 'i'};
     public static final byte[] DUTY = {'m', 'd'};
-public static final byte[] FORCED_TIMES = {'m', 't'};
+    public static final byte[] FORCED_TIMES = {'m', 't'};
     public static final byte[] FORMER_HOMES = {'K'};
     public static final byte[] PERIODS = {'u'};
     public static final byte[] TURN = {'T'};

@@ -94,14 +94,16 @@ public record ArchiveFaults(Testbed bed) {
     private List<Path> logs() throws IOException {
         List<Path> folders = List.of(objects());
         List<Path> found = new ArrayList<>();
-for (int depth = 0; depth < 4; depth++) {
+        for (int depth = 0; depth < 4; depth++) {
             List<Path> within = new ArrayList<>();
             for (Path folder : folders)
                 Disk.list(folder).stream().filter(Files::isDirectory).forEach(within::add);
             folders = within;
-found.addAll(within);
+            found.addAll(within);
         }
-        return found.stream().filter(folder -> folder.endsWith("log") || objects().relativize(folder).toString().startsWith("ledger-")).toList();
+        return found.stream().filter(
+                folder -> folder.endsWith("log") || objects().relativize(folder).toString().startsWith("ledger-"))
+                .toList();
     }
 
     private void pointAt(Path target) throws IOException {

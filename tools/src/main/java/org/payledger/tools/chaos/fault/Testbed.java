@@ -74,17 +74,18 @@ public final class Testbed implements AutoCloseable {
     }
 
     /** Has history leave the nodes after a second, so that ordinary requests and their retries meet it in the archive. */
-public void evictAtOnce() throws IOException {
-for (int node : nodes()) {
-Files.writeString(cluster.directory(node).jvmOptions(), "-D" + Archiving.EVICT_AFTER_MILLIS + "=1000\n", StandardOpenOption.APPEND);
-Path file = cluster.directory(node).firstMap();
-JsonNode map = JSON.readTree(file);
-if (map.path("archive").isObject()) map.withObjectProperty("archive").put("hot_days", 0);
-JSON.writeValue(file, map);
-}
-}
+    public void evictAtOnce() throws IOException {
+        for (int node : nodes()) {
+            Files.writeString(cluster.directory(node).jvmOptions(), "-D" + Archiving.EVICT_AFTER_MILLIS + "=1000\n",
+                    StandardOpenOption.APPEND);
+            Path file = cluster.directory(node).firstMap();
+            JsonNode map = JSON.readTree(file);
+            if (map.path("archive").isObject()) map.withObjectProperty("archive").put("hot_days", 0);
+            JSON.writeValue(file, map);
+        }
+    }
 
-/** Has the cluster read this list of events, with short delays. */
+    /** Has the cluster read this list of events, with short delays. */
     public void healFrom(URI list) throws IOException {
         for (int node : nodes()) {
             cluster.directory(node).editConfig(json -> json.putObject("healing").put("url", list.toString())

@@ -76,11 +76,13 @@ public final class Health implements AutoCloseable {
         var text = new StringWriter();
         var out = new PrintWriter(text);
         boolean hasEvicted = IntStream.range(0, nodes).mapToObj(node -> get(node, "/v1/status"))
-.anyMatch(answer -> answer.status() == 200 && Views.JSON.readTree(answer.body()).at("/archive/evicted_until").isString());
-for (boolean history : hasEvicted ? List.of(false, true) : List.of(false)) {
-int exitCode = new CommandLine(new VerifyCommand()).setOut(out).setErr(out).execute("--cluster=" + clusterFile, "--history=" + history);
-findings.expect(AUDIT, exitCode == 0, text::toString);
-}
+                .anyMatch(answer -> answer.status() == 200
+                        && Views.JSON.readTree(answer.body()).at("/archive/evicted_until").isString());
+        for (boolean history : hasEvicted ? List.of(false, true) : List.of(false)) {
+            int exitCode = new CommandLine(new VerifyCommand()).setOut(out).setErr(out)
+                    .execute("--cluster=" + clusterFile, "--history=" + history);
+            findings.expect(AUDIT, exitCode == 0, text::toString);
+        }
         List<String> found = auditFindings();
         findings.expect(AUDIT, found.isEmpty(), found::toString);
     }

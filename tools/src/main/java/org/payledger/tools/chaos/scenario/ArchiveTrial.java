@@ -32,9 +32,10 @@ public record ArchiveTrial(Path location, Path work, Path log) {
                 .orElse(Instant.EPOCH);
         health.awaitArchived(last, Stage.PATIENCE);
         var commands = new Commands(log);
-Path archive = work.resolveSibling(work.getFileName() + "-archive");
+        Path archive = work.resolveSibling(work.getFileName() + "-archive");
         int exitCode = commands.exitCode(commands.start(
-                List.of("restore", "--from=" + location, "--archive=" + archive, "--dir=" + work, "127.0.0.1:" + LocalCluster.freePorts(2))));
+                List.of("restore", "--from=" + location, "--archive=" + archive, "--dir=" + work,
+                        "127.0.0.1:" + LocalCluster.freePorts(2))));
         if (!findings.expect(ARCHIVE, exitCode == 0, () -> "the restore failed: see " + log)) return;
         var cluster = new LocalCluster(work);
         LoadSettings settings = LoadSettings.of(cluster.urls(), cluster.apiKey());
@@ -48,7 +49,7 @@ Path archive = work.resolveSibling(work.getFileName() + "-archive");
             restoredHealth.audit(findings);
         } finally {
             cluster.destroy();
-Disk.deleteTree(archive);
+            Disk.deleteTree(archive);
         }
     }
 

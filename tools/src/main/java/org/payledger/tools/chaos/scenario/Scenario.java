@@ -33,8 +33,8 @@ public enum Scenario {
     RESTORED_BACKUP,
     DESTROYED_CLUSTER,
     DESTROYED_SHARDS,
-DESTROYED_SHARDS_AFTER_EVICTION,
-OUTDATED_COPY_WITH_ARCHIVE;
+    DESTROYED_SHARDS_AFTER_EVICTION,
+    OUTDATED_COPY_WITH_ARCHIVE;
 
     /** Each node has a replica of every shard, unless each shard has nodes of its own. */
     int nodes() {
@@ -52,11 +52,11 @@ OUTDATED_COPY_WITH_ARCHIVE;
     }
 
     /** Whether history leaves the nodes at once. */
-boolean evicts() {
-return this == DESTROYED_SHARDS_AFTER_EVICTION;
-}
+    boolean evicts() {
+        return this == DESTROYED_SHARDS_AFTER_EVICTION;
+    }
 
-boolean needsMachines() {
+    boolean needsMachines() {
         return switch (this) {
             case RESTORED_MACHINE_CLOCK_BEHIND, UNWRITABLE_DISK, STALE_ORDER, RIVAL_ORDERS, CLOCKS_AHEAD_AT_RESTART ->
                 true;
@@ -94,7 +94,8 @@ boolean needsMachines() {
             case REVOKED_KEYS -> new AccessScripts(stage, stage.bed()).revokedKeys();
             case RESTORED_BACKUP -> new RestoreScript(stage).fromBackup();
             case DESTROYED_CLUSTER -> new RestoreScript(stage).fromArchive();
-            case DESTROYED_SHARDS, DESTROYED_SHARDS_AFTER_EVICTION -> new ArchiveScripts(stage, stage.bed()).destroyedShards();
+            case DESTROYED_SHARDS, DESTROYED_SHARDS_AFTER_EVICTION ->
+                new ArchiveScripts(stage, stage.bed()).destroyedShards();
             case OUTDATED_COPY_WITH_ARCHIVE -> new ArchiveScripts(stage, stage.bed()).outdatedCopy();
         }
     }

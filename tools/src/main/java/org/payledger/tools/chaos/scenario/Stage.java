@@ -116,7 +116,7 @@ public final class Stage implements AutoCloseable {
 
     private void open(Scenario scenario) throws IOException, InterruptedException, TimeoutException {
         bed.hurry();
-if (scenario.evicts()) bed.evictAtOnce();
+        if (scenario.evicts()) bed.evictAtOnce();
         bed.start(true, scenario.needsMachines());
         awaitHealth();
         insist(bed.nodes(), new OpenAccount(SHOP, "merchant", "USD", 0, 0));
