@@ -21,15 +21,15 @@ public record Split(String merchant, long amount, long fee) {
 
     public static long amountOf(List<Split> splits) {
         long sum = 0;
-        for (Split split : splits)
-            sum += split.amount;
+        for (int i = 0; i < splits.size(); i++)
+            sum += splits.get(i).amount;
         return sum;
     }
 
     public static long feeOf(List<Split> splits) {
         long sum = 0;
-        for (Split split : splits)
-            sum += split.fee;
+        for (int i = 0; i < splits.size(); i++)
+            sum += splits.get(i).fee;
         return sum;
     }
 

@@ -25,6 +25,7 @@ import org.payledger.server.http.Fields;
 public record Notification(String payment, boolean byKey, Notice notice) {
     private static final Fields.Names FIELDS = new Fields.Names("id", "type", "payment", "payment_key", "refund",
             "dispute", "amount", "timestamp", "charge", "amount_captured", "amount_reinstated");
+    private static final String[] AMOUNTS_OF_CHARGE = {"amount_captured", "amount_reinstated"};
     private static final Map<String, Fact.Type> TYPES = Arrays.stream(Fact.Type.values())
             .collect(Collectors.toUnmodifiableMap(Fact.Type::apiName, Function.identity()));
     private static final String TYPE_RULE = Arrays.stream(Fact.Type.values()).map(Fact.Type::apiName)
@@ -65,7 +66,7 @@ public record Notification(String payment, boolean byKey, Notice notice) {
     private static Notice notice(Fields body, Fact fact, long time) {
         forbid(body, "amount_reinstated", !fact.type().isDispute());
         if (!body.has("charge")) {
-            for (String amount : List.of("amount_captured", "amount_reinstated")) {
+            for (String amount : AMOUNTS_OF_CHARGE) {
                 if (body.has(amount)) throw body.invalid(amount, "needs 'charge'");
             }
             return new Notice.Plain(fact, time);

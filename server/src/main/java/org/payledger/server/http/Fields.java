@@ -44,6 +44,7 @@ public final class Fields {
     /** What {@link #only} found in a small object: for each of these names, a byte with its token's distance, or 0. */
     private String[] known = NONE_KNOWN;
     private long places;
+    private long laterPlaces;
 
     private Fields(JsonText text, int object) {
         this.text = text;
@@ -77,6 +78,7 @@ public final class Fields {
     public Fields only(Names names) {
         long seen = 0;
         long found = 0;
+        long foundLater = 0;
         int index = -1;
         int end = text.after(object);
         for (int name = object + 1; name < end; name = text.after(name + 1)) {
@@ -84,11 +86,15 @@ public final class Fields {
             if (index < 0) throw Problem.invalid("unknown field " + quote(name(name)));
             if ((seen & 1L << index) != 0) throw invalid(names.texts[index], "is repeated");
             seen |= 1L << index;
-            found |= (long) (name - object) << (Byte.SIZE * index);
+            long place = (long) (name - object) << (Byte.SIZE * (index % Long.BYTES));
+            if (index < Long.BYTES) found |= place;
+            else
+                foundLater |= place;
         }
-        if (names.texts.length <= Long.BYTES && end - object <= 0xFF) {
+        if (names.texts.length <= 2 * Long.BYTES && end - object <= 0xFF) {
             known = names.texts;
             places = found;
+            laterPlaces = foundLater;
         }
         return this;
     }
@@ -210,7 +216,7 @@ public final class Fields {
     private int find(String wanted) {
         for (int index = 0; index < known.length; index++) {
             if (known[index] != wanted) continue;
-            int distance = (int) (places >>> (Byte.SIZE * index)) & 0xFF;
+            int distance = (int) ((index < Long.BYTES ? places : laterPlaces) >>> (Byte.SIZE * (index % Long.BYTES))) & 0xFF;
             return distance == 0 ? ABSENT : valueOf(object + distance);
         }
         return search(wanted);

@@ -1,5 +1,6 @@
 package org.payledger.server.http;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -64,6 +65,18 @@ class JsonTest {
             for (int i = 0; i < length; i++) {
                 Fields other = Fields.parse(("{\"" + name.replace(name.charAt(i), 'X') + "\":7}").getBytes(UTF_8));
                 assertThatThrownBy(() -> other.only(name)).hasMessageContaining("unknown field");
+            }
+        }
+    }
+
+    @Test
+    void findsEachFieldHoweverManyNamesAreKnown() {
+        for (int count = 2; count < 20; count++) {
+            String[] names = IntStream.range(0, count).mapToObj(i -> "n" + i).toArray(String[]::new);
+            for (int sent = 1; sent < count; sent++) {
+                Fields fields = Fields.parse(("{\"n" + sent + "\":7,\"n0\":8}").getBytes(UTF_8)).only(names);
+                for (int i = 0; i < count; i++)
+                    assertThat(fields.integer(names[i], 0, 9, 0)).isEqualTo(i == sent ? 7 : i == 0 ? 8 : 0);
             }
         }
     }
