@@ -47,13 +47,14 @@ public final class WebhookVerifier {
         } catch (NumberFormatException e) {
             throw Problem.unauthorized(source + " must be whole seconds since 1970");
         }
-        long now = clock.millis() * 1000;
+        DoubtedTime.Reading reading = clock instanceof DoubtedTime time ? time.read() : null;
+        long now = reading == null ? clock.millis() * 1000 : reading.micros();
         boolean fresh = isNear(seconds, now);
-        if (clock instanceof DoubtedTime time) {
-            if (fresh != isNear(seconds, now + time.doubtedMicros().applyAsLong(now)))
+        if (reading != null) {
+            if (fresh != isNear(seconds, now + reading.doubtedMicros()))
                 throw Problem.unavailable("the clocks have jumped, so " + source + " cannot be checked yet");
             // A node that hears no other can apply nothing, unless an operator has forced it to go by its own clock.
-            long[] few = time.tooFewClocks().get();
+            long[] few = reading.tooFewClocks();
             for (long micros : few) {
                 if (fresh != isNear(seconds, micros) || (few.length == 1 && !fresh))
                     throw Problem.unavailable("too few clocks agree, so " + source + " cannot be checked yet");
