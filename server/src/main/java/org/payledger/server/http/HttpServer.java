@@ -1,7 +1,7 @@
 package org.payledger.server.http;
 
 import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -55,7 +55,7 @@ public final class HttpServer implements AutoCloseable {
 
     /** Binds the address, or throws the reason why it could not. */
     public HttpServer(Listener listener, Routes routes, Function<EventLoop, Gateway> gateways,
-            Authenticator authenticator, MeterRegistry registry) throws IOException {
+            Authenticator authenticator, PrometheusMeterRegistry registry) throws IOException {
         this.listener = listener;
         this.router = new Router(routes, registry);
         Limits limits = listener.limits();

@@ -1,6 +1,7 @@
 package org.payledger.server.http;
 
-import io.micrometer.core.instrument.MeterRegistry;
+import io.prometheus.metrics.model.registry.Collector;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,7 +33,7 @@ final class Router {
     private final List<Template> templates = new ArrayList<>();
     private final Endpoint unmatched;
 
-    Router(Routes routes, MeterRegistry registry) {
+    Router(Routes routes, PrometheusMeterRegistry registry) {
         Map<String, Map<HttpMethod, Endpoint>> byPath = new LinkedHashMap<>();
         for (Route route : routes.all()) {
             byPath.computeIfAbsent(route.path(), _ -> new LinkedHashMap<>())
@@ -53,6 +54,10 @@ final class Router {
                 _ -> Lane.PUBLIC, _ -> {
                     throw new IllegalStateException("an unmatched request was dispatched");
                 }), registry);
+        List<Endpoint> all = Stream.concat(Stream.of(unmatched),
+                byPath.values().stream().flatMap(endpoints -> endpoints.values().stream())).toList();
+        Collector latencies = () -> Endpoint.latencies(all);
+        registry.getPrometheusRegistry().register(latencies);
     }
 
     /** Stands in for requests that match no route, in metrics. */

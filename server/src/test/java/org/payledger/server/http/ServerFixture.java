@@ -2,7 +2,8 @@ package org.payledger.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -30,7 +31,7 @@ abstract class ServerFixture {
     static final String ADMIN = "Authorization: Bearer admin";
 
     final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-    final SimpleMeterRegistry registry = new SimpleMeterRegistry();
+    final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     final BlockingQueue<CompletableFuture<Response>> waiting = new LinkedBlockingQueue<>();
     final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
     final AtomicInteger filesServed = new AtomicInteger();
