@@ -897,6 +897,7 @@ paths:
                   version: {type: integer, format: int64, description: Of two lists of gateways the higher version is the later.}
                   url: {type: string, description: The URL of the node that answers.}
                   slow: {type: boolean, description: 'Its machine keeps stalling, so calls should go to other nodes.'}
+                  threads: {type: integer, description: How many streams it can work on at once.}
                   gateways:
                     type: array
                     description: Where a busy client should send each slot's calls. Empty if too few nodes lead nothing.

@@ -16,7 +16,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Keeps as many streams open as the calls can fill packets for, and gives each call to one. That is three for a quiet
- * client, and one for each node for a busy one. A client that has been idle for a while has none.
+ * client, and one or more for each node for a busy one. A client that has been idle for a while has none.
  *
  * <p>A client that can fill packets for all the cluster's {@link Gateways} keeps a stream to each, and sends a call to its own.
  * It stops if they fall behind, so that all nodes share the work.
@@ -31,7 +31,7 @@ final class Streams {
     /** Calls a second, or unanswered, that earn a stream to one more node. The first is 16 to a packet. */
     private static final int RATE_FOR_NODE = 2_000;
     private static final int LOAD_FOR_NODE = 512;
-    /** One thread of a node reads a stream, so at this rate a node gets another. */
+    /** One thread of a node reads a stream, so at this rate, or that load, a node with a thread to spare gets another. */
     private static final int RATE_FOR_THREAD = 40_000;
     /** Calls a second for each gateway at which they are used, which is four to a packet. */
     private static final int RATE_FOR_GATEWAY = 500;
@@ -180,9 +180,11 @@ final class Streams {
         int load = 0;
         // One URL may be a load balancer's, with many nodes behind it.
         int nodes = urls;
+        int threads = 0;
         for (Stream stream : streams) {
             if (!stream.isSilent()) load += stream.load();
             nodes = Math.max(nodes, stream.routes().path("nodes").intValue(0));
+            threads = Math.max(threads, stream.routes().path("threads").intValue(0));
             learnFrom(stream);
         }
         int count = gateways.urls().size();
@@ -190,12 +192,18 @@ final class Streams {
         if (count > 0 && (load > LOAD_FOR_GATEWAY * count || rate > RATE_FOR_THREAD * count))
             allNodesUntilNanos = nowNanos + STEADY_NANOS;
         if (made > 0 || load > 0) calledNanos = nowNanos;
-        double earned = Math.max(Math.min(nodes, Math.max(rate / RATE_FOR_NODE, (double) load / LOAD_FOR_NODE)),
-                nodes * Math.floor(rate / nodes / RATE_FOR_THREAD));
+        double earned = earned(rate, load, nodes, threads);
         demand = nowNanos - calledNanos > IDLE_NANOS
                 ? 0
                 : Math.max(Math.max(FEWEST, earned), DEMAND_KEPT_IN_TICK * demand);
         return demand > 0;
+    }
+
+    /** @param threads of the largest node, or 0 if none has said */
+    static double earned(double rate, int load, int nodes, int threads) {
+        int forEach = (int) (rate / nodes / RATE_FOR_THREAD);
+        if (threads > 0) forEach = Math.min(threads, Math.max(forEach, load / nodes / LOAD_FOR_NODE));
+        return Math.max(Math.min(nodes, Math.max(rate / RATE_FOR_NODE, (double) load / LOAD_FOR_NODE)), nodes * forEach);
     }
 
     private void learnFrom(Stream stream) {

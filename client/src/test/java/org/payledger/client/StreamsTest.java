@@ -94,6 +94,26 @@ class StreamsTest {
     }
 
     @Test
+    void aBacklogOpensAStreamForEachThreadOfANode() {
+        nodes.forEach(node -> node.routes = "\"nodes\":3,\"shards\":3,\"threads\":2");
+        openStreams();
+        nodes.forEach(node -> node.script = line -> key(line).startsWith("stalled") ? null : applied(key(line)));
+        var stalled = IntStream.range(0, 4000).mapToObj(i -> client.transfer("stalled" + i, TRANSFER)).toList();
+        while (stalled.stream().noneMatch(CompletableFuture::isDone)
+                && nodes.stream().anyMatch(node -> node.streams.get() < 2)) {
+            transferAll("k", 10);
+        }
+        assertThat(stalled).noneMatch(CompletableFuture::isDone).allMatch(call -> call.cancel(false));
+    }
+
+    @Test
+    void aNodeGetsNoMoreStreamsThanItHasThreads() {
+        assertThat(Streams.earned(1_000_000, 100_000, 3, 1)).isEqualTo(3);
+        assertThat(Streams.earned(1_000_000, 0, 3, 5)).isEqualTo(15);
+        assertThat(Streams.earned(250_000, 0, 3, 5)).isEqualTo(6);
+    }
+
+    @Test
     void onlyARecordedRefusalIsOne() {
         openStreams();
         Map<String, String> results = Map.of("poor", failed(402, "insufficient_funds"), "revoked",

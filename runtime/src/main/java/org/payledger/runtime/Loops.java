@@ -27,6 +27,11 @@ public record Loops(List<? extends Loop> all, int forReplicas) {
         return loops < FEWEST_TO_DIVIDE ? 0 : loops / 2;
     }
 
+    /** How many of a node's loops serve callers. */
+    public static int forCallers(int loops) {
+        return loops < FEWEST_TO_DIVIDE ? loops : onlyForCallers(loops);
+    }
+
     /** The loop for the work that a node does once, such as gossip. */
     public Loop first() {
         return all.getFirst();

@@ -15,14 +15,16 @@ import org.payledger.server.http.Routes;
 /**
  * Tells a client where to send its calls so that they save hops. What a node says that it leads or follows also serves a client that
  * reaches it under another name or through a load balancer. The gateways serve one that reaches the nodes by their own URLs.
+ *
+ * @param threads how many of this node's loops serve callers
  */
-public record LeaderRoutes(ClusterContext node, Hosts hosts) {
+public record LeaderRoutes(ClusterContext node, Hosts hosts, int threads) {
     private record Slots(int from, int to, int shard) {}
 
     private record Gateway(String url, List<Slots> slots) {}
 
     private record Led(int nodes, int shards, List<Slots> slots, List<Slots> followed, String cluster, long version,
-            String url, List<Gateway> gateways, boolean slow) {}
+            String url, List<Gateway> gateways, boolean slow, int threads) {}
 
     /** No client keeps streams to more. */
     private static final int MOST_GATEWAYS = 128;
@@ -41,7 +43,7 @@ public record LeaderRoutes(ClusterContext node, Hosts hosts) {
         return new Led(map.present().size(), slots.shards(), led,
                 led.isEmpty() ? slotsIn(Phase.FOLLOWING, slots) : List.of(), map.cluster(), map.version(),
                 map.member(node.self()).url(), slots.shards() > MOST_GATEWAYS ? List.of() : gateways(map),
-                node.gossip().isTooSlowForCallers());
+                node.gossip().isTooSlowForCallers(), threads);
     }
 
     /** A shard's gateways get equal parts of each of its ranges. */

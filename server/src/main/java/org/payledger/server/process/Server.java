@@ -1,5 +1,6 @@
 package org.payledger.server.process;
 
+import org.payledger.runtime.Loops;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -215,7 +216,7 @@ public final class Server implements AutoCloseable {
         cluster.addTo(routes);
         ArchiveRoutes.addTo(routes, node.archiver(), cluster, node.cluster().maps(), node.background());
         new JoinRoutes(node.cluster(), directory, config).addTo(routes);
-        new LeaderRoutes(node.cluster(), node.hosts()).addTo(routes);
+        new LeaderRoutes(node.cluster(), node.hosts(), Loops.forCallers(tuning.loopCount())).addTo(routes);
         TimeRoutes.addTo(routes, node.clock()::dateMicros);
         auditor.addTo(routes);
         var cuts = new Cuts(directory.cuts());
