@@ -163,7 +163,10 @@ final class Attempts {
         long nowNanos = System.nanoTime();
         while (!unreached.isEmpty() && unreached.getFirst().number <= number) {
             unreachedBytes -= unreached.getFirst().bytes;
-            unreached.removeFirst().reachedNanos = nowNanos;
+            unreached.getFirst().reachedNanos = nowNanos;
+            for (Errand errand : unreached.removeFirst().errands) {
+                if (errand != null) errand.fetch();
+            }
         }
     }
 

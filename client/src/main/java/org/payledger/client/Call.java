@@ -65,6 +65,10 @@ final class Call<T> {
         if (place != null) transport.deadlines().remove(place);
     }
 
+    int fetch() {
+        return outcome.getNumberOfDependents();
+    }
+
     boolean hasEnded() {
         return decided != null || ended != 0;
     }
