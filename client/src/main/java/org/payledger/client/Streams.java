@@ -203,7 +203,8 @@ final class Streams {
     static double earned(double rate, int load, int nodes, int threads) {
         int forEach = (int) (rate / nodes / RATE_FOR_THREAD);
         if (threads > 0) forEach = Math.min(threads, Math.max(forEach, load / nodes / LOAD_FOR_NODE));
-        return Math.max(Math.min(nodes, Math.max(rate / RATE_FOR_NODE, (double) load / LOAD_FOR_NODE)), nodes * forEach);
+        return Math.max(Math.min(nodes, Math.max(rate / RATE_FOR_NODE, (double) load / LOAD_FOR_NODE)),
+                nodes * forEach);
     }
 
     private void learnFrom(Stream stream) {

@@ -72,7 +72,8 @@ public final class Traffic {
         long[] counts = latency.counts();
         for (int i = 0; i < counts.length; i++)
             counts[i] -= oldest.latencies()[i];
-        return new Recent((applied.count() - oldest.applied()) / seconds, millisAt(0.5, counts), millisAt(0.99, counts));
+        return new Recent((applied.count() - oldest.applied()) / seconds, millisAt(0.5, counts),
+                millisAt(0.99, counts));
     }
 
     private void summarize(SummaryWithCallback.Callback summary) {

@@ -1,15 +1,13 @@
 package org.payledger.server.http;
 
-import java.util.stream.DoubleStream;
-import java.util.List;
-import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
-import io.prometheus.metrics.model.snapshots.Labels;
-import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-
-
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +16,8 @@ final class Endpoint {
     private static final long[] BOUNDS_NANOS = LongStream.of(1, 2, 5, 10, 20, 50, 100, 250, 500, 1000, 2500, 10_000)
             .map(TimeUnit.MILLISECONDS::toNanos).toArray();
     private static final double[] BOUNDS_SECONDS = DoubleStream
-            .concat(LongStream.of(BOUNDS_NANOS).mapToDouble(nanos -> nanos / 1e9), DoubleStream.of(Double.POSITIVE_INFINITY))
+            .concat(LongStream.of(BOUNDS_NANOS).mapToDouble(nanos -> nanos / 1e9),
+                    DoubleStream.of(Double.POSITIVE_INFINITY))
             .toArray();
 
     private final Route route;

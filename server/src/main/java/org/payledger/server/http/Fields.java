@@ -216,7 +216,8 @@ public final class Fields {
     private int find(String wanted) {
         for (int index = 0; index < known.length; index++) {
             if (known[index] != wanted) continue;
-            int distance = (int) ((index < Long.BYTES ? places : laterPlaces) >>> (Byte.SIZE * (index % Long.BYTES))) & 0xFF;
+            int distance = (int) ((index < Long.BYTES ? places : laterPlaces) >>> (Byte.SIZE * (index % Long.BYTES)))
+                    & 0xFF;
             return distance == 0 ? ABSENT : valueOf(object + distance);
         }
         return search(wanted);

@@ -1,8 +1,8 @@
 package org.payledger.server.http;
 
-import io.prometheus.metrics.model.registry.Collector;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.codec.http.HttpMethod;
+import io.prometheus.metrics.model.registry.Collector;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,6 +1,5 @@
 package org.payledger.server.process;
 
-import org.payledger.runtime.Loops;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -31,6 +30,7 @@ import org.payledger.net.NettyLoop;
 import org.payledger.net.NettyLoops;
 import org.payledger.net.NettySockets;
 import org.payledger.runtime.Loop;
+import org.payledger.runtime.Loops;
 import org.payledger.server.api.ApiServer;
 import org.payledger.server.api.TimeRoutes;
 import org.payledger.server.api.Traffic;

@@ -284,7 +284,8 @@ class ApiTest {
                 "payledger_payments_total{outcome=\"applied\"} 1");
         assertThat(node.call("GET", "/metrics", "").body())
                 .containsPattern("payledger_payments_latency_seconds\\{quantile=\"0.99\"} [0.]*[1-9]")
-                .contains("payledger_payments_latency_seconds_count 2", "# TYPE payledger_http_latency_seconds histogram",
+                .contains("payledger_payments_latency_seconds_count 2",
+                        "# TYPE payledger_http_latency_seconds histogram",
                         "payledger_http_latency_seconds_bucket{route=\"POST /v1/payments\",le=\"+Inf\"} 2",
                         "payledger_http_latency_seconds_bucket{route=\"POST /v1/payments\",le=\"0.05\"}");
         assertThat(node.server().traffic().p99Millis()).isPositive();

@@ -74,25 +74,29 @@ record ClientSender(LedgerClient client, Executor loop, boolean minimal, boolean
     private <T> void write(Supplier<CompletableFuture<Outcome<T>>> call, int success, Function<T, Body> body,
             Consumer<Answer> done) {
         long resendsBefore = client.resends();
-        call.get().thenAcceptAsync(outcome -> done.accept(switch (outcome) {
+        call.get().thenAccept(outcome -> hand(done, switch (outcome) {
             case Outcome.Applied<T>(T value, boolean replayed) ->
                 new Answer(success, replayed, replayed && client.resends() > resendsBefore, 0, body.apply(value));
             case Outcome.Refused<T>(Problem problem) -> failed(problem);
             case Outcome.Unknown<T>(Problem problem) -> failed(problem);
-        }), loop);
+        }));
     }
 
     private <T> void read(CompletableFuture<Optional<T>> call, Function<T, Body> body, Consumer<Answer> done) {
-        call.whenCompleteAsync((found, failure) -> {
+        call.whenComplete((found, failure) -> {
             if (failure == null) {
-                done.accept(
+                hand(done,
                         new Answer(found.isPresent() ? 200 : 404, false, true, 0, found.map(body).orElse(Body.NONE)));
             } else {
-                done.accept(failed(failure.getCause() instanceof LedgerException refusal
+                hand(done, failed(failure.getCause() instanceof LedgerException refusal
                         ? refusal.problem()
                         : new Problem(Answer.UNREADABLE, "unreadable_answer", failure.toString())));
             }
-        }, loop);
+        });
+    }
+
+    private void hand(Consumer<Answer> done, Answer answer) {
+        loop.execute(() -> done.accept(answer));
     }
 
     private static Answer failed(Problem problem) {

@@ -1,11 +1,11 @@
 package org.payledger.tools.bench;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.HdrHistogram.SingleWriterRecorder;
 
@@ -18,7 +18,13 @@ final class Driver implements Traffic.Meter {
     private static final long GRACE_NANOS = 1_000_000_000;
     /** The most payments sent in one turn of the loop, so that answers are read in between. */
     private static final int BURST = 2000;
-    private static final long TICK_MICROS = 250;
+    /** A request waits half a tick to leave, on average, and its answer as long to be seen. Both count as latency. */
+    private static final long SHORTEST_TICK_NANOS = 250_000;
+    private static final long LONGEST_TICK_NANOS = 1_000_000;
+    /** Each payment a second adds this to a tick, since waking up costs a loop as much as several requests do. */
+    private static final long TICK_NANOS_FOR_RATE = 8;
+    /** A loop with fewer payments a second lets each answer wake it. */
+    private static final int BUSY_RATE = 1500;
 
     private final EventLoop loop;
     private final int loops;
@@ -48,8 +54,7 @@ final class Driver implements Traffic.Meter {
         loop.execute(() -> {
             tally = new Tally(run.measureNanos, run.endNanos);
             tally.resends = -sender.resends();
-            Future<?> ticks = loop.scheduleAtFixedRate(run::tick, 0, TICK_MICROS, MICROSECONDS);
-            run.done.whenComplete((_, _) -> ticks.cancel(false));
+            run.tick();
         });
         return run.done;
     }
@@ -83,6 +88,8 @@ final class Driver implements Traffic.Meter {
         private final long measureNanos;
         private final long endNanos;
         private final int window;
+        private final long tickNanos;
+        private long tickedNanos;
         private long dueNanos;
         private long flashDueNanos;
 
@@ -92,6 +99,8 @@ final class Driver implements Traffic.Meter {
             measureNanos = startNanos + step.warmUp().toNanos();
             endNanos = measureNanos + step.measured().toNanos();
             window = Math.ceilDiv(step.inFlight(), loops);
+            tickNanos = Math.clamp(TICK_NANOS_FOR_RATE * step.rate(), SHORTEST_TICK_NANOS, LONGEST_TICK_NANOS);
+            tickedNanos = startNanos;
             dueNanos = startNanos;
             flashDueNanos = step.flashRate() > 0 ? endNanos - step.measured().toNanos() / 2 : endNanos;
         }
@@ -99,15 +108,27 @@ final class Driver implements Traffic.Meter {
         void tick() {
             try {
                 long nowNanos = System.nanoTime();
+                tickedNanos = nowNanos;
                 boolean arriving = nowNanos - endNanos < GRACE_NANOS && arrive(nowNanos);
                 if (!traffic.announceDue(nowNanos) && !arriving && outstanding == 0) {
                     tally.unsent = unsent(dueNanos, step.rate()) + unsent(flashDueNanos, step.flashRate());
                     tally.resends += sender.resends();
                     done.complete(tally);
+                } else if (step.rate() != Step.FLAT_OUT && step.rate() < BUSY_RATE * loops) {
+                    loop.schedule(this::tick, tickNanos, NANOSECONDS);
+                } else {
+                    loop.execute(this::rest);
                 }
             } catch (RuntimeException e) {
                 done.completeExceptionally(e);
             }
+        }
+
+        /** No answer ends this sleep, and Netty's own would last whole milliseconds. */
+        private void rest() {
+            LockSupport.parkNanos(tickedNanos + tickNanos - System.nanoTime());
+            // A scheduled task runs after the loop has polled, so requests find connections that are still in the cache.
+            loop.schedule(this::tick, 0, NANOSECONDS);
         }
 
         /** Sends the payments that are due, and returns whether the step has more. */
