@@ -53,7 +53,7 @@ final class Bench implements AutoCloseable {
      * @param shared others write to the cluster too
      * @param run the name under which a team shares its merchants
      */
-    Bench(Workload workload, LoadSettings settings, LedgerClient ledger, WebhookSigner signer, int threads,
+    Bench(Workload workload, LoadSettings settings, LedgerClient ledger, String webhookSecret, int threads,
             List<ProcessHandle> servers,
             boolean shared, @Nullable String run,
             PrintWriter progress) {
@@ -61,7 +61,7 @@ final class Bench implements AutoCloseable {
         this.ledger = ledger;
         openingAtOnce = Math.clamp((long) OPENING_FOR_NODE * settings.urls().size(), 3 * OPENING_FOR_NODE,
                 MOST_OPENING);
-        this.signer = signer;
+        signer = new WebhookSigner(webhookSecret);
         this.servers = servers;
         this.progress = progress;
         loops = LoadClient.newLoops(threads);
@@ -71,9 +71,10 @@ final class Bench implements AutoCloseable {
             int loop = i;
             LoadClient client = new LoadClient(loops.next(), settings);
             Sender sender = sender(client, workload.batch(), workload.minimal());
+            StripeSender stripe = workload.stripe() ? new StripeSender(client, webhookSecret, workload.currency()) : null;
             clients.add(client);
             drivers.add(new Driver(client.loop(), threads, sender,
-                    meter -> new Traffic(loop, threads, workload, population, sender, balances, mismatches, meter)));
+                    meter -> new Traffic(loop, threads, workload, population, sender, stripe, balances, mismatches, meter)));
         }
     }
 

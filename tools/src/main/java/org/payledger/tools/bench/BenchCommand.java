@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.payledger.client.WebhookSigner;
 import org.payledger.tools.cli.Output;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,7 +67,7 @@ public final class BenchCommand implements Callable<Integer> {
                 Bench bench = new Bench(load.workload(),
                         target.settings().withConnections(load.connectionsPerThread(target.settings().urls().size()),
                                 load.pipeline),
-                        target.client(), new WebhookSigner(target.webhookSecret()), load.threads(), target.servers(),
+                        target.client(), target.webhookSecret(), load.threads(), target.servers(),
                         shared, run,
                         output.err())) {
             bench.openAccounts(generator == 0);

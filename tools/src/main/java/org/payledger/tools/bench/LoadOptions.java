@@ -52,6 +52,9 @@ final class LoadOptions {
     @Option(names = "--cards", description = "Take each payment by card, with no customer.")
     private boolean cards;
 
+    @Option(names = "--stripe", description = "Send the notifications as Stripe's events, two for each success.")
+    private boolean stripe;
+
     @Option(names = "--tagged", description = "Start each key with {payer}.")
     private boolean tagged;
 
@@ -111,7 +114,7 @@ final class LoadOptions {
     }
 
     Workload workload() {
-        return new Workload(customers, merchants, spread, currency, paymentsAlone, cards, tagged, longNames, minimal,
+        return new Workload(customers, merchants, spread, currency, paymentsAlone, cards, stripe, tagged, longNames, minimal,
                 client,
                 batch,
                 Duration.ofMillis(lingerMillis));

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.NewTransfer;
 import org.payledger.client.model.Notification;
@@ -42,6 +43,7 @@ final class Traffic {
     private final Workload workload;
     private final Population population;
     private final Sender sender;
+    private final @Nullable StripeSender stripe;
     private final Balances balances;
     private final Mismatches mismatches;
     private final Meter meter;
@@ -56,12 +58,13 @@ final class Traffic {
     /** Each merchant's takings that no fact can still take back, so that paying them out must succeed. */
     private final long[] payable;
 
-    Traffic(int loop, int loops, Workload workload, Population population, Sender sender, Balances balances,
+    Traffic(int loop, int loops, Workload workload, Population population, Sender sender, @Nullable StripeSender stripe, Balances balances,
             Mismatches mismatches, Meter meter) {
         this.loop = loop;
         this.workload = workload;
         this.population = population;
         this.sender = sender;
+        this.stripe = stripe;
         this.balances = balances;
         this.mismatches = mismatches;
         this.meter = meter;
@@ -186,9 +189,9 @@ final class Traffic {
         List<Fact> fate = payment.fate();
         int facts = fate.size();
         meter.sent(Kind.NOTIFICATION);
-        sender.announce(notification(payment, fate.get(fact)), answer -> {
+        Consumer<Answer> done = answer -> {
             long dueNanos = payment.nextFactDueNanos;
-            if (answer.status() == 200) {
+            if (stripe == null ? answer.status() == 200 : StripeSender.isApplied(answer)) {
                 book(payment, before, after, true);
                 if (++payment.factsAcknowledged < facts) awaitNextFact(payment);
                 else
@@ -197,7 +200,12 @@ final class Traffic {
                 mismatches.add("expected 200 for the last fact of " + payment, answer);
             }
             meter.answered(Kind.NOTIFICATION, dueNanos);
-        });
+        };
+        if (stripe == null) {
+            sender.announce(notification(payment, fate.get(fact)), done);
+        } else {
+            stripe.announce(payment, fate.get(fact), done);
+        }
     }
 
     private void book(Payment payment, Split before, Split after, boolean acknowledged) {

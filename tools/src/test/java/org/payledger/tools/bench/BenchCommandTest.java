@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.model.NewTransfer;
@@ -53,9 +55,10 @@ class BenchCommandTest {
         assertThat(dir).isEmptyDirectory();
     }
 
-    @Test
-    void checksTheMixWithCardPayments() {
-        Run run = bench(new StringWriter(), SMALL + " --cards --shards 3 --scratch", dir.toString());
+    @ParameterizedTest
+    @ValueSource(strings = {" --cards", " --cards --stripe"})
+    void checksTheMixWithCardPayments(String options) {
+        Run run = bench(new StringWriter(), SMALL + options + " --shards 3 --scratch", dir.toString());
         assertThat(run.exit()).as(run.out()).isZero();
         assertThat(run.json().at("/steps/0/latencies").findValuesAsString("request")).contains("payment", "look_up");
     }

@@ -1,24 +1,18 @@
 package org.payledger.tools.chaos.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.payledger.tools.chaos.history.Views.JSON;
 
-import java.security.GeneralSecurityException;
-import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Locale;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 import org.payledger.tools.chaos.history.Fact;
 import org.payledger.tools.chaos.history.Operation.Channel.Stripe;
 import org.payledger.tools.chaos.history.Operation.Notify;
 import org.payledger.tools.load.Request;
+import org.payledger.tools.load.StripeSigner;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Facts as Stripe's signed events. */
 record StripeWebhooks(String secret) {
-    private static final String ALGORITHM = "HmacSHA256";
-
     Request of(Notify notify, Stripe charge) {
         Fact fact = notify.fact();
         String chargeId = charge.charge();
@@ -51,19 +45,6 @@ record StripeWebhooks(String secret) {
                     .put("amount", charge.amount()).put("amount_captured", charge.captured())
                     .put("captured", charge.captured() == charge.amount()).put("status", outcome);
         }
-        byte[] body = JSON.writeValueAsBytes(event);
-        return Request.post("/v1/notifications/stripe", body).withHeader("Stripe-Signature", signature(body));
-    }
-
-    private String signature(byte[] body) {
-        long now = Instant.now().getEpochSecond();
-        try {
-            Mac mac = Mac.getInstance(ALGORITHM);
-            mac.init(new SecretKeySpec(secret.getBytes(UTF_8), ALGORITHM));
-            mac.update((now + ".").getBytes(UTF_8));
-            return "t=" + now + ",v1=" + HexFormat.of().formatHex(mac.doFinal(body));
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("every JDK has " + ALGORITHM, e);
-        }
+        return new StripeSigner(secret).webhook(JSON.writeValueAsBytes(event));
     }
 }
