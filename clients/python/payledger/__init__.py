@@ -3,6 +3,7 @@
 from ._blocking import BlockingLedger
 from ._ledger import Ledger, tagged_key
 from ._outcome import Applied, LedgerError, Outcome, Problem, Refused, Unknown, or_raise
+from ._pages import BlockingPages, Pages
 
-__all__ = ["Applied", "BlockingLedger", "Ledger", "LedgerError", "Outcome", "Problem", "Refused", "Unknown",
-           "or_raise", "tagged_key"]
+__all__ = ["Applied", "BlockingLedger", "BlockingPages", "Ledger", "LedgerError", "Outcome", "Pages", "Problem",
+           "Refused", "Unknown", "or_raise", "tagged_key"]

@@ -2,13 +2,15 @@ import asyncio
 import functools
 import os
 import threading
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Mapping
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from ._ledger import Ledger
+from ._pages import BlockingPages, Pages
 
 P = ParamSpec("P")
 T = TypeVar("T")
+Page = TypeVar("Page", bound=Mapping[str, Any])
 
 
 class _Worker:
@@ -45,6 +47,17 @@ def _blocking(
             result = asyncio.run_coroutine_threadsafe(method(worker.ledger, *args, **kwargs), worker.loop)
         return result.result()
     return call
+
+
+def _blocking_pages(
+    method: Callable[Concatenate[Ledger, P], Pages[T, Page]],
+) -> Callable[Concatenate["BlockingLedger", P], BlockingPages[T, Page]]:
+    @functools.wraps(method)
+    def pages(self: "BlockingLedger", /, *args: P.args, **kwargs: P.kwargs) -> BlockingPages[T, Page]:
+        async def page(ledger: Ledger, cursor: str | None) -> Page:
+            return await method(ledger, *args, **kwargs).page(cursor)
+        return BlockingPages(lambda cursor: _blocking(page)(self, cursor))
+    return pages
 
 
 class BlockingLedger:
@@ -101,6 +114,17 @@ class BlockingLedger:
     find_transfer = _blocking(Ledger.find_transfer)
     transaction = _blocking(Ledger.transaction)
     hold = _blocking(Ledger.hold)
+    first_answer = _blocking(Ledger.first_answer)
+    trial_balance = _blocking(Ledger.trial_balance)
+    partitions = _blocking(Ledger.partitions)
+    feed = _blocking(Ledger.feed)
+    feed_after = _blocking(Ledger.feed_after)
+    payments_with_reference = _blocking_pages(Ledger.payments_with_reference)
+    payments_with_charge = _blocking_pages(Ledger.payments_with_charge)
+    transactions_with_reference = _blocking_pages(Ledger.transactions_with_reference)
+    payments_to = _blocking_pages(Ledger.payments_to)
+    payments_by = _blocking_pages(Ledger.payments_by)
+    statement = _blocking_pages(Ledger.statement)
 
     def _lock(self) -> threading.Lock:
         return self._locks.setdefault(os.getpid(), threading.Lock())

@@ -7,20 +7,25 @@ import re
 import ssl
 import time
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from datetime import datetime
-from typing import Any, TypeVar, cast
+from typing import Any, Literal, TypeVar, cast
 from urllib.parse import quote, urlsplit
 
 from . import documents as api
 from ._call import Json, Request
 from ._connection import Endpoint
 from ._dispatcher import Dispatcher
-from ._outcome import Applied, LedgerError, Outcome, Problem, Refused, Unknown
-from ._routing import account_target, id_target, key_target
+from ._outcome import Applied, LedgerError, Outcome, Problem, Unknown
+from ._pages import Pages
+from ._routing import ANYWHERE, account_target, id_target, key_target
 
 T = TypeVar("T")
+Time = datetime | str
+Order = Literal["asc", "desc"]
+Payments = Pages[api.Payment, api.Page[api.Payment]]
 
+_PAGE_ROWS = 1000
 _SECRET_PREFIX = "whsec_"
 # A node takes 128 KiB, id included. It cannot say which call a longer line was.
 _MOST_LINE_BYTES = 127 * 1024
@@ -39,7 +44,8 @@ class Ledger:
     it has an answer or its time is up. A write then gives an `Outcome`, and one that is cancelled has an unknown one. A
     look-up gives None if there is no such thing, and raises `LedgerError` if it is refused or unanswered.
 
-    Times are in seconds. `ca` is a PEM file with the only authorities to trust.
+    Timeouts are in seconds, and a list's is for each page. A period runs from after `from_` up to and including `to`.
+    `ca` is a PEM file with the only authorities to trust.
     """
 
     def __init__(self, urls: list[str], api_key: str, *, ca: str | os.PathLike[str] | None = None,
@@ -56,9 +62,11 @@ class Ledger:
         self._timeout = _positive("timeout", timeout)
         nodes = set(map(_node_url, urls))
         tls = ssl.create_default_context(cafile=ca) if any(url.startswith("https:") for url in nodes) else None
-        self._dispatcher = Dispatcher(
-            [Endpoint(url, api_key, tls if url.startswith("https:") else None) for url in nodes],
-            _positive("attempt_timeout", attempt_timeout), int(_positive("max_pending", max_pending)))
+        endpoints = [Endpoint(url, api_key, tls if url.startswith("https:") else None) for url in nodes]
+        limits = _positive("attempt_timeout", attempt_timeout), int(_positive("max_pending", max_pending))
+        self._dispatcher = Dispatcher(endpoints, *limits)
+        # Pages have connections of their own, since a node makes them wait for room, with all that is behind them.
+        self._page_dispatcher = Dispatcher(endpoints, *limits)
 
     async def __aenter__(self) -> "Ledger":
         return self
@@ -69,11 +77,12 @@ class Ledger:
     async def close(self) -> None:
         """Closes the connections, as 30 s without a call also do. Pending writes end as unknown."""
         await self._dispatcher.close()
+        await self._page_dispatcher.close()
 
     @property
     def resends(self) -> int:
         """How many times a call was sent again because a node failed, fell silent or had no room."""
-        return self._dispatcher.resends
+        return self._dispatcher.resends + self._page_dispatcher.resends
 
     async def create_account(self, account: api.NewAccount, *, timeout: float | None = None) -> Outcome[api.Account]:
         """Its id serves as the key: the same definition replays, and another is refused."""
@@ -162,20 +171,82 @@ class Ledger:
     async def hold(self, hold: str, *, timeout: float | None = None) -> api.Hold | None:
         return await self._look_up(api.Hold, f"/v1/holds/{_escaped(hold)}", id_target(hold), "hold_not_found", timeout)
 
+    async def first_answer(self, key: str, *, timeout: float | None = None) -> api.FirstAnswer | None:
+        """What a key of any kind was first answered. None allows no new key: the request may still be on its way."""
+        path = f"/v1/keys?key={_escaped(key)}"
+        return await self._look_up(api.FirstAnswer, path, key_target(key), "key_not_found", timeout, _having("body"))
+
+    def payments_with_reference(self, reference: str, *, timeout: float | None = None) -> Payments:
+        return self._list("/v1/payments", {"reference": _text("a reference", reference)}, timeout)
+
+    def payments_with_charge(self, charge: str, *, timeout: float | None = None) -> Payments:
+        """The payments that now show this charge."""
+        return self._list("/v1/payments", {"charge": _text("a charge", charge)}, timeout)
+
+    def transactions_with_reference(
+            self, reference: str, *, timeout: float | None = None) -> Pages[api.Transaction, api.Page[api.Transaction]]:
+        return self._list("/v1/transactions", {"reference": _text("a reference", reference)}, timeout)
+
+    def payments_to(self, merchant: str, *, from_: Time | None = None, to: Time | None = None, order: Order = "asc",
+                    limit: int = _PAGE_ROWS, timeout: float | None = None) -> Payments:
+        query = {"merchant": merchant, "from": from_, "to": to, "order": order, "limit": limit}
+        return self._list("/v1/payments", query, timeout)
+
+    def payments_by(self, customer: str, *, from_: Time | None = None, to: Time | None = None, order: Order = "asc",
+                    limit: int = _PAGE_ROWS, timeout: float | None = None) -> Payments:
+        query = {"customer": customer, "from": from_, "to": to, "order": order, "limit": limit}
+        return self._list("/v1/payments", query, timeout)
+
+    def statement(self, account: str, *, from_: Time | None = None, to: Time | None = None, order: Order = "asc",
+                  limit: int = _PAGE_ROWS, timeout: float | None = None) -> Pages[api.StatementLine, api.StatementPage]:
+        query = {"from": from_, "to": to, "order": order, "limit": limit}
+        return self._list(f"/v1/accounts/{_escaped(account)}/entries", query, timeout)
+
+    async def trial_balance(self, *, from_: Time | None = None, to: Time | None = None,
+                            timeout: float | None = None) -> api.TrialBalance:
+        return cast(api.TrialBalance, await self._get("/v1/trial_balance", {"from": from_, "to": to}, "data", timeout))
+
+    async def partitions(self, *, timeout: float | None = None) -> int:
+        """How many partitions the feed has. That grows with the cluster, so ask again now and then."""
+        return int((await self._get("/v1/feed", {}, "partitions", timeout))["partitions"])
+
+    async def feed(self, partition: int, cursor: str | None = None, *, timeout: float | None = None) -> api.FeedPage:
+        """A partition's transactions in order, from its start or from the cursor of an earlier page."""
+        return cast(api.FeedPage, await self._list(f"/v1/feed/{partition:d}", {}, timeout).page(cursor))
+
+    async def feed_after(self, partition: int, after: Time, *, timeout: float | None = None) -> api.FeedPage:
+        """The page that follows a time. Go on with `feed` and its cursor."""
+        return cast(api.FeedPage, await self._list(f"/v1/feed/{partition:d}", {"from": after}, timeout).page())
+
+    def _list(self, path: str, query: Mapping[str, object], timeout: float | None) -> Pages[Any, Any]:
+        query = {"limit": _PAGE_ROWS, **query}
+        return Pages(lambda cursor: self._get(path, {**query, "cursor": cursor}, "next_cursor", timeout))
+
+    async def _get(self, path: str, query: Mapping[str, object], field: str, timeout: float | None) -> Any:
+        """An answer without the `field` is not the ledger's."""
+        fields = "&".join(f"{name}={_escaped(value.isoformat() if isinstance(value, datetime) else str(value))}"
+                          for name, value in query.items() if value is not None)
+        line = _to_json({"method": "GET", "path": f"{path}?{fields}" if fields else path})
+        outcome = await self._call(Request(line, ANYWHERE, _having(field)), timeout, self._page_dispatcher)
+        if isinstance(outcome, Applied):
+            return outcome.value
+        raise LedgerError(outcome.problem, not outcome.problem.is_rejection)
+
     async def _look_up(self, _kind: Callable[..., T], path: str, target: int, not_found: str,
-                       timeout: float | None) -> T | None:
+                       timeout: float | None, read: Callable[[Json], object] | None = None) -> T | None:
         line = _to_json({"method": "GET", "path": path})
-        outcome = await self._call(Request(line, target, _read_document), timeout)
+        outcome = await self._call(Request(line, target, read or _read_document), timeout)
         if isinstance(outcome, Applied):
             return cast(T, outcome.value)
-        if isinstance(outcome, Refused) and outcome.problem.code == not_found:
+        if outcome.problem.status == 404 and outcome.problem.code == not_found:
             return None
         raise LedgerError(outcome.problem, not outcome.problem.is_rejection)
 
-    async def _call(self, request: Request, timeout: float | None) -> Outcome[Any]:
+    async def _call(self, request: Request, timeout: float | None, via: Dispatcher | None = None) -> Outcome[Any]:
         if len(request.text()) > _MOST_LINE_BYTES:
             return Unknown(Problem(413, "too_large", f"a call is at most {_MOST_LINE_BYTES} bytes"))
-        return await self._dispatcher.call(request, self._timeout if timeout is None else _positive("timeout", timeout))
+        timeout = self._timeout if timeout is None else _positive("timeout", timeout)
+        return await (via or self._dispatcher).call(request, timeout)
 
 
 def _write(path: str, key: str, body: object, minimal: bool = False) -> Request:
@@ -195,6 +266,10 @@ def _signed(signing_key: bytes, body: str) -> str:
 
 def _read_document(body: Json) -> object:
     return body if isinstance(body.get("id"), str) else None
+
+
+def _having(field: str) -> Callable[[Json], object]:
+    return lambda body: body if field in body else None
 
 
 def _read_id(body: Json) -> object:

@@ -1,7 +1,8 @@
 """The API's documents, under its own field names. Amounts are whole minor units, and times are RFC 3339."""
 
-from typing import Any, Literal, NotRequired, TypedDict
+from typing import Any, Generic, Literal, NotRequired, TypedDict, TypeVar
 
+_Row = TypeVar("_Row")
 Metadata = dict[str, str]
 AccountStatus = Literal["active", "debits_blocked"]
 
@@ -209,3 +210,55 @@ class ProcessorNotification(TypedDict):
 
 class Receipt(TypedDict):
     status: Literal["applied", "parked"]
+
+
+class Page(TypedDict, Generic[_Row]):
+    data: list[_Row]
+    # None on the last page.
+    next_cursor: str | None
+
+
+class FeedPage(TypedDict):
+    """One with no data has caught up. Its cursor gives what comes later."""
+
+    data: list[Transaction]
+    next_cursor: str
+
+
+class StatementLine(TypedDict):
+    transaction: str
+    type: str
+    amount: int
+    time: str
+    payment: NotRequired[str]
+    fact: NotRequired[dict[str, Any]]
+    reference: NotRequired[str]
+
+
+class StatementPage(Page[StatementLine]):
+    """The balances are those at the ends of the whole range."""
+
+    opening_balance: int
+    closing_balance: int
+    as_of: str
+
+
+class TrialBalanceRow(TypedDict):
+    """`closing = opening + credits - debits`."""
+
+    kind: str
+    currency: str
+    opening: int
+    debits: int
+    credits: int
+    closing: int
+
+
+class TrialBalance(TypedDict):
+    data: list[TrialBalanceRow]
+    as_of: str
+
+
+class FirstAnswer(TypedDict):
+    status: int
+    body: dict[str, Any]

@@ -9,20 +9,22 @@ import sys
 from typing import Any
 from unittest import mock
 
-from payledger import Applied, Ledger, LedgerError, Refused, Unknown
+from payledger import Applied, Ledger, LedgerError, Pages, Refused, Unknown
 
 
 async def make(ledger: Ledger, order: dict[str, Any]) -> dict[str, Any]:
     method = getattr(ledger, re.sub("([A-Z])", r"_\1", order["call"]).lower())
+    options = {name.replace("from", "from_"): value for name, value in order["options"].items()}
     try:
-        result = await method(*order["args"], timeout=order["timeout_ms"] / 1000)
+        call = method(*order["args"], **options, timeout=order["timeout_ms"] / 1000)
+        result = [row async for row in call] if isinstance(call, Pages) else await call
     except LedgerError as error:
         return {"outcome": "unknown" if error.retryable else "refused", "code": error.problem.code}
     if isinstance(result, Applied):
         return {"outcome": "applied", "value": result.value, "replayed": result.replayed}
     if isinstance(result, (Refused, Unknown)):
         return {"outcome": type(result).__name__.lower(), "code": result.problem.code}
-    return {"outcome": "found", "value": result} if result else {"outcome": "absent"}
+    return {"outcome": "absent"} if result is None else {"outcome": "found", "value": result}
 
 
 async def answer(ledger: Ledger, order: dict[str, Any]) -> None:

@@ -25,6 +25,7 @@ class FakeNode:
         self.packets = 0
         self.slots: list[dict[str, int]] = []
         self.routes: dict[str, Any] = {}
+        self.pages: dict[str, Answer] = {}
         # None leaves the call unanswered.
         self.script: Callable[[str], Answer | None] = applied
         # An answer to each whole request. It asks for a rest of a minute.
@@ -52,6 +53,8 @@ class FakeNode:
 
     def _answer(self, call: dict[str, Any]) -> str:
         answer: Answer | None = {"status": 200, "body": {"slots": self.slots, **self.routes}}
+        if call["path"] in self.pages:
+            answer = {"status": 200, "body": self.pages[call["path"]]}
         if "key" in call:
             self.keys.append(call["key"])
             answer = self.script(call["key"])

@@ -24,6 +24,14 @@ class BlockingLedgerTest(unittest.IsolatedAsyncioTestCase):
         with ThreadPoolExecutor(16) as pool:
             self.assertEqual(await asyncio.gather(*(loop.run_in_executor(pool, self.pay, key) for key in keys)), keys)
 
+    async def test_a_list_goes_on_past_an_empty_page(self) -> None:
+        path = "/v1/payments?limit=1000&charge=ch_1"
+        self.node.pages = {path: {"data": [{"id": "a"}], "next_cursor": "1"},
+                           f"{path}&cursor=1": {"data": [], "next_cursor": "2"},
+                           f"{path}&cursor=2": {"data": [{"id": "b"}], "next_cursor": None}}
+        ids = await asyncio.to_thread(lambda: [payment["id"] for payment in self.ledger.payments_with_charge("ch_1")])
+        self.assertEqual(ids, ["a", "b"])
+
     async def test_a_forked_child_and_its_parent_both_go_on_paying(self) -> None:
         await asyncio.to_thread(self.pay, "before")
         child = multiprocessing.get_context("fork").Process(target=self.pay, args=["child"], daemon=True)

@@ -197,3 +197,44 @@ export type ProcessorNotification = ({ payment: string } | { payment_key: string
 export interface Receipt {
   status: 'applied' | 'parked';
 }
+
+export interface Page<T> {
+  data: T[];
+  /** Null on the last page. */
+  next_cursor: string | null;
+}
+
+/** A page with no data has caught up. Its cursor gives what comes later. */
+export interface FeedPage extends Page<Transaction> {
+  next_cursor: string;
+}
+
+export interface StatementLine extends Pick<Transaction, 'type' | 'time' | 'payment' | 'fact' | 'reference'> {
+  transaction: string;
+  amount: number;
+}
+
+/** The balances are those at the ends of the whole range. */
+export interface StatementPage extends Page<StatementLine> {
+  opening_balance: bigint;
+  closing_balance: bigint;
+  as_of: string;
+}
+
+/** `closing = opening + credits - debits`. */
+export interface TrialBalanceRow extends Pick<PastAccount, 'kind' | 'currency'> {
+  opening: bigint;
+  debits: bigint;
+  credits: bigint;
+  closing: bigint;
+}
+
+export interface TrialBalance {
+  data: TrialBalanceRow[];
+  as_of: string;
+}
+
+export interface FirstAnswer {
+  status: number;
+  body: Record<string, unknown>;
+}

@@ -3,8 +3,20 @@ import type { Request } from './call.js';
 import { Dispatcher } from './dispatcher.js';
 import type * as api from './documents.js';
 import { isRejection, type JsonObject, LedgerError, type Outcome } from './outcome.js';
-import { readAccount, readDocument, readId, readPastAccount, readReceipt } from './readers.js';
-import { accountTarget, idTarget, keyTarget } from './routing.js';
+import { Pages } from './pages.js';
+import {
+  readAccount,
+  readDocument,
+  readFirstAnswer,
+  readId,
+  readPage,
+  readPartitions,
+  readPastAccount,
+  readReceipt,
+  readStatementPage,
+  readTrialBalance,
+} from './readers.js';
+import { ANYWHERE, accountTarget, idTarget, keyTarget } from './routing.js';
 
 export interface CallOptions {
   /** How long a call may take, retries included. The default is 30 seconds. */
@@ -25,8 +37,23 @@ export interface LedgerOptions extends CallOptions {
   maxPending?: number;
 }
 
+/** After `from`, up to and including `to`. A `Date` has only milliseconds, so give the ledger's own times as strings. */
+export interface Period extends CallOptions {
+  from?: Date | string;
+  to?: Date | string;
+}
+
+/** The timeout is for each page. */
+export interface ListOptions extends Period {
+  order?: 'asc' | 'desc';
+  /** The most rows in a page. The default is 1,000, which is also the limit. */
+  limit?: number;
+}
+
+type Query = Record<string, Date | string | number | undefined>;
 type Reader<T> = (body: JsonObject) => T | undefined;
 
+const PAGE_ROWS = 1000;
 const SECRET_PREFIX = 'whsec_';
 /** The longest wait that Node's timers take. */
 const LARGEST_SETTING = 2 ** 31 - 1;
@@ -47,6 +74,8 @@ export function taggedKey(payer: string, id: string): string {
  */
 export class Ledger {
   readonly #dispatcher: Dispatcher;
+  /** Pages have connections of their own, since a node makes them wait for room, with all that is behind them. */
+  readonly #pageDispatcher: Dispatcher;
   readonly #timeoutMs: number;
   readonly #signingKey: Buffer | undefined;
 
@@ -67,16 +96,15 @@ export class Ledger {
       throw new TypeError(`a webhook secret starts with ${SECRET_PREFIX}`);
     this.#signingKey = webhookSecret ? Buffer.from(webhookSecret.slice(SECRET_PREFIX.length), 'base64') : undefined;
     this.#timeoutMs = positive('timeoutMs', timeoutMs);
-    this.#dispatcher = new Dispatcher(
-      [...new Set(urls.map(nodeUrl))].map((url) => ({ url, apiKey: key, ca })),
-      positive('attemptTimeoutMs', attemptTimeoutMs),
-      positive('maxPending', maxPending),
-    );
+    const endpoints = [...new Set(urls.map(nodeUrl))].map((url) => ({ url, apiKey: key, ca }));
+    const limits = [positive('attemptTimeoutMs', attemptTimeoutMs), positive('maxPending', maxPending)] as const;
+    this.#dispatcher = new Dispatcher(endpoints, ...limits);
+    this.#pageDispatcher = new Dispatcher(endpoints, ...limits);
   }
 
   /** How many times a call was sent again because a node failed, fell silent or had no room. */
   get resends(): number {
-    return this.#dispatcher.resends;
+    return this.#dispatcher.resends + this.#pageDispatcher.resends;
   }
 
   /** Its id serves as the key: the same definition replays, and another is refused. */
@@ -184,6 +212,80 @@ export class Ledger {
     return this.#lookUp(`/v1/holds/${escaped(id)}`, idTarget(id), 'hold_not_found', options);
   }
 
+  /** What a key of any kind was first answered. Undefined allows no new key, since the request may still be on its way. */
+  firstAnswer(key: string, options?: CallOptions): Promise<api.FirstAnswer | undefined> {
+    return this.#lookUp(`/v1/keys?key=${escaped(key)}`, keyTarget(key), 'key_not_found', options, readFirstAnswer);
+  }
+
+  paymentsWithReference(reference: string, options?: CallOptions): Pages<api.Payment> {
+    return this.#list('/v1/payments', { reference: text('a reference', reference) }, options);
+  }
+
+  /** The payments that now show this charge. */
+  paymentsWithCharge(charge: string, options?: CallOptions): Pages<api.Payment> {
+    return this.#list('/v1/payments', { charge: text('a charge', charge) }, options);
+  }
+
+  transactionsWithReference(reference: string, options?: CallOptions): Pages<api.Transaction> {
+    return this.#list('/v1/transactions', { reference: text('a reference', reference) }, options);
+  }
+
+  paymentsTo(merchant: string, options?: ListOptions): Pages<api.Payment> {
+    return this.#list('/v1/payments', { merchant: text('a merchant', merchant) }, options);
+  }
+
+  paymentsBy(customer: string, options?: ListOptions): Pages<api.Payment> {
+    return this.#list('/v1/payments', { customer: text('a customer', customer) }, options);
+  }
+
+  statement(account: string, options?: ListOptions): Pages<api.StatementLine, api.StatementPage> {
+    return this.#list(`/v1/accounts/${escaped(account)}/entries`, {}, options, readStatementPage);
+  }
+
+  trialBalance({ from, to, timeoutMs }: Period = {}): Promise<api.TrialBalance> {
+    return this.#get('/v1/trial_balance', { from, to }, timeoutMs, readTrialBalance);
+  }
+
+  /** How many partitions the feed has. That grows with the cluster, so ask again now and then. */
+  partitions(options?: CallOptions): Promise<number> {
+    return this.#get('/v1/feed', {}, options?.timeoutMs, readPartitions);
+  }
+
+  /** A partition's transactions in order, from its start or from the cursor of an earlier page. */
+  feed(partition: number, cursor?: string | null, options?: CallOptions): Promise<api.FeedPage> {
+    return this.#feed(partition, { cursor: cursor ?? undefined }, options);
+  }
+
+  /** The page that follows a time. Go on with `feed` and its cursor. */
+  feedAfter(partition: number, time: Date | string, options?: CallOptions): Promise<api.FeedPage> {
+    return this.#feed(partition, { from: time instanceof Date ? time : text('a time', time) }, options);
+  }
+
+  #feed(partition: number, query: Query, options?: CallOptions): Promise<api.FeedPage> {
+    const path = `/v1/feed/${escaped(String(partition))}`;
+    return this.#get<api.FeedPage>(path, { ...query, limit: PAGE_ROWS }, options?.timeoutMs, readPage);
+  }
+
+  #list<T, P extends api.Page<T>>(
+    path: string,
+    query: Query,
+    { from, to, order, limit = PAGE_ROWS, timeoutMs }: ListOptions = {},
+    read: Reader<P> = readPage,
+  ): Pages<T, P> {
+    return new Pages((cursor) => this.#get(path, { ...query, from, to, order, limit, cursor }, timeoutMs, read));
+  }
+
+  async #get<T>(path: string, query: Query, timeoutMs: number | undefined, read: Reader<T>): Promise<T> {
+    const fields = Object.entries(query).flatMap(([name, value]) =>
+      value === undefined ? [] : `${name}=${escaped(value instanceof Date ? value.toISOString() : String(value))}`,
+    );
+    const line = toJson({ method: 'GET', path: fields.length === 0 ? path : `${path}?${fields.join('&')}` });
+    const request = { line: () => line, target: () => ANYWHERE, read };
+    const outcome = await this.#call(request, { timeoutMs: timeoutMs ?? this.#timeoutMs }, this.#pageDispatcher);
+    if (outcome.kind === 'applied') return outcome.value;
+    throw new LedgerError(outcome.problem, !isRejection(outcome.problem));
+  }
+
   #write<T>(
     path: string,
     key: string,
@@ -208,18 +310,18 @@ export class Ledger {
       options,
     );
     if (outcome.kind === 'applied') return outcome.value;
-    if (outcome.kind === 'refused' && outcome.problem.code === notFound) return undefined;
+    if (outcome.problem.status === 404 && outcome.problem.code === notFound) return undefined;
     throw new LedgerError(outcome.problem, !isRejection(outcome.problem));
   }
 
-  #call<T>(request: Request<T>, options?: CallOptions): Promise<Outcome<T>> {
+  #call<T>(request: Request<T>, options?: CallOptions, dispatcher = this.#dispatcher): Promise<Outcome<T>> {
     if (Buffer.byteLength(request.line()) > MOST_LINE_BYTES) {
       return Promise.resolve({
         kind: 'unknown',
         problem: { status: 413, code: 'too_large', detail: `a call is at most ${MOST_LINE_BYTES} bytes` },
       });
     }
-    return this.#dispatcher.call(request, positive('timeoutMs', options?.timeoutMs ?? this.#timeoutMs));
+    return dispatcher.call(request, positive('timeoutMs', options?.timeoutMs ?? this.#timeoutMs));
   }
 }
 

@@ -1,7 +1,7 @@
 // Each reads the body of a yes, and gives undefined for one that is not the ledger's.
 
-import type { Account, PastAccount, Receipt } from './documents.js';
-import type { JsonObject } from './outcome.js';
+import type { Account, FirstAnswer, PastAccount, Receipt, StatementPage, TrialBalance } from './documents.js';
+import { isObject, type JsonObject } from './outcome.js';
 
 export function readId(body: JsonObject): string | undefined {
   return typeof body.id === 'string' ? body.id : undefined;
@@ -35,4 +35,33 @@ export function readAccount(body: JsonObject): Account | undefined {
   const pending = readSum(body, 'pending') ?? 0n;
   const available = readSum(body, 'available') ?? account.balance + limit - held - owed - pending;
   return { status: 'active', ...account, held, owed, pending, available };
+}
+
+function withSums<T>(body: unknown, ...fields: string[]): T | undefined {
+  if (!isObject(body)) return undefined;
+  const sums = fields.map((field) => [field, readSum(body, field)]);
+  return sums.some(([, sum]) => sum === undefined) ? undefined : { ...body, ...Object.fromEntries(sums) };
+}
+
+export function readPage<P>(body: JsonObject): P | undefined {
+  const hasCursor = body.next_cursor === null || typeof body.next_cursor === 'string';
+  return Array.isArray(body.data) && hasCursor ? (body as P) : undefined;
+}
+
+export function readStatementPage(body: JsonObject): StatementPage | undefined {
+  return withSums(readPage(body), 'opening_balance', 'closing_balance');
+}
+
+export function readTrialBalance(body: JsonObject): TrialBalance | undefined {
+  if (!Array.isArray(body.data)) return undefined;
+  const data = body.data.map((row) => withSums(row, 'opening', 'debits', 'credits', 'closing'));
+  return data.includes(undefined) ? undefined : ({ ...body, data } as TrialBalance);
+}
+
+export function readFirstAnswer({ status, body }: JsonObject): FirstAnswer | undefined {
+  return typeof status === 'number' && isObject(body) ? { status, body } : undefined;
+}
+
+export function readPartitions({ partitions }: JsonObject): number | undefined {
+  return typeof partitions === 'number' ? partitions : undefined;
 }

@@ -14,11 +14,12 @@ if (addresses) {
 }
 const ledger = new Ledger({ urls, apiKey, webhookSecret, ca: ca && readFileSync(ca, 'utf8') });
 
-async function make(call: string, args: unknown[], timeoutMs: number): Promise<object> {
+async function make(call: string, args: unknown[], options: object): Promise<object> {
   try {
-    const result = await Reflect.get(ledger, call).call(ledger, ...args, { timeoutMs });
+    const result = await Reflect.get(ledger, call).call(ledger, ...args, options);
     if (result === undefined) return { outcome: 'absent' };
-    if ('id' in result) return { outcome: 'found', value: result };
+    if (result.toArray) return { outcome: 'found', value: await result.toArray() };
+    if (result.id || !result.kind) return { outcome: 'found', value: result };
     return { outcome: result.kind, value: result.value, replayed: result.replayed, code: result.problem?.code };
   } catch (error) {
     if (!(error instanceof LedgerError)) throw error;
@@ -27,7 +28,7 @@ async function make(call: string, args: unknown[], timeoutMs: number): Promise<o
 }
 
 createInterface({ input: process.stdin }).on('line', async (line) => {
-  const { id, call, args, timeout_ms: timeoutMs } = JSON.parse(line);
-  const result = { id, ...(await make(call, args, timeoutMs)) };
+  const { id, call, args, options, timeout_ms: timeoutMs } = JSON.parse(line);
+  const result = { id, ...(await make(call, args, { ...options, timeoutMs })) };
   console.log(JSON.stringify(result, (_, value) => (typeof value === 'bigint' ? String(value) : value)));
 });

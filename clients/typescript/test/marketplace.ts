@@ -60,12 +60,6 @@ async function request(url: string, init?: RequestInit): Promise<Response> {
   return response;
 }
 
-function get<T>(path: string): Promise<T> {
-  const headers = { authorization: `Bearer ${cluster.api_key}` };
-  const node = () => cluster.urls[randomInt(cluster.urls.length)];
-  return eventually(async () => (await request(node() + path, { headers })).json() as Promise<T>);
-}
-
 async function inParallel(count: number, task: (index: number) => Promise<unknown>): Promise<void> {
   let next = 0;
   const caller = async () => {
@@ -177,15 +171,13 @@ class Warehouse {
   readonly #cursors = new Map<number, string>();
 
   async catchUp(): Promise<void> {
-    const { partitions } = await get<{ partitions: number }>('/v1/feed');
+    const partitions = await eventually(() => ledger.partitions());
     await Promise.all(Array.from({ length: partitions }, (_, partition) => this.#read(partition)));
   }
 
   async #read(partition: number): Promise<void> {
     for (let more = true; more;) {
-      const cursor = this.#cursors.get(partition);
-      const path = `/v1/feed/${partition}?limit=1000${cursor ? `&cursor=${cursor}` : ''}`;
-      const page = await get<{ data: Transaction[]; next_cursor: string }>(path);
+      const page = await eventually(() => ledger.feed(partition, this.#cursors.get(partition)));
       for (const record of page.data) this.#take(record);
       this.#cursors.set(partition, page.next_cursor);
       more = page.data.length > 0;
@@ -235,8 +227,10 @@ async function checkTheBooks(collected: number): Promise<void> {
       const { balance, pending } = await account(id);
       assert.deepEqual([balance, pending], [rebuilt, warehouse.pending.get(id) ?? 0].map(BigInt), id);
     }
-    const { data } = await get<{ data: { debits: number; credits: number; closing: number }[] }>('/v1/trial_balance');
-    const sums = (['debits', 'credits', 'closing'] as const).map((column) => total(data.map((row) => row[column])));
+    const { data } = await ledger.trialBalance();
+    const sums = (['debits', 'credits', 'closing'] as const).map((column) =>
+      total(data.map((row) => Number(row[column]))),
+    );
     assert.deepEqual(sums, [warehouse.debits, warehouse.debits, 0]);
   });
   assert.equal(await balance(`processor:other:${currency}`), 0);
