@@ -1,6 +1,5 @@
 package org.payledger.ledger.model;
 
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The names of built-in accounts. No other account's id contains a colon. */
@@ -10,7 +9,7 @@ public final class Accounts {
     private static final String DISPUTES = "disputes:";
     private static final String OWED = "owed:";
     private static final String PROCESSOR = "processor:";
-    private static final Pattern PROCESSOR_NAME = Pattern.compile("[a-z0-9_-]{1,32}");
+    private static final int LONGEST_PROCESSOR_NAME = 32;
 
     private Accounts() {}
 
@@ -35,7 +34,11 @@ public final class Accounts {
     }
 
     public static boolean isProcessorName(String name) {
-        return PROCESSOR_NAME.matcher(name).matches();
+        for (int i = 0; i < name.length(); i++) {
+            char c = name.charAt(i);
+            if ((c < 'a' || c > 'z') && (c < '0' || c > '9') && c != '_' && c != '-') return false;
+        }
+        return !name.isEmpty() && name.length() <= LONGEST_PROCESSOR_NAME;
     }
 
     public static boolean isProcessor(String account) {

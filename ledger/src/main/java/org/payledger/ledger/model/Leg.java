@@ -1,8 +1,8 @@
 package org.payledger.ledger.model;
 
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** An amount for one account. Credits are positive. */
 public record Leg(String account, String currency, long amount) {
@@ -22,12 +22,23 @@ public record Leg(String account, String currency, long amount) {
 
     /** For each account whose amount differs, its amount in one list less that in another. Each names it at most once. */
     public static List<Leg> difference(List<Leg> legs, List<Leg> less) {
-        Map<String, Leg> net = new LinkedHashMap<>();
-        legs.forEach(leg -> net.put(leg.account, leg));
-        for (Leg leg : less) {
-            Leg first = net.get(leg.account);
-            net.put(leg.account, new Leg(leg.account, leg.currency, (first == null ? 0 : first.amount) - leg.amount));
+        List<Leg> changes = new ArrayList<>();
+        for (Leg leg : legs) {
+            int other = indexOf(less, leg.account);
+            long amount = leg.amount - (other < 0 ? 0 : less.get(other).amount);
+            if (amount != 0) changes.add(new Leg(leg.account, leg.currency, amount));
         }
-        return net.values().stream().filter(leg -> leg.amount != 0).toList();
+        for (Leg leg : less) {
+            if (leg.amount != 0 && indexOf(legs, leg.account) < 0) changes.add(new Leg(leg.account, leg.currency, -leg.amount));
+        }
+        return changes;
+    }
+
+    /** The index of an account's leg, or -1. */
+    public static int indexOf(List<Leg> legs, String account) {
+        for (int i = 0; i < legs.size(); i++) {
+            if (legs.get(i).account.equals(account)) return i;
+        }
+        return -1;
     }
 }

@@ -127,14 +127,21 @@ public record PaymentTerms(@Nullable String processor, @Nullable String customer
 
     /** The entries that take the payment from some totals to others. */
     public List<Leg> change(PaymentTotals from, PaymentTotals to) {
-        return Leg.difference(legs(shares(to)), legs(shares(from)));
+        boolean same = returned(from) == returned(to) && from.deductions().equals(to.deductions());
+        return same ? List.of() : Leg.difference(legs(shares(to)), legs(shares(from)));
     }
 
     /** What each account has of a card payment that its processor has yet to confirm. */
     public List<Leg> pending(PaymentTotals totals) {
         if (processor == null || totals.status() != Facts.Status.PENDING) return List.of();
-        return legs(shares(totals)).subList(Cause.Payment.MERCHANT, splits.size() + 2).stream()
-                .filter(leg -> leg.amount() != 0).toList();
+        Shares shares = shares(totals);
+        List<Leg> pending = new ArrayList<>(splits.size() + 1);
+        for (int i = 0; i < splits.size(); i++) {
+            long share = shares.merchants.get(i);
+            if (share != 0) pending.add(new Leg(splits.get(i).merchant(), currency, share));
+        }
+        if (shares.fees != 0) pending.add(new Leg(Accounts.fees(currency), currency, shares.fees));
+        return pending;
     }
 
     /** A sum of refunds or disputes, up to the payment's amount. */

@@ -14,7 +14,7 @@ public record Split(String merchant, long amount, long fee) {
     /** @throws IllegalArgumentException unless these can be the splits of one payment */
     static void requireValid(List<Split> splits) {
         Checks.require(!splits.isEmpty() && splits.size() <= MAX, "splits must number from 1 to " + MAX);
-        Checks.require(splits.stream().map(Split::merchant).distinct().count() == splits.size(),
+        Checks.require(splits.size() == 1 || splits.stream().map(Split::merchant).distinct().count() == splits.size(),
                 "splits may name a merchant only once");
         Checks.requireAmount(amountOf(splits), 1, "amount");
     }

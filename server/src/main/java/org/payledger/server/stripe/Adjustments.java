@@ -65,7 +65,7 @@ final class Adjustments {
         // A capture releases at most once. Of two refunds that look alike, the release is the one that came first.
         // Taking a counted refund back is final, so one that is known to have come later is never taken for it.
         long first = refunds.stream().mapToLong(refund -> refund.origin().created()).min().orElse(0);
-        release = refunds.stream()
+        release = refunds.isEmpty() ? "" : refunds.stream()
                 .filter(refund -> natures.get(refund.id()) == Nature.RELEASE
                         || (charge.restWasRefunded() && mayBeRelease(refund)
                                 && (refund.origin().created() == first || !sent.contains(refund.id()))))

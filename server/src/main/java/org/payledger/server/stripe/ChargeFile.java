@@ -280,12 +280,18 @@ final class ChargeFile {
         return entries.stream().map(Entry::adjustment).toList();
     }
 
+    /** Whether nothing has told of a refund or a dispute, as with nearly every charge. */
+    boolean isUntouched() {
+        return entries.isEmpty() && state.refunded() == 0 && notes.equals(RefundNotes.NONE);
+    }
+
     boolean isFull() {
         return entries.size() >= MAX_ENTRIES;
     }
 
     /** The refunds and disputes that moved money, or may have, and that the ledger may lack. */
     List<Adjustment> owed() {
+        if (entries.isEmpty()) return List.of();
         Adjustments verdicts = adjustments();
         return entries.stream().filter(entry -> entry.owed && verdicts.of(entry.adjustment) != Verdict.VOID)
                 .map(Entry::adjustment).toList();
@@ -293,6 +299,7 @@ final class ChargeFile {
 
     /** Those of {@link #owed} that cannot be delivered yet. */
     List<Adjustment> waiting() {
+        if (entries.isEmpty()) return List.of();
         Adjustments verdicts = adjustments();
         return owed().stream().filter(one -> name == null || verdicts.of(one) == Verdict.WAITS).toList();
     }
@@ -368,6 +375,7 @@ final class ChargeFile {
 
     /** Notes that the ledger has what {@link #send} returned. */
     void delivered() {
+        if (entries.isEmpty()) return;
         Adjustments verdicts = adjustments();
         entries.replaceAll(entry -> entry.sent && verdicts.of(entry.adjustment) == Verdict.COUNTS
                 ? new Entry(entry.adjustment, false, true)

@@ -57,6 +57,7 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
 
     /** Call it once the ledger has the file's notices. */
     List<String> of(ChargeFile file) {
+        if (file.name != null && file.isUntouched() && file.listed.isEmpty()) return List.of();
         boolean described = !file.state.currency().isEmpty();
         List<String> complaints = new ArrayList<>(file.notes.returned().stream()
                 .map(turn -> returned(turn.refund(), turn.returns())).toList());

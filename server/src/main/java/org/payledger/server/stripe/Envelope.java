@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.payledger.server.api.Syntax;
 import org.payledger.server.auth.WebhookVerifier;
 import org.payledger.server.http.Problem;
@@ -29,6 +30,8 @@ record Envelope(String name, String type, String account, String context, boolea
         String request, JsonNode before) {
     static final String REFUNDED = "charge.refunded";
 
+    private static final Pattern ACCOUNT = Pattern.compile("\\w{0,255}");
+    private static final Pattern THIN = Pattern.compile("^v1\\.");
     private static final long LATEST_SECOND = 1L << 40;
     /** These say what their object does not show: that it has expired, or by when it was refunded or had failed. */
     private static final Set<String> KEPT_TYPES = Set.of("charge.expired", REFUNDED, "refund.failed");
@@ -37,7 +40,7 @@ record Envelope(String name, String type, String account, String context, boolea
         // A context is a path of accounts that ends with the one that owns the object.
         String path = event.path("account").stringValue(event.path("context").stringValue(""));
         String account = path.substring(path.lastIndexOf('/') + 1);
-        if (!account.matches("\\w{0,255}")) throw Problem.invalid("account is not an account's id");
+        if (!ACCOUNT.matcher(account).matches()) throw Problem.invalid("account is not an account's id");
         boolean connected = event.path("account").isString() || !account.equals(path);
         long time = micros(event.path("created"));
         return new Envelope(nameOf(event), typeOf(event), account, connected ? "" : account,
@@ -47,7 +50,7 @@ record Envelope(String name, String type, String account, String context, boolea
 
     /** Without the prefix of a thin event. */
     static String typeOf(JsonNode event) {
-        return event.path("type").stringValue("").replaceFirst("^v1\\.", "");
+        return THIN.matcher(event.path("type").stringValue("")).replaceFirst("");
     }
 
     static String nameOf(JsonNode event) {

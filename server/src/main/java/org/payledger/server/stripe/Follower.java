@@ -38,7 +38,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             agrees &= naming.add(sighting.nameFor(file, event));
             agrees &= naming.addOwnLabel(sighting.ownLabel());
             agrees &= lookUp(file, naming, sighting);
-            if ((file.hasUnsentRelease() || !file.labels.astray().isEmpty()) && opened.mayHaveGoneBack())
+            if (opened.mayHaveGoneBack() && (file.hasUnsentRelease() || !file.labels.astray().isEmpty()))
                 new Recollection(ledger, naming, file).recallSent();
             List<Notice> notices = file.send();
             // Of two nodes that have asked Stripe at once, the second to save must ask again.
@@ -114,7 +114,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             }
         }
         file.labels = file.labels.judged(naming::allows);
-        if (file.name == null) return agrees;
+        if (file.name == null || file.isUntouched()) return agrees;
         var recollection = new Recollection(ledger, naming, file);
         recollection.recallDisputes();
         recollection.recallRequests((bound, doubt) -> docket().review(bound, _ -> List.of(doubt)));

@@ -130,6 +130,7 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
     /** An object that was fetched may have failed long after its event, unless the event says so. */
     RefundNotes withTotal(Sighting sighting, Envelope event, boolean version6) {
         if (event.time() == 0 || event.type().isEmpty()) return this;
+        if (sighting.adjustments().isEmpty() && !event.is(Envelope.REFUNDED)) return this;
         List<Failure> fresh = sighting.adjustments().stream()
                 .filter(one -> one.type() == Fact.Type.REFUND_FAILED && !hadFailed(one.id(), event.time() + 1))
                 .map(one -> new Failure(one.id(), event.time())).distinct().toList();

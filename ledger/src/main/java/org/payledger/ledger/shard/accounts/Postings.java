@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Encoder;
 import org.payledger.codec.Exact;
@@ -203,9 +202,10 @@ public final class Postings {
     public @Nullable Reply obstacle(List<Leg> legs, List<Leg> pending, Function<Account, Debit> debits,
             List<Evidence> evidence) {
         if (pending.isEmpty()) return obstacle(legs, debits, evidence);
-        Reply unusable = unusable(posting.of(Stream.concat(legs.stream(), pending.stream()).toList()), List.of(),
-                evidence);
-        return unusable != null ? unusable : unfunded(posting.of(Leg.difference(legs, pending)), debits, evidence);
+        posting.of(legs);
+        for (Leg change : pending) posting.add(change.account(), change.currency(), -change.amount());
+        Reply unusable = unusable(posting, List.of(), evidence);
+        return unusable != null ? unusable : unfunded(legs.isEmpty() ? posting : posting.of(Leg.difference(legs, pending)), debits, evidence);
     }
 
     public Recorded post(Cause cause, List<Leg> legs) {
@@ -217,9 +217,9 @@ public final class Postings {
         post(journal.begin(cause), posting);
         Recorded recorded = journal.last();
         for (Leg change : recorded.pending()) {
-            long entry = legs.stream().filter(leg -> leg.account().equals(change.account())).mapToLong(Leg::amount)
-                    .sum();
-            book.get(change.account()).pend(change.amount(), entry);
+            int line = Leg.indexOf(legs, change.account());
+            Account account = line < 0 ? book.get(change.account()) : accountOf(posting.line(line));
+            account.pend(change.amount(), line < 0 ? 0 : legs.get(line).amount());
         }
         return recorded;
     }

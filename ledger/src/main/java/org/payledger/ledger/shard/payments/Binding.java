@@ -28,16 +28,18 @@ final class Binding {
     private final List<Attempt> attempts;
     private final long amount;
     private final boolean confirmedWhole;
+    private final PaymentTotals totals;
 
     Binding(PaymentState state, PaymentTerms terms) {
         this.state = state;
         amount = terms.amount();
         attempts = state.attempts();
         // Once a charge has collected a card payment, only its charges say how much is confirmed, and whether it has failed.
-        boolean byCharges = terms.processor() != null
+        boolean byCharges = terms.processor() != null && !attempts.isEmpty()
                 && attempts.stream().anyMatch(attempt -> attempt.collected() && isTrusted(attempt));
         confirmedWhole = state.confirmed() && !byCharges;
         bound = attempts.isEmpty() ? NO_CHARGE : choose();
+        totals = total();
     }
 
     /** Whether what was reported of one attempt counts while another is bound. */
@@ -58,13 +60,17 @@ final class Binding {
     }
 
     Facts.Status status() {
+        return totals.status();
+    }
+
+    private Facts.Status judge() {
         if (confirmedWhole || bound != NO_CHARGE) return Facts.Status.SUCCEEDED;
         return state.failed() || chargeFailed() ? Facts.Status.FAILED : Facts.Status.PENDING;
     }
 
     /** Whether the payment waits for a slow charge. */
     boolean processing() {
-        return status() == Facts.Status.PENDING
+        return status() == Facts.Status.PENDING && !attempts.isEmpty()
                 && attempts.stream().anyMatch(attempt -> attempt.processing() && isTrusted(attempt));
     }
 
@@ -83,14 +89,17 @@ final class Binding {
     }
 
     PaymentTotals totals() {
+        return totals;
+    }
+
+    private PaymentTotals total() {
         long captured = captured();
-        return new PaymentTotals(status(), confirmedWhole || captured == 0 ? 0 : Math.max(0, amount - captured),
+        return new PaymentTotals(judge(), confirmedWhole || captured == 0 ? 0 : Math.max(0, amount - captured),
                 bound == NO_CHARGE ? state.deductions() : attempts.get(bound).deductions());
     }
 
     /** How far refunds and disputes go beyond what was collected. It is negative while there is room. */
     Exact excess() {
-        PaymentTotals totals = totals();
         return totals.deductions().total().subtract(Exact.valueOf(amount - totals.uncaptured()));
     }
 
@@ -101,7 +110,6 @@ final class Binding {
      */
     List<PaymentCase> matters(boolean version5) {
         List<PaymentCase> matters = new ArrayList<>();
-        PaymentTotals totals = totals();
         boolean alsoFailed = state.failed() || (bound == NO_CHARGE ? chargeFailed() : attempts.get(bound).failed());
         if (totals.status() == Facts.Status.SUCCEEDED && alsoFailed) matters.add(PaymentCase.FAILED_AND_SUCCEEDED);
         Exact excess = excess();
@@ -171,6 +179,7 @@ final class Binding {
      * sale, since the other has been given back.
      */
     private int choose() {
+        if (attempts.size() == 1) return isCandidate(attempts.getFirst()) ? 0 : NO_CHARGE;
         Comparator<Attempt> order = Comparator.comparing((Attempt attempt) -> attempt.charge().captured() == 0)
                 .thenComparing(attempt -> attempt.charge().created() == 0)
                 .thenComparingLong(attempt -> attempt.charge().created())
@@ -207,7 +216,7 @@ final class Binding {
     }
 
     private boolean chargeFailed() {
-        return attempts.stream().anyMatch(attempt -> attempt.failed() && isTrusted(attempt));
+        return !attempts.isEmpty() && attempts.stream().anyMatch(attempt -> attempt.failed() && isTrusted(attempt));
     }
 
     /** An account that only has the same key, even for the same amount, may be anybody's. */
