@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -41,6 +42,7 @@ import org.payledger.client.model.NewTransaction;
 import org.payledger.client.model.NewTransfer;
 import org.payledger.client.model.Notification;
 import org.payledger.client.model.Payment;
+import org.payledger.client.model.TrialBalance;
 import org.payledger.tools.chaos.fault.Proxy;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.TestCluster;
@@ -155,6 +157,46 @@ class ClientScenariosTest {
             assertThat(status(client.value("voidHold", key("void"), voided))).isEqualTo("voided");
             assertThat(balance(merchant)).isEqualTo(300);
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aClientFindsListsAndSumsCardPaymentsOverSeveralPages(Language language) throws Exception {
+        try (Driver client = client(language, Map.of())) {
+            Instant before = books.snapshot().asOf();
+            String reference = key("a+b &c=%");
+            var card = new NewPayment(customer, merchant, 10, 0, "USD", Map.of(), "acme", null, reference);
+            List<String> ids = IntStream.range(0, 1_100).mapToObj(i -> books.payForId(key(i), card)).toList().stream()
+                    .map(paid -> paid.join().orThrow()).toList();
+            for (String search : List.of("paymentsWithReference", "transactionsWithReference"))
+                assertThat(client.rows(Map.of(), search, reference)).map(row -> id(row)).containsExactlyInAnyOrderElementsOf(ids);
+            client.value("report", Map.of("id", key("event"), "type", "payment.succeeded", "payment", ids.getFirst(),
+                    "charge", key("charge"), "amount_captured", 10));
+            assertThat(client.rows(Map.of(), "paymentsWithCharge", key("charge"))).map(row -> id(row)).containsExactly(ids.getFirst());
+            assertThat(id(client.value("firstAnswer", key(0)).path("body"))).isEqualTo(ids.getFirst());
+            assertThat(verdict(client.call("firstAnswer", key("unused")))).isEqualTo("absent");
+
+            List<String> listed = books.paymentsTo(merchant, null, null).stream().map(Payment::id).toList();
+            assertThat(client.rows(Map.of("order", "desc"), "paymentsTo", merchant)).map(row -> id(row)).isEqualTo(listed.reversed());
+            assertThat(client.rows(Map.of("from", before), "paymentsBy", customer)).hasSameSizeAs(ids);
+            assertThat(client.rows(Map.of("to", before), "paymentsBy", customer)).isEmpty();
+            assertThat(client.rows(Map.of("limit", 300), "statement", merchant)).map(row -> row.path("transaction").asString())
+                    .isEqualTo(listed);
+            assertThat(verdict(client.call("statement", "nobody"))).isEqualTo("refused account_not_found");
+            assertThat(client.value("trialBalance").path("data").valueStream().map(row -> sum(row, "credits")))
+                    .isEqualTo(books.trialBalance(null, null).stream().map(TrialBalance::credits).toList());
+            assertThat(fedPayments(client, before)).containsExactlyInAnyOrderElementsOf(ids);
+        }
+    }
+
+    private static List<String> fedPayments(Driver client, Instant after) {
+        List<JsonNode> records = new ArrayList<>();
+        for (int partition = 0; partition < client.value("partitions").intValue(); partition++) {
+            JsonNode page = client.value("feedAfter", partition, after);
+            for (; !page.path("data").isEmpty(); page = client.value("feed", partition, page.path("next_cursor")))
+                page.path("data").forEach(records::add);
+        }
+        return records.stream().filter(one -> one.path("type").asString().equals("payment")).map(one -> id(one)).toList();
     }
 
     @ParameterizedTest

@@ -44,11 +44,20 @@ final class Driver implements AutoCloseable {
     }
 
     CompletableFuture<JsonNode> start(Duration timeout, String call, Object... args) {
+        return start(timeout, Map.of(), call, args);
+    }
+
+    /** All the rows of a list. */
+    List<JsonNode> rows(Map<String, Object> options, String call, Object... args) {
+        return start(PATIENCE, options, call, args).join().required("value").valueStream().toList();
+    }
+
+    private CompletableFuture<JsonNode> start(Duration timeout, Map<String, Object> options, String call, Object[] args) {
         int id = results.size();
         var result = new CompletableFuture<JsonNode>();
         results.put(id, result);
         input.println(MAPPER.writeValueAsString(
-                Map.of("id", id, "call", call, "args", args, "timeout_ms", timeout.toMillis())));
+                Map.of("id", id, "call", call, "args", args, "options", options, "timeout_ms", timeout.toMillis())));
         return result.applyToEither(ended, answer -> answer).orTimeout(timeout.toSeconds() + 30, TimeUnit.SECONDS);
     }
 

@@ -11,6 +11,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,9 @@ import org.payledger.client.ClientBuilder;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.LedgerException;
 import org.payledger.client.Outcome;
+import org.payledger.client.model.Statement;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The program behind a {@link Driver} of the Java client. */
@@ -46,7 +49,10 @@ final class JavaDriver {
 
     private static Map<String, Object> make(LedgerClient ledger, JsonNode order) {
         String name = order.path("call").asString().replace("accountAsOf", "account");
-        JsonNode args = order.path("args");
+        ArrayNode args = (ArrayNode) order.path("args");
+        JsonNode options = order.path("options");
+        if (name.matches("trialBalance|statement|paymentsTo|paymentsBy")) args.add(options.get("from")).add(options.get("to"));
+        if (options.has("order")) args.add(options.path("order").asString().equals("desc") ? "newest_first" : "oldest_first");
         Method method = Stream.of(LedgerClient.class.getMethods())
                 .filter(each -> each.getName().equals(name) && each.getParameterCount() == args.size()).findFirst()
                 .orElseThrow();
@@ -69,7 +75,9 @@ final class JavaDriver {
                 Map.of("outcome", "applied", "value", applied.value(), "replayed", applied.replayed());
             case Outcome.Refused<?> refused -> Map.of("outcome", "refused", "code", refused.problem().code());
             case Outcome.Unknown<?> unknown -> Map.of("outcome", "unknown", "code", unknown.lastProblem().code());
-            default -> throw new IllegalArgumentException("not a call's result: " + result);
+            case List<?> trialBalance -> describe(Map.of("data", trialBalance));
+            case Statement statement -> describe(statement.entries());
+            default -> Map.of("outcome", "found", "value", result);
         };
     }
 }
