@@ -2,7 +2,6 @@ package org.payledger.ledger.model;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** An amount for one account. Credits are positive. */
 public record Leg(String account, String currency, long amount) {
@@ -29,7 +28,8 @@ public record Leg(String account, String currency, long amount) {
             if (amount != 0) changes.add(new Leg(leg.account, leg.currency, amount));
         }
         for (Leg leg : less) {
-            if (leg.amount != 0 && indexOf(legs, leg.account) < 0) changes.add(new Leg(leg.account, leg.currency, -leg.amount));
+            if (leg.amount != 0 && indexOf(legs, leg.account) < 0)
+                changes.add(new Leg(leg.account, leg.currency, -leg.amount));
         }
         return changes;
     }

@@ -65,13 +65,15 @@ final class Adjustments {
         // A capture releases at most once. Of two refunds that look alike, the release is the one that came first.
         // Taking a counted refund back is final, so one that is known to have come later is never taken for it.
         long first = refunds.stream().mapToLong(refund -> refund.origin().created()).min().orElse(0);
-        release = refunds.isEmpty() ? "" : refunds.stream()
-                .filter(refund -> natures.get(refund.id()) == Nature.RELEASE
-                        || (charge.restWasRefunded() && mayBeRelease(refund)
-                                && (refund.origin().created() == first || !sent.contains(refund.id()))))
-                .min(Comparator.comparing((Adjustment refund) -> natures.get(refund.id()) != Nature.RELEASE)
-                        .thenComparingLong(refund -> refund.origin().created()))
-                .map(Adjustment::id).orElse("");
+        release = refunds.isEmpty()
+                ? ""
+                : refunds.stream()
+                        .filter(refund -> natures.get(refund.id()) == Nature.RELEASE
+                                || (charge.restWasRefunded() && mayBeRelease(refund)
+                                        && (refund.origin().created() == first || !sent.contains(refund.id()))))
+                        .min(Comparator.comparing((Adjustment refund) -> natures.get(refund.id()) != Nature.RELEASE)
+                                .thenComparingLong(refund -> refund.origin().created()))
+                        .map(Adjustment::id).orElse("");
     }
 
     /** Whether only its balance transaction can tell for certain that it is a refund. */

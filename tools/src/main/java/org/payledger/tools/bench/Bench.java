@@ -71,10 +71,13 @@ final class Bench implements AutoCloseable {
             int loop = i;
             LoadClient client = new LoadClient(loops.next(), settings);
             Sender sender = sender(client, workload.batch(), workload.minimal());
-            StripeSender stripe = workload.stripe() ? new StripeSender(client, webhookSecret, workload.currency()) : null;
+            StripeSender stripe = workload.stripe()
+                    ? new StripeSender(client, webhookSecret, workload.currency())
+                    : null;
             clients.add(client);
             drivers.add(new Driver(client.loop(), threads, sender,
-                    meter -> new Traffic(loop, threads, workload, population, sender, stripe, balances, mismatches, meter)));
+                    meter -> new Traffic(loop, threads, workload, population, sender, stripe, balances, mismatches,
+                            meter)));
         }
     }
 

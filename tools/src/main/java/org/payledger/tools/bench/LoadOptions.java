@@ -114,7 +114,8 @@ final class LoadOptions {
     }
 
     Workload workload() {
-        return new Workload(customers, merchants, spread, currency, paymentsAlone, cards, stripe, tagged, longNames, minimal,
+        return new Workload(customers, merchants, spread, currency, paymentsAlone, cards, stripe, tagged, longNames,
+                minimal,
                 client,
                 batch,
                 Duration.ofMillis(lingerMillis));

@@ -58,7 +58,8 @@ final class Traffic {
     /** Each merchant's takings that no fact can still take back, so that paying them out must succeed. */
     private final long[] payable;
 
-    Traffic(int loop, int loops, Workload workload, Population population, Sender sender, @Nullable StripeSender stripe, Balances balances,
+    Traffic(int loop, int loops, Workload workload, Population population, Sender sender, @Nullable StripeSender stripe,
+            Balances balances,
             Mismatches mismatches, Meter meter) {
         this.loop = loop;
         this.workload = workload;

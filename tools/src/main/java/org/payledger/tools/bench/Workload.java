@@ -15,7 +15,8 @@ import java.time.Duration;
  * @param batch the most writes in one request; 1 uses the single endpoints
  * @param linger how long a batch that is not full waits for more
  */
-record Workload(int customers, int merchants, Spread spread, String currency, boolean paymentsAlone, boolean cards, boolean stripe,
+record Workload(int customers, int merchants, Spread spread, String currency, boolean paymentsAlone, boolean cards,
+        boolean stripe,
         boolean tagged,
         boolean longNames, boolean minimal, boolean client, int batch, Duration linger) {
     /** How payments are spread over the merchants. */

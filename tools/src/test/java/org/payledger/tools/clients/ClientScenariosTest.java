@@ -169,18 +169,22 @@ class ClientScenariosTest {
             List<String> ids = IntStream.range(0, 1_100).mapToObj(i -> books.payForId(key(i), card)).toList().stream()
                     .map(paid -> paid.join().orThrow()).toList();
             for (String search : List.of("paymentsWithReference", "transactionsWithReference"))
-                assertThat(client.rows(Map.of(), search, reference)).map(row -> id(row)).containsExactlyInAnyOrderElementsOf(ids);
+                assertThat(client.rows(Map.of(), search, reference)).map(row -> id(row))
+                        .containsExactlyInAnyOrderElementsOf(ids);
             client.value("report", Map.of("id", key("event"), "type", "payment.succeeded", "payment", ids.getFirst(),
                     "charge", key("charge"), "amount_captured", 10));
-            assertThat(client.rows(Map.of(), "paymentsWithCharge", key("charge"))).map(row -> id(row)).containsExactly(ids.getFirst());
+            assertThat(client.rows(Map.of(), "paymentsWithCharge", key("charge"))).map(row -> id(row))
+                    .containsExactly(ids.getFirst());
             assertThat(id(client.value("firstAnswer", key(0)).path("body"))).isEqualTo(ids.getFirst());
             assertThat(verdict(client.call("firstAnswer", key("unused")))).isEqualTo("absent");
 
             List<String> listed = books.paymentsTo(merchant, null, null).stream().map(Payment::id).toList();
-            assertThat(client.rows(Map.of("order", "desc"), "paymentsTo", merchant)).map(row -> id(row)).isEqualTo(listed.reversed());
+            assertThat(client.rows(Map.of("order", "desc"), "paymentsTo", merchant)).map(row -> id(row))
+                    .isEqualTo(listed.reversed());
             assertThat(client.rows(Map.of("from", before), "paymentsBy", customer)).hasSameSizeAs(ids);
             assertThat(client.rows(Map.of("to", before), "paymentsBy", customer)).isEmpty();
-            assertThat(client.rows(Map.of("limit", 300), "statement", merchant)).map(row -> row.path("transaction").asString())
+            assertThat(client.rows(Map.of("limit", 300), "statement", merchant))
+                    .map(row -> row.path("transaction").asString())
                     .isEqualTo(listed);
             assertThat(verdict(client.call("statement", "nobody"))).isEqualTo("refused account_not_found");
             assertThat(client.value("trialBalance").path("data").valueStream().map(row -> sum(row, "credits")))
@@ -196,7 +200,8 @@ class ClientScenariosTest {
             for (; !page.path("data").isEmpty(); page = client.value("feed", partition, page.path("next_cursor")))
                 page.path("data").forEach(records::add);
         }
-        return records.stream().filter(one -> one.path("type").asString().equals("payment")).map(one -> id(one)).toList();
+        return records.stream().filter(one -> one.path("type").asString().equals("payment")).map(one -> id(one))
+                .toList();
     }
 
     @ParameterizedTest

@@ -52,7 +52,8 @@ final class Driver implements AutoCloseable {
         return start(PATIENCE, options, call, args).join().required("value").valueStream().toList();
     }
 
-    private CompletableFuture<JsonNode> start(Duration timeout, Map<String, Object> options, String call, Object[] args) {
+    private CompletableFuture<JsonNode> start(Duration timeout, Map<String, Object> options, String call,
+            Object[] args) {
         int id = results.size();
         var result = new CompletableFuture<JsonNode>();
         results.put(id, result);

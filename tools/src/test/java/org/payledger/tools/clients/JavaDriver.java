@@ -51,8 +51,10 @@ final class JavaDriver {
         String name = order.path("call").asString().replace("accountAsOf", "account");
         ArrayNode args = (ArrayNode) order.path("args");
         JsonNode options = order.path("options");
-        if (name.matches("trialBalance|statement|paymentsTo|paymentsBy")) args.add(options.get("from")).add(options.get("to"));
-        if (options.has("order")) args.add(options.path("order").asString().equals("desc") ? "newest_first" : "oldest_first");
+        if (name.matches("trialBalance|statement|paymentsTo|paymentsBy"))
+            args.add(options.get("from")).add(options.get("to"));
+        if (options.has("order"))
+            args.add(options.path("order").asString().equals("desc") ? "newest_first" : "oldest_first");
         Method method = Stream.of(LedgerClient.class.getMethods())
                 .filter(each -> each.getName().equals(name) && each.getParameterCount() == args.size()).findFirst()
                 .orElseThrow();

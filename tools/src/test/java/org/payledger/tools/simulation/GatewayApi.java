@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Invalid;
 import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.gateway.history.Range;
 import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.gateway.orders.Receipt;
 import org.payledger.ledger.gateway.orders.Submitter;
@@ -42,6 +43,7 @@ import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Refusal.Reason;
+import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.Split;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
@@ -60,7 +62,7 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
 
     /** Fails only where the API would answer 500. */
     CompletableFuture<Reply> answer(Operation operation) {
-        return start(operation).exceptionallyCompose(failure -> {
+        return startIfSwitchedOn(operation).exceptionallyCompose(failure -> {
             Throwable cause = failure.getCause() == null ? failure : failure.getCause();
             if (cause instanceof NoAccount) return completedFuture(LISTS_NO_ACCOUNT);
             if (cause instanceof Invalid)
@@ -70,13 +72,24 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
         });
     }
 
+    private CompletableFuture<Reply> startIfSwitchedOn(Operation operation) {
+        try {
+            return start(operation);
+        } catch (Unavailable notFinalized) {
+            return CompletableFuture.failedFuture(notFinalized);
+        }
+    }
+
     private CompletableFuture<Reply> start(Operation operation) {
         var views = new GatewayViews(gateway.ids());
         return switch (operation) {
-            case Operation.OpenAccount open -> gateway
-                    .createAccount(new AccountDefinition(open.id(), AccountKind.valueOf(constant(open.kind())),
-                            open.currency(), open.openingBalance(), open.creditLimit()))
-                    .thenApply(outcome -> written(outcome, account -> Map.of("id", account.id())));
+            case Operation.OpenAccount open -> {
+                var definition = new AccountDefinition(open.id(), AccountKind.valueOf(constant(open.kind())),
+                        open.currency(), open.openingBalance(), open.creditLimit());
+                gateway.requireSwitchedOn(AccountDefinition.class, definition);
+                yield gateway.createAccount(definition)
+                        .thenApply(outcome -> written(outcome, account -> Map.of("id", account.id())));
+            }
             case Operation.Keyed keyed -> submit(keyed)
                     .thenApply(outcome -> written(outcome, views::created));
             case Operation.Notify notify -> deliver(notify).thenApply(delivery -> switch (delivery) {
@@ -115,11 +128,7 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
     private CompletableFuture<Outcome<Recorded>> submit(Operation.Keyed keyed) {
         var outcome = new CompletableFuture<Outcome<Recorded>>();
         Order order = order(keyed);
-        try {
-            gateway.requireSwitchedOn(Order.class, order);
-        } catch (Unavailable notFinalized) {
-            return CompletableFuture.failedFuture(notFinalized);
-        }
+        gateway.requireSwitchedOn(Order.class, order);
         gateway.submit(keyed.key(), order, new Submitter() {
             @Override
             public boolean isWaiting() {
@@ -155,7 +164,9 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
                     Objects.requireNonNullElseGet(splits(pay.splits()),
                             () -> List.of(new Split(pay.merchant(), pay.amount(), pay.fee()))),
                     !pay.splits().isEmpty(), pay.currency())
-                    .order(pay.note() == null ? none : new Metadata(List.of(new Metadata.Label("note", pay.note()))));
+                    .order(pay.note() == null
+                            ? none
+                            : new Metadata(List.of(new Metadata.Label("note", pay.note())), pay.reference()));
             case Operation.Transfer move ->
                 new Order.Transfer(move.from(), move.to(), move.amount(), move.currency(), none, ifShort);
             case Operation.MultiLeg multi -> new Order.Legs(
@@ -215,20 +226,30 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
                     URLDecoder.decode(pair.substring(pair.indexOf('=') + 1), UTF_8));
         }
         String cursor = query.get("cursor");
-        int limit = Integer.parseInt(requireNonNull(query.get("limit")));
+        int limit = Integer.parseInt(query.getOrDefault("limit", "1"));
         String when = query.getOrDefault("as_of", query.get("from"));
         Long time = when == null ? null : GatewayViews.micros(Instant.parse(when));
         Long to = query.containsKey("to") ? GatewayViews.micros(Instant.parse(query.get("to"))) : null;
         String[] path = target.getPath().split("/", -1);
+        String sought = query.getOrDefault("reference", query.get("charge"));
+        if (sought != null && path[2].equals("payments")) {
+            return gateway.searches()
+                    .payments(query.containsKey("charge") ? SearchBy.CHARGE : SearchBy.REFERENCE, sought, cursor, limit)
+                    .thenApply(found -> GatewayViews.page(found.page(), views::payment));
+        }
         return switch (path[2]) {
+            case "transactions" -> gateway.searches().transactions(requireNonNull(sought), cursor, limit)
+                    .thenApply(page -> GatewayViews.page(page, views::transaction));
+            case "trial_balance" -> gateway.trialBalance(time, to).thenApply(GatewayViews::trialBalance);
             case "feed" -> path.length == 3
                     ? completedFuture(Map.of("partitions", gateway.shards()))
                     : gateway.feed(Integer.parseInt(path[3]), time, cursor, limit)
                             .thenApply(page -> GatewayViews.page(page, views::transaction));
             case "balances" -> gateway.balances(time, cursor, limit).thenApply(page -> GatewayViews.page(page,
                     row -> new Views.Balance(row.id(), row.currency(), row.balance().longValueExact())));
-            case "accounts" -> gateway.statement(path[3], time, to, cursor, limit)
-                    .thenApply(found -> views.statement(path[3], found.orElseThrow(NoAccount::new)));
+            case "accounts" ->
+                gateway.statement(path[3], new Range(time, to, query.containsKey("order")), cursor, limit)
+                        .thenApply(found -> views.statement(path[3], found.orElseThrow(NoAccount::new)));
             case "payments" -> gateway
                     .payments(requireNonNull(query.getOrDefault("merchant", query.get("customer"))), time, to, cursor,
                             limit)

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.calls.Page;
 import org.payledger.ledger.gateway.history.Snapshot;
 import org.payledger.ledger.gateway.history.Statement;
+import org.payledger.ledger.gateway.history.TrialBalance;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Fact;
@@ -50,6 +51,13 @@ record GatewayViews(Ids ids) {
         return new Views.ListedException(listed.id(), word(raised.kind()), raised.subject(), raised.detail(),
                 instant(raised.created()),
                 raised.note(), !Objects.equals(note, raised.note()));
+    }
+
+    static Map<String, Object> trialBalance(TrialBalance trial) {
+        return new TreeMap<>(Map.of("as_of", instant(trial.asOf()), "data", trial.rows().stream()
+                .map(row -> new Views.TrialRow(word(row.kind()), row.currency(), row.opening().longValueExact(),
+                        row.debits().longValueExact(), row.credits().longValueExact(), row.closing().longValueExact()))
+                .toList()));
     }
 
     Created created(Recorded made) {

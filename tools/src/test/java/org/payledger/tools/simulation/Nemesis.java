@@ -203,6 +203,10 @@ final class Nemesis {
         });
     }
 
+    void finalizeUpgrade() {
+        operator.finalizeUpgrade();
+    }
+
     /** Restarts the nodes in turn, without waiting for them as the manual asks, and finalizes before or after the last. */
     private void upgrade() {
         for (int id : cluster.ids()) {

@@ -29,6 +29,8 @@ final class Run {
     private final Audits audits;
     private final Nemesis nemesis;
     private final RandomGenerator random;
+    /** The round in which the operator finalizes an upgrade for which callers wait, or -1. */
+    private final int finalizingRound;
 
     private Run(long seed, Function<RandomGenerator, Plan> planner, Simulation simulation, Diary diary) {
         random = simulation.scheduler().random().split();
@@ -37,6 +39,9 @@ final class Run {
         cluster = new Cluster(simulation, plan, diary);
         traffic = new Traffic(cluster);
         traffic.addCardsIfDue(seed);
+        finalizingRound = seed >= Traffic.FIRST_SEED_WITH_OFFICE && plan.faults().contains(Fault.UPGRADE)
+                ? random.nextInt(plan.rounds() + 1)
+                : -1;
 
         backups = new Backups(cluster);
         archives = new Archives(cluster, seed >= Eras.FIRST_SEED);
@@ -140,6 +145,7 @@ final class Run {
             traffic.burst(spreadMillis);
             runFor(random.nextLong(2 * spreadMillis));
             audits.round();
+            if (round == finalizingRound) nemesis.finalizeUpgrade();
             nemesis.strike();
             long pauseMillis = 1L << random.nextInt(3, 12);
             traffic.burst(pauseMillis);
@@ -147,6 +153,7 @@ final class Run {
         }
         cluster.windows.stopKilling();
         archives.calm();
+        if (finalizingRound == cluster.plan.rounds()) nemesis.finalizeUpgrade();
         nemesis.strikeLast();
         nemesis.relent();
         traffic.settle();

@@ -2,9 +2,12 @@ package org.payledger.tools.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.payledger.tools.chaos.history.Listing;
 
 /** A quick share of the seeds. {@link Seeds} runs more. */
 final class SimulationTest {
@@ -47,6 +50,18 @@ final class SimulationTest {
         List<Run.Result> results = LongStream.range(Eras.FIRST_SEED, Eras.FIRST_SEED + 8).parallel()
                 .mapToObj(seed -> seed % 2 == 0 ? Run.of(seed) : Run.ofLosses(seed, _ -> {}, _ -> {})).toList();
         assertThat(results.stream().flatMap(result -> result.reached().stream())).contains(Rare.HISTORY_EVICTED);
+    }
+
+    @Test
+    void searchesAndTrialBalancesAreRightAlsoWhereCardsWaitForAnUpgrade() {
+        int faults = Fault.values().length;
+        long upgrading = Math.ceilDiv(Traffic.FIRST_SEED_WITH_OFFICE, faults) * faults + Fault.UPGRADE.ordinal();
+        List<Listing> listings = Collections.synchronizedList(new ArrayList<>());
+        LongStream.of(0, 1, 2, faults, 2L * faults, 3L * faults).parallel()
+                .forEach(turn -> Run.of(upgrading + turn, _ -> {}, history -> listings.addAll(history.listings())));
+        assertThat(listings).hasAtLeastOneElementOfType(Listing.ByReference.class)
+                .hasAtLeastOneElementOfType(Listing.ByCharge.class)
+                .hasAtLeastOneElementOfType(Listing.TrialBalance.class);
     }
 
     @Test

@@ -16,6 +16,7 @@ import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.ReadAccount;
 import org.payledger.tools.chaos.history.Operation.Transfer;
 import org.payledger.tools.chaos.history.Views;
+import org.payledger.tools.chaos.load.BackOffice;
 import org.payledger.tools.chaos.load.Cards;
 import org.payledger.tools.chaos.load.Population;
 import org.payledger.tools.chaos.load.Processors;
@@ -29,6 +30,8 @@ import org.payledger.tools.chaos.load.Tangles;
 /** What the callers of one run ask for: a seed's own choice of the fault test's stories, and then everything again. */
 final class Traffic {
     static final long FIRST_SEED_WITH_CARDS = 1_000_000_000;
+    /** From here on there is a back office too, and cards do not wait for an upgrade to be finalized. */
+    static final long FIRST_SEED_WITH_OFFICE = 3_000_000_000L;
 
     final Callers callers;
     final Tangles tangles;
@@ -94,8 +97,10 @@ final class Traffic {
 
     /** Only the seeds from {@link #FIRST_SEED_WITH_CARDS} on tell these stories, so that every earlier seed stays what it was. */
     void addCardsIfDue(long seed) {
-        if (seed >= FIRST_SEED_WITH_CARDS && ledger.rules().finalized())
+        boolean withOffice = seed >= FIRST_SEED_WITH_OFFICE;
+        if (withOffice || (seed >= FIRST_SEED_WITH_CARDS && ledger.rules().finalized()))
             stories.addAll(new Cards(callers, people, random).stories());
+        if (withOffice) stories.addAll(new BackOffice(callers, people, readers, random, this::watch).stories());
     }
 
     void openAccounts() {
@@ -168,8 +173,12 @@ final class Traffic {
     }
 
     private Story reading(Supplier<CompletableFuture<?>> read) {
-        return new Story(4, () -> read.get().whenComplete((_, failure) -> {
+        return new Story(4, () -> watch(read.get()));
+    }
+
+    private void watch(CompletableFuture<?> read) {
+        read.whenComplete((_, failure) -> {
             if (failure != null) ledger.diary().fail("Every list can be read", "" + failure, failure);
-        }));
+        });
     }
 }

@@ -203,9 +203,12 @@ public final class Postings {
             List<Evidence> evidence) {
         if (pending.isEmpty()) return obstacle(legs, debits, evidence);
         posting.of(legs);
-        for (Leg change : pending) posting.add(change.account(), change.currency(), -change.amount());
+        for (Leg change : pending)
+            posting.add(change.account(), change.currency(), -change.amount());
         Reply unusable = unusable(posting, List.of(), evidence);
-        return unusable != null ? unusable : unfunded(legs.isEmpty() ? posting : posting.of(Leg.difference(legs, pending)), debits, evidence);
+        return unusable != null
+                ? unusable
+                : unfunded(legs.isEmpty() ? posting : posting.of(Leg.difference(legs, pending)), debits, evidence);
     }
 
     public Recorded post(Cause cause, List<Leg> legs) {

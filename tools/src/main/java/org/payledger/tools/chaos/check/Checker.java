@@ -27,7 +27,8 @@ public final class Checker {
         var balances = new BalanceCheck(books, lapses, outcomes, findings);
         var facts = new PaymentCheck(payments, outcomes, findings);
         var blocks = new BlockCheck(outcomes, books, findings);
-        var listings = new ListingCheck(journal, books, payments, findings);
+        var listings = new ListingCheck(journal, books, payments, new BackOfficeCheck(journal, outcomes, findings),
+                findings);
 
         balances.neverOverdrawn();
         balances.nothingLeftBehind(journal);

@@ -27,10 +27,12 @@ final class ListingCheck {
     private final Journal journal;
     private final Books books;
     private final Payments payments;
+    private final BackOfficeCheck office;
     private final Findings findings;
     private final Map<String, List<Commit>> paymentsByParty = new HashMap<>();
 
-    ListingCheck(Journal journal, Books books, Payments payments, Findings findings) {
+    ListingCheck(Journal journal, Books books, Payments payments, BackOfficeCheck office, Findings findings) {
+        this.office = office;
         this.journal = journal;
         this.books = books;
         this.payments = payments;
@@ -64,6 +66,9 @@ final class ListingCheck {
             case Listing.Payments list -> paymentList(list);
             case Listing.Rewound page -> rewound(page);
             case Listing.FollowedFeed feed -> followed(feed);
+            case Listing.ByReference search -> office.search(search);
+            case Listing.ByCharge search -> office.search(search);
+            case Listing.TrialBalance trial -> office.trialBalance(trial);
             case Listing.Order order -> OrderCheck.run(order, payments, findings);
             case Listing.Exceptions _ -> {
             }
@@ -121,17 +126,25 @@ final class ListingCheck {
     }
 
     private void paymentList(Listing.Payments list) {
-        Window window = list.window();
-        String name = "the payments of " + list.account() + " read in " + window;
-        Set<String> unexplained = new HashSet<>(list.ids());
-        findings.expect(LISTS, unexplained.size() == list.ids().size(), () -> name + " repeat");
-        for (Commit commit : paymentsByParty.getOrDefault(list.account(), List.of())) {
+        List<Commit> inRange = paymentsByParty.getOrDefault(list.account(), List.of()).stream().filter(commit -> {
             Instant time = commit.transaction().time();
-            if (window.before(commit.window()) || !time.isAfter(list.from()) || time.isAfter(list.to())) continue;
-            findings.expect(LISTS, unexplained.remove(commit.transaction().id()) || !commit.window().before(window),
+            return time.isAfter(list.from()) && !time.isAfter(list.to());
+        }).toList();
+        expectListed(LISTS, "the payments of " + list.account(), list.window(), list.ids(), inRange, findings);
+    }
+
+    /** A list must have each of some commits that came before it, once, and none that came after it. */
+    static void expectListed(Promise promise, String list, Window window, List<String> ids, List<Commit> commits,
+            Findings findings) {
+        String name = list + " read in " + window;
+        Set<String> unexplained = new HashSet<>(ids);
+        findings.expect(promise, unexplained.size() == ids.size(), () -> name + " repeat");
+        for (Commit commit : commits) {
+            if (window.before(commit.window())) continue;
+            findings.expect(promise, unexplained.remove(commit.transaction().id()) || !commit.window().before(window),
                     () -> name + " miss " + commit);
         }
-        findings.expect(LISTS, unexplained.isEmpty(), () -> name + " also hold " + unexplained);
+        findings.expect(promise, unexplained.isEmpty(), () -> name + " also hold " + unexplained);
     }
 
     private void rewound(Listing.Rewound page) {

@@ -20,6 +20,8 @@ public enum Promise {
     HOLDS("A hold ends once, and a transaction is reversed once"),
     SNAPSHOTS("A snapshot holds all that was acknowledged before it, and never changes"),
     LISTS("Statements, payment lists and the feed neither skip nor repeat"),
+    SEARCHES("A search finds exactly what has its reference or its charge"),
+    TRIAL_BALANCE("A trial balance sums exactly the entries of its period"),
     DATES("No brief jump of the clocks dates a transaction in the future"),
     ACCESS("An API key works until it is revoked, and then on no node"),
     PAYMENTS_FIRST("Payments go on while one node is dead, and beside greedy and stalled callers"),
@@ -38,7 +40,7 @@ public enum Promise {
     /** Whether only a particular fault or scenario puts it to the test, so that other runs' reports leave it out. */
     boolean isOccasional() {
         return this == ONE_HISTORY || this == PAYMENTS_FIRST || this == RESTORE || this == ARCHIVE || this == DATES
-                || this == ORDERS || this == BLOCKS;
+                || this == ORDERS || this == BLOCKS || this == SEARCHES || this == TRIAL_BALANCE;
     }
 
     public String text() {

@@ -27,4 +27,12 @@ public sealed interface Listing {
 
     /** A partition of the feed as a reader that followed it during the faults saw it, each row by its hash code. */
     record FollowedFeed(int partition, List<Integer> rows) implements Listing {}
+
+    /** The ids that a search found. Only payments have such a reference. */
+    record ByReference(Window window, String reference, List<String> ids) implements Listing {}
+
+    /** @param expected by the charge's notices, all of which had been answered */
+    record ByCharge(String charge, List<String> expected, List<String> ids) implements Listing {}
+
+    record TrialBalance(Window window, Instant from, Instant asOf, List<Views.TrialRow> rows) implements Listing {}
 }

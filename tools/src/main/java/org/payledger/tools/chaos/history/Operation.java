@@ -79,6 +79,13 @@ public sealed interface Operation {
      */
     record Pay(String key, String customer, String merchant, long amount, long fee, String currency,
             @Nullable String note, @Nullable String processor, List<Views.Split> splits) implements Keyed {
+        /** A note that begins so is the payment's reference too. */
+        public static final String REFERENCE = "invoice-";
+
+        public @Nullable String reference() {
+            return note != null && note.startsWith(REFERENCE) ? note : null;
+        }
+
         public Pay(String key, String customer, String merchant, long amount, long fee, String currency,
                 @Nullable String note) {
             this(key, customer, merchant, amount, fee, currency, note, null, List.of());

@@ -68,4 +68,6 @@ public final class Views {
     }
 
     public record Balance(String id, String currency, long balance) {}
+
+    public record TrialRow(String kind, String currency, long opening, long debits, long credits, long closing) {}
 }

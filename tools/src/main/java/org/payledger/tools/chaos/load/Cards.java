@@ -25,9 +25,9 @@ import org.payledger.tools.chaos.history.Views;
 
 /** Stories of a marketplace, on the same nearly empty merchants as the {@link Races}. They need cluster version 6. */
 public final class Cards {
-    private static final String PROCESSOR = "acme";
+    static final String PROCESSOR = "acme";
     private static final String FUNDING = "funding:" + CONTENDED;
-    private static final long CHARGED_AT = 1_600_000_000;
+    static final long CHARGED_AT = 1_600_000_000;
 
     private final Caller caller;
     private final Population people;

@@ -7,9 +7,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -32,6 +34,7 @@ import org.payledger.tools.load.LoadSettings;
 public final class Clients implements AutoCloseable {
     private static final int PAYMENTS_PER_SECOND_AND_LOOP = 4000;
     private static final int PROCESSOR_STORIES_PER_SECOND = 10;
+    private static final int OFFICE_STORIES_PER_SECOND = 5;
     private static final int TANGLES_PER_SECOND = 5;
     private static final int USES_OF_KEYS_PER_SECOND = 30;
     private static final int BATCH = 500;
@@ -45,6 +48,7 @@ public final class Clients implements AutoCloseable {
     private final EventLoopGroup loops;
     private final List<HttpCaller> callers = new ArrayList<>();
     private final HttpCaller readersCaller;
+    private final Queue<CompletableFuture<?>> officeReads = new ConcurrentLinkedQueue<>();
     private final Readers readers;
     private final HttpCaller keylessCaller;
     private @Nullable Processors processors;
@@ -116,6 +120,9 @@ public final class Clients implements AutoCloseable {
         repeat(1000, readers::rewind);
         repeat(3000, random -> readers.balances(random, 1));
         reading.add(CompletableFuture.runAsync(this::followFeed, THREADS));
+        if (list != null)
+            pace(first, OFFICE_STORIES_PER_SECOND,
+                    new BackOffice(first, people, onLoop, seeds.split(), officeReads::add)::next);
     }
 
     /** See {@link HttpCaller#beginOutage}. */
@@ -136,6 +143,8 @@ public final class Clients implements AutoCloseable {
         awaitAnswers(patience);
         for (CompletableFuture<?> reader : reading)
             await(reader, patience);
+        for (CompletableFuture<?> read : officeReads)
+            await(read, patience);
     }
 
     /** Gives the ledger time to find the facts that were only listed. The checks say which it never found. */

@@ -133,27 +133,69 @@ public final class Readers {
         String account = whole || random.nextBoolean() ? people.small(random) : people.merchant(random);
         Instant from = whole ? null : recentSnapshot(random, 5);
         Instant to = endAfter(from, random);
-        return statement(account, from, to, from == null ? fullPage : random.nextInt(5, 100));
+        return statement(account, from, to, from == null ? fullPage : random.nextInt(5, 100), false);
     }
 
     /** Reads a busy account's latest rows a few at a time, so that pages end wherever they can. */
     public CompletableFuture<Void> statementInTinyPages(RandomGenerator random) {
         Instant from = recentSnapshot(random, 5);
-        return from == null ? NOTHING : statement(people.smallMerchant(random), from, null, random.nextInt(1, 4));
+        return from == null
+                ? NOTHING
+                : statement(people.smallMerchant(random), from, null, random.nextInt(1, 4), false);
     }
 
-    private CompletableFuture<Void> statement(String account, @Nullable Instant from, @Nullable Instant to, int limit) {
+    CompletableFuture<Void> statementNewestFirst(RandomGenerator random) {
+        Instant from = recentSnapshot(random, 5);
+        return statement(people.small(random), from, endAfter(from, random), random.nextInt(5, 100), true);
+    }
+
+    CompletableFuture<Void> byReference(String reference, RandomGenerator random) {
         long start = recorder.now();
-        return pages("/v1/accounts/" + account + "/entries?limit=" + limit + period(from, to))
+        return ids((random.nextBoolean() ? "/v1/payments" : "/v1/transactions") + "?limit=" + random.nextInt(1, 4)
+                + "&reference=" + reference)
+                .thenAccept(ids -> recorder.listings()
+                        .add(new Listing.ByReference(new Window(start, recorder.now()), reference, ids)));
+    }
+
+    CompletableFuture<Void> byCharge(String charge, List<String> expected) {
+        return ids("/v1/payments?limit=2&charge=" + charge)
+                .thenAccept(ids -> recorder.listings().add(new Listing.ByCharge(charge, expected, ids)));
+    }
+
+    CompletableFuture<Void> trialBalance(RandomGenerator random) {
+        Instant from = random.nextBoolean() ? recentSnapshot(random, 20) : null;
+        Instant to = endAfter(from, random);
+        long start = recorder.now();
+        return page("/v1/trial_balance" + period(from, to).replaceFirst("&", "?"), null).thenAccept(page -> {
+            if (!page.has("as_of")) return;
+            recorder.listings()
+                    .add(new Listing.TrialBalance(to == null ? new Window(start, recorder.now()) : Window.ANY_TIME,
+                            requireNonNullElse(from, Instant.MIN),
+                            to == null ? Instant.parse(page.get("as_of").asString()) : to,
+                            rows(List.of(page), Views.TrialRow.class)));
+        });
+    }
+
+    private CompletableFuture<List<String>> ids(String path) {
+        return pages(path)
+                .thenApply(pages -> rows(pages, JsonNode.class).stream().map(row -> row.get("id").asString()).toList());
+    }
+
+    private CompletableFuture<Void> statement(String account, @Nullable Instant from, @Nullable Instant to, int limit,
+            boolean newestFirst) {
+        long start = recorder.now();
+        return pages("/v1/accounts/" + account + "/entries?limit=" + limit + period(from, to)
+                + (newestFirst ? "&order=desc" : ""))
                 .thenAccept(pages -> {
                     JsonNode last = pages.getLast();
                     if (!last.has("as_of")) return;
+                    List<StatementRow> rows = rows(pages, StatementRow.class);
                     // A statement that ends in the past need not hold what was acknowledged since.
                     recorder.listings().add(new Listing.Statement(
                             to == null ? new Window(start, recorder.now()) : Window.ANY_TIME, account, from,
                             to == null ? Instant.parse(last.get("as_of").asString()) : to,
                             last.get("opening_balance").asLong(),
-                            last.get("closing_balance").asLong(), rows(pages, StatementRow.class)));
+                            last.get("closing_balance").asLong(), newestFirst ? rows.reversed() : rows));
                 });
     }
 
@@ -163,10 +205,9 @@ public final class Readers {
         Instant from = random.nextInt(4) == 0 ? recentSnapshot(random, 5) : null;
         Instant to = endAfter(from, random);
         long start = recorder.now();
-        return pages(
+        return ids(
                 "/v1/payments?limit=" + Math.min(200, fullPage) + (merchant ? "&merchant=" : "&customer=") + account
                         + period(from, to))
-                .thenApply(pages -> rows(pages, JsonNode.class).stream().map(row -> row.get("id").asString()).toList())
                 .thenAccept(ids -> recorder.listings()
                         .add(new Listing.Payments(new Window(start, recorder.now()), account,
                                 requireNonNullElse(from, Instant.MIN), requireNonNullElse(to, Instant.MAX), ids)));

@@ -135,6 +135,7 @@ record Requests(WebhookSigner signer, StripeWebhooks stripe) {
             case Notify notify -> notification(notify);
             case Pay pay -> {
                 if (pay.note() != null) body.putObject("metadata").put("note", pay.note());
+                if (pay.reference() != null) body.put("reference", pay.reference());
                 if (pay.splits().isEmpty()) body.put("merchant", pay.merchant());
                 yield shares(payer(body, pay.customer(), pay.processor()), pay.amount(), pay.fee(), pay.splits())
                         .put("currency", pay.currency());

@@ -2,7 +2,6 @@ package org.payledger.tools.chaos.load;
 
 import static org.payledger.tools.chaos.history.Views.JSON;
 
-import java.util.HexFormat;
 import java.util.Locale;
 import org.payledger.tools.chaos.history.Fact;
 import org.payledger.tools.chaos.history.Operation.Channel.Stripe;

@@ -39,6 +39,8 @@ import org.payledger.tools.chaos.history.Reply;
 import org.payledger.tools.chaos.history.Views;
 import org.payledger.tools.chaos.history.Views.Balance;
 import org.payledger.tools.chaos.history.Views.StatementRow;
+import org.payledger.tools.chaos.history.Views.TrialRow;
+import org.payledger.tools.chaos.history.Window;
 
 /** Each test passes a right history, and then the same one doctored. */
 class CheckerTest {
@@ -321,6 +323,38 @@ class CheckerTest {
         breaks(LISTS, story.list(new Listing.Payments(story.next(), "shop", Instant.MIN, Instant.MAX, List.of())));
         breaks(LISTS,
                 new Story().list(new Listing.FollowedFeed(0, List.of(story.feed.getFirst().getLast().hashCode()))));
+    }
+
+    @Test
+    void aSearchMustFindEachAcknowledgedPaymentOnceAndNoOther() {
+        holds(search("pay_2"));
+        breaks(Promise.SEARCHES, search());
+        breaks(Promise.SEARCHES, search("pay_2", "pay_2"));
+        breaks(Promise.SEARCHES, search("pay_1", "pay_2"));
+        breaks(Promise.SEARCHES, new Story().list(new Listing.ByCharge("ch", List.of("pay_1"), List.of())));
+    }
+
+    private static Story search(String... found) {
+        Story story = new Story().ask(new Pay("k2", "ann", "shop", 1, 0, "USD", "invoice-1"), created("pay_2"))
+                .post(0, "pay_2", "payment", entries("ann -1, shop 1"));
+        return story.list(new Listing.ByReference(story.next(), "invoice-1", List.of(found)));
+    }
+
+    @Test
+    void aTrialBalanceMustHaveTheGrossSumsOfAllThatWasAcknowledged() {
+        var customers = new TrialRow("customer", "USD", 0, 0, 1000, 1000);
+        var funding = new TrialRow("funding", "USD", 0, 1000, 0, -1000);
+        holds(trialAtOpening(false, customers, funding));
+        breaks(Promise.TRIAL_BALANCE, trialAtOpening(true, customers, funding));
+        breaks(Promise.TRIAL_BALANCE, trialAtOpening(false, customers));
+        breaks(Promise.TRIAL_BALANCE,
+                trialAtOpening(false, new TrialRow("customer", "USD", 0, 1, 1001, 1000), funding));
+    }
+
+    private static Story trialAtOpening(boolean ofThePresent, TrialRow... rows) {
+        var story = new Story();
+        return story.list(new Listing.TrialBalance(ofThePresent ? story.next() : Window.ANY_TIME, Instant.MIN, time(1),
+                List.of(rows)));
     }
 
     private static Transfer payout(String key, long amount) {
