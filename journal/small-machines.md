@@ -1,0 +1,5 @@
+# The peak on small machines
+
+## Questions, in the order in which clusters were borrowed
+
+1. On 24 and 32 one-core machines, where does a payment's time go, can a follower be its shard's gateway, and which waits of the pacing are needed?
