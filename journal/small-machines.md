@@ -3,3 +3,4 @@
 ## Questions, in the order in which clusters were borrowed
 
 1. On 24 and 32 one-core machines, where does a payment's time go, can a follower be its shard's gateway, and which waits of the pacing are needed?
+2. Should a gateway's calls leave together, a leader space its entries, or all keep one beat? Do twelve two-core machines beat 24 with one?
