@@ -34,6 +34,7 @@ final class Endpoint {
     private final Set<Link> watched = new LinkedHashSet<>();
     private final PendingCalls calls;
     private final Pacer pacer;
+    private final boolean packetsAreDear;
     private int peers;
     private long unsentBytes;
     private long nextWarningNanos;
@@ -45,6 +46,7 @@ final class Endpoint {
         this.loop = loop;
         calls = new PendingCalls(this, index, firstId);
         pacer = new Pacer(loop, perPacket);
+        packetsAreDear = perPacket.isPositive();
         nextWarningNanos = loop.nanoTime();
     }
 
@@ -58,7 +60,7 @@ final class Endpoint {
 
     /** With only a few peers, the loop's turns are far enough apart to bound its packets. */
     boolean needsPacing() {
-        return peers > UNPACED_PEERS;
+        return peers > UNPACED_PEERS && packetsAreDear;
     }
 
     int self() {
@@ -88,6 +90,15 @@ final class Endpoint {
         }
     }
 
+    void whenWritable(int node, Runnable maker) {
+        Link link = needsPacing()
+                ? linkFor(new Message(Kind.REQUEST, 0, true, Message.NO_HOPS, self(), node, 0, new byte[0]), false)
+                : null;
+        if (link == null) maker.run();
+        else
+            link.whenWritable(maker);
+    }
+
     void accept(boolean bulk, Connection connection) {
         link(connection.node(), bulk).accept(connection);
     }
@@ -96,7 +107,8 @@ final class Endpoint {
         return message.service() == Service.CLUSTER.ordinal() || mesh.worksWithEarlierReleases();
     }
 
-    void received(Message message, boolean bulk) {
+    /** @param arrival null for a message from this node */
+    void received(Message message, boolean bulk, @Nullable Arrival arrival) {
         if (message.to() != self()) {
             Message next = message.passedOnBy(self());
             if (next.isAnswer()) {
@@ -110,7 +122,7 @@ final class Endpoint {
         } else if (message.kind() == Kind.ONE_WAY) {
             mesh.services().deliver(message);
         } else if (!message.routed() || mesh.routedRequests().arrived(message.id())) {
-            mesh.services().handle(message, new Answerer(message, bulk));
+            mesh.services().handle(message, new Answerer(message, bulk, message.routed() ? arrival : null));
         }
     }
 
@@ -177,7 +189,7 @@ final class Endpoint {
         if (!dead && dispatch(request, link) == null) return;
         Message bounce = request.answer(Kind.UNDELIVERABLE, self(),
                 ("node " + self() + " cannot reach node " + request.to()).getBytes(UTF_8));
-        received(bounce, false);
+        received(bounce, false, null);
     }
 
     private void keepTicking() {
@@ -205,7 +217,7 @@ final class Endpoint {
 
     private @Nullable CallFailed dispatch(Message message, @Nullable Link link) {
         if (link != null) return link.send(message);
-        loop.execute(() -> received(message, false));
+        loop.execute(() -> received(message, false, null));
         return null;
     }
 
@@ -226,8 +238,11 @@ final class Endpoint {
     private final class Answerer implements Network.Responder {
         private final Message request;
         private final boolean bulk;
+        private final @Nullable Arrival arrival;
 
-        Answerer(Message request, boolean bulk) {
+        Answerer(Message request, boolean bulk, @Nullable Arrival arrival) {
+            this.arrival = arrival;
+            if (arrival != null) arrival.add();
             this.request = request;
             this.bulk = bulk;
         }
@@ -251,7 +266,10 @@ final class Endpoint {
             Message answer = (large ? request.straight() : request).answer(kind, self(), payload);
             loop.enter(() -> {
                 if (request.routed()) mesh.routedRequests().answered(request.id());
-                dispatch(answer, linkFor(answer, large));
+                boolean last = arrival == null || arrival.answer();
+                if (arrival == null || large) dispatch(answer, linkFor(answer, large));
+                else
+                    arrival.link.answer(answer, last);
             });
         }
     }

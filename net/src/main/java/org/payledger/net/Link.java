@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.payledger.net.CallFailed.Reason;
 import org.payledger.runtime.Loop;
@@ -34,6 +36,8 @@ final class Link {
     private static final long MAX_UNSENT_BYTES = 2L * Network.MAX_PAYLOAD_BYTES;
     /** Waiting for more than this would save no packet. */
     private static final int FULL_PACKET_BYTES = 60_000;
+    /** How long an answer waits at most for the others of its {@link Arrival}, which is about the time of a commit. */
+    private static final long COMPANY_NANOS = MILLISECONDS.toNanos(4);
 
     private final Endpoint endpoint;
     private final Loop loop;
@@ -41,10 +45,15 @@ final class Link {
     private final boolean bulk;
     private final Runnable flush = this::flush;
     private final List<Connection> unproven = new ArrayList<>();
+    /** The tasks that make calls once those can leave. */
+    private final Queue<Runnable> makers = new ArrayDeque<>();
     private List<Message> outbox = new ArrayList<>();
     private long outboxBytes;
     private long unsentBytes;
+    private long usualBytes;
+    private boolean onlyAnswers = true;
     private boolean flushDue;
+    private Loop.@Nullable Timer heldAnswers;
     private long wroteNanos;
     private boolean heardSinceWrite = true;
     private @Nullable Connection dialled;
@@ -72,37 +81,77 @@ final class Link {
         return node;
     }
 
-    /** Whether the peer has written since this end did. */
+    /** Whether the peer has written since this end did, or waits for what this end has to say. */
     boolean hasTurn() {
-        return heardSinceWrite;
+        return heardSinceWrite || onlyAnswers;
+    }
+
+    /** Whether its next packet has nothing but this node's own answers. */
+    boolean hasOnlyAnswers() {
+        return onlyAnswers;
     }
 
     long wroteNanos() {
         return wroteNanos;
     }
 
+    /** The size of its recent packets. */
+    long usualBytes() {
+        return usualBytes;
+    }
+
+    /** Runs a task just before the next packet of calls leaves, which is at once unless the link is paced. */
+    void whenWritable(Runnable maker) {
+        if (isPaced()) {
+            makers.add(maker);
+            onlyAnswers = false;
+            endpoint.pacer().enqueue(this);
+        } else {
+            maker.run();
+        }
+    }
+
     /**
-     * Queues a message, or returns why it cannot. A call or an answer for another machine waits for the {@link Pacer}.
+     * Queues a message, or returns why it cannot. What goes through the grid to another machine waits for the {@link Pacer}.
      * Anything else leaves at the end of the turn, and takes those along: replication paces itself.
      */
     @Nullable
     CallFailed send(Message message) {
-        usedNanos = loop.nanoTime();
+        CallFailed failure = queue(message);
+        if (failure != null) return failure;
+        onlyAnswers = false;
+        if (message.routed() && mayWait()) endpoint.pacer().enqueue(this);
+        else
+            flushSoon();
+        return null;
+    }
+
+    /** Sends this node's answer to a routed call, with the others of its arrival. */
+    void answer(Message answer, boolean last) {
+        if (queue(answer) != null) return;
+        if (!mayWait()) flushSoon();
+        else if (last) endpoint.pacer().enqueue(this);
+        else if (heldAnswers == null) heldAnswers = loop.schedule(COMPANY_NANOS, () -> endpoint.pacer().enqueue(this));
+    }
+
+    private boolean mayWait() {
+        return isPaced() && outboxBytes < FULL_PACKET_BYTES;
+    }
+
+    private boolean isPaced() {
         Connection connection = connection();
-        if (connection == null && !redial()) return failedDial;
+        return connection != null && endpoint.needsPacing() && !bulk && !connection.isLoopback();
+    }
+
+    private @Nullable CallFailed queue(Message message) {
+        usedNanos = loop.nanoTime();
+        if (connection() == null && !redial()) return failedDial;
         if (unsentBytes + message.size() > MAX_UNSENT_BYTES || !endpoint.reserve(message.size(), unsentBytes)) {
             return new CallFailed(Reason.QUEUE_FULL, "too much is waiting for node " + node);
         }
         unsentBytes += message.size();
         outboxBytes += message.size();
         outbox.add(message);
-        if (connection != null) {
-            boolean paced = endpoint.needsPacing() && !bulk && !connection.isLoopback()
-                    && outboxBytes < FULL_PACKET_BYTES
-                    && (message.kind() == Message.Kind.REQUEST || message.isAnswer());
-            if (!paced) flushSoon();
-            else if (outbox.size() == 1) endpoint.pacer().enqueue(this);
-        }
         if (!message.isAnswer()) await();
         return null;
     }
@@ -160,6 +209,12 @@ final class Link {
 
     void flush() {
         flushDue = false;
+        for (Runnable maker; (maker = makers.poll()) != null;)
+            maker.run();
+        if (heldAnswers != null) heldAnswers.cancel();
+        heldAnswers = null;
+        onlyAnswers = true;
+        endpoint.pacer().leave(this);
         Connection connection = connection();
         if (connection == null || outbox.isEmpty()) return;
         List<Message> messages = outbox;
@@ -168,7 +223,7 @@ final class Link {
         outboxBytes = 0;
         heardSinceWrite = false;
         wroteNanos = loop.nanoTime();
-        if (!connection.isLoopback()) endpoint.pacer().wrote(this, wroteNanos);
+        usualBytes += (bytes - usualBytes) / 4;
         connection.write(messages, () -> release(bytes));
     }
 
@@ -288,6 +343,8 @@ final class Link {
         outboxBytes = 0;
         endpoint.pacer().leave(this);
         outbox.clear();
+        makers.forEach(loop::execute);
+        makers.clear();
         endpoint.failCalls(this, why);
     }
 
@@ -306,6 +363,7 @@ final class Link {
 
     private final class Reader implements Connection.Listener {
         private final Connection connection;
+        private Arrival arrival = new Arrival(Link.this);
 
         Reader(Connection connection) {
             this.connection = connection;
@@ -314,7 +372,8 @@ final class Link {
         @Override
         public void heard() {
             usedNanos = loop.nanoTime();
-            if (!heardSinceWrite && !outbox.isEmpty()) endpoint.pacer().review();
+            arrival = new Arrival(Link.this);
+            if (!heardSinceWrite) endpoint.pacer().heard(Link.this);
             heardSinceWrite = true;
             // What comes by another connection does not show that the one which this end writes to still works.
             if (!connection.equals(connection())) return;
@@ -338,7 +397,7 @@ final class Link {
                 }
                 case ONE_WAY, REQUEST, REPLY, REFUSAL, UNDELIVERABLE -> {
                     if (!connection.isOfEarlierRelease() || endpoint.takesFromEarlierRelease(message))
-                        endpoint.received(message, bulk);
+                        endpoint.received(message, bulk, arrival);
                 }
             }
         }

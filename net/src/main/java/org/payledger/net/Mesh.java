@@ -81,6 +81,14 @@ public final class Mesh implements Network, Sockets.Acceptor {
     }
 
     @Override
+    public void whenWritable(int node, Runnable task) {
+        Endpoint endpoint = current();
+        if (endpoint.loop().isCurrent()) endpoint.whenWritable(node, task);
+        else
+            task.run();
+    }
+
+    @Override
     public void send(int node, Service service, byte[] message) {
         if (message.length > MAX_PAYLOAD_BYTES) {
             throw new IllegalArgumentException("a message of " + message.length + " bytes is too large");

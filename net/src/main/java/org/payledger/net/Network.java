@@ -47,6 +47,14 @@ public interface Network {
      */
     CompletableFuture<byte[]> call(int node, Service service, Lane lane, byte[] request, long timeoutMillis);
 
+    /**
+     * Runs a task on the calling loop when a {@linkplain Lane#ROUTED routed} call to a node can next leave, which may be inline. What
+     * would have been many calls that wait for one packet can so be made as one.
+     */
+    default void whenWritable(int node, Runnable task) {
+        task.run();
+    }
+
     /** Sets the receiver of a service's one-way messages. Until then they are dropped. */
     void receive(Service service, Receiver receiver);
 

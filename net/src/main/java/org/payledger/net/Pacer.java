@@ -1,38 +1,42 @@
 package org.payledger.net;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.payledger.runtime.Loop;
 
 /**
- * Shares a loop's packets among its links to other machines. Each write takes a fixed time, and links with something to
- * say stand in line for it, so a quiet loop never waits and a busy one fills its packets.
+ * Shares a loop's packets of calls among its links to other machines. Each write takes a fixed time, and links with something
+ * to say stand in line for it, so a quiet loop never waits and a busy one fills its packets. A link that carries more is served
+ * more often. Answers take half the time, so a leader whose callers keep their own pace seldom holds one.
  *
  * <p>
  * The two ends of a link take turns. So a packet carries TCP's acknowledgement of the last, and idle neighbours
- * cannot flood a busy node. Only its loop may use it.
+ * cannot flood a busy node. Only its loop may use it. The figures come from {@code journal/small-machines.md}.
  */
 final class Pacer {
     /** How many writes a loop may save up, so that a request after a quiet spell is not held at any of its steps. */
     private static final int SAVED_WRITES = 8;
+    /** A loop that has run out rests until it can make this many, which then share the cost of waking. */
+    private static final int BURST_WRITES = 4;
     /** A write out of turn costs this many, since it draws an acknowledgement and spends the peer's time unasked. */
     private static final int OUT_OF_TURN_WRITES = 4;
     /** The peer may have nothing to say, so its turn lapses after the time of this many writes. */
     private static final int LAPSE_WRITES = 10;
-    /** Writes that could not wait put off the others for no longer than this. */
-    private static final long LONGEST_DEBT_NANOS = MILLISECONDS.toNanos(10);
+    /** A link's wait is weighed by the size of its packets, within these bounds, so that none starves. */
+    private static final long LIGHTEST_BYTES = 512;
+    private static final long HEAVIEST_BYTES = 4096;
 
     private final Loop loop;
     private final long writeNanos;
     private final Runnable serve = this::serve;
     private final Runnable ring = this::ring;
-    private final List<Link> line = new ArrayList<>();
+    /** Since when each link has waited. */
+    private final Map<Link, Long> line = new LinkedHashMap<>();
     private long paidUntilNanos;
     private boolean serving;
+    private boolean resting;
     private Loop.@Nullable Timer alarm;
     private long alarmNanos;
 
@@ -43,55 +47,72 @@ final class Pacer {
         paidUntilNanos = loop.nanoTime() - SAVED_WRITES * writeNanos;
     }
 
-    /** Has a link flushed when its time comes. */
+    /** Has a link flushed when its time comes. One that is in line already keeps its place. */
     void enqueue(Link link) {
-        line.add(link);
+        if (line.containsKey(link)) return;
+        line.put(link, loop.nanoTime());
         review();
-    }
-
-    /** Counts a write, whether or not the link has waited in line for it. */
-    void wrote(Link link, long nowNanos) {
-        line.remove(link);
-        spend(1, nowNanos);
     }
 
     void leave(Link link) {
         line.remove(link);
     }
 
+    /** Notes that a link's turn has come. */
+    void heard(Link link) {
+        if (line.containsKey(link)) review();
+    }
+
     /** Looks at the line at the end of this turn. */
-    void review() {
-        if (!serving) loop.defer(Loop.Stage.SEND, serve);
+    private void review() {
+        if (serving || resting) return;
         serving = true;
+        loop.defer(Loop.Stage.SEND, serve);
     }
 
     private void serve() {
         serving = false;
         long now = loop.nanoTime();
-        long soonest = Long.MAX_VALUE;
-        for (int place = 0; place < line.size();) {
-            Link link = line.get(place);
-            long untilTurn = link.hasTurn() ? 0 : link.wroteNanos() + LAPSE_WRITES * writeNanos - now;
-            long debt = paidUntilNanos - now;
-            boolean affordsOutOfTurn = debt <= -OUT_OF_TURN_WRITES * writeNanos;
-            if (debt <= 0 && (untilTurn <= 0 || affordsOutOfTurn)) {
-                if (untilTurn > 0) spend(OUT_OF_TURN_WRITES - 1, now);
-                line.remove(place).flush();
-            } else {
-                soonest = Math.min(soonest, untilTurn);
-                place++;
+        paidUntilNanos = now + Math.max(paidUntilNanos - now, -SAVED_WRITES * writeNanos);
+        while (!line.isEmpty() && paidUntilNanos - now <= 0) {
+            Link link = mostDeserving(now);
+            boolean inTurn = untilTurn(link, now) <= 0;
+            if (!inTurn && now - paidUntilNanos < OUT_OF_TURN_WRITES * writeNanos) {
+                setAlarm(now, untilTurn(link, now));
+                return;
             }
+            paidUntilNanos += link.hasOnlyAnswers() ? writeNanos / 2 : (inTurn ? 1 : OUT_OF_TURN_WRITES) * writeNanos;
+            link.flush();
         }
-        if (!line.isEmpty()) setAlarm(now, Math.max(soonest, paidUntilNanos - now));
+        if (line.isEmpty()) return;
+        resting = true;
+        setAlarm(now, paidUntilNanos - now + (BURST_WRITES - 1) * writeNanos);
     }
 
-    private void spend(int writes, long nowNanos) {
-        long debt = Math.max(paidUntilNanos - nowNanos, -SAVED_WRITES * writeNanos) + writes * writeNanos;
-        paidUntilNanos = nowNanos + Math.min(debt, LONGEST_DEBT_NANOS);
+    /** If no link has its turn, this is the one that will have it first. */
+    private Link mostDeserving(long nowNanos) {
+        Link best = line.keySet().iterator().next();
+        long highest = Long.MIN_VALUE;
+        for (Map.Entry<Link, Long> place : line.entrySet()) {
+            Link link = place.getKey();
+            long untilTurn = untilTurn(link, nowNanos);
+            long claim = untilTurn > 0
+                    ? -untilTurn
+                    : (nowNanos - place.getValue()) * Math.clamp(link.usualBytes(), LIGHTEST_BYTES, HEAVIEST_BYTES);
+            if (claim > highest) {
+                best = link;
+                highest = claim;
+            }
+        }
+        return best;
+    }
+
+    private long untilTurn(Link link, long nowNanos) {
+        return link.hasTurn() ? 0 : link.wroteNanos() + LAPSE_WRITES * writeNanos - nowNanos;
     }
 
     private void setAlarm(long nowNanos, long delayNanos) {
-        if (alarm != null && alarmNanos - nowNanos <= delayNanos) return;
+        if (alarm != null && !resting && alarmNanos - nowNanos <= delayNanos) return;
         if (alarm != null) alarm.cancel();
         alarmNanos = nowNanos + delayNanos;
         alarm = loop.schedule(delayNanos, ring);
@@ -99,6 +120,7 @@ final class Pacer {
 
     private void ring() {
         alarm = null;
+        resting = false;
         review();
     }
 }

@@ -13,7 +13,7 @@ import org.payledger.net.Lane;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
 
-/** Ten nodes call node 0, which may write once a millisecond. */
+/** Ten nodes call node 0, which may answer twice a millisecond. */
 class PacingTest {
     private static final int CALLERS = 10;
 
@@ -43,7 +43,7 @@ class PacingTest {
     @Test
     void aBusyNodeIsNotFloodedByIdleNeighboursAndServesThemAll() {
         flood(() -> {});
-        assertThat(simulation.network().writesOf(0)).isLessThan(1_050);
+        assertThat(simulation.network().writesOf(0)).isLessThan(2_100);
         assertThat(IntStream.rangeClosed(1, CALLERS).mapToLong(simulation.network()::writesOf).sum())
                 .as("each could afford a thousand").isLessThan(3_500);
         assertThat(waits).allMatch(wait -> wait.getNow(Long.MAX_VALUE) < ofMillis(30).toNanos());
@@ -73,7 +73,7 @@ class PacingTest {
 
     private void call(int from) {
         long start = scheduler.nowNanos();
-        waits.add(nodes.get(from).call(0, Service.SHARD, Lane.CONTROL, new byte[1], 1_000)
+        waits.add(nodes.get(from).call(0, Service.SHARD, Lane.ROUTED, new byte[1], 1_000)
                 .thenApply(_ -> scheduler.nowNanos() - start));
     }
 }

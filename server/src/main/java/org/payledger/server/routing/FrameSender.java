@@ -58,6 +58,11 @@ final class FrameSender {
         return delivery.reply;
     }
 
+    /** The node to which a frame would go now, or {@link LeaderCache#UNKNOWN}. */
+    int leaderOf(int shard) {
+        return leaders.of(shard);
+    }
+
     private void watch() {
         long now = loop.nanoTime();
         for (Route route : List.copyOf(watched))

@@ -26,6 +26,7 @@ public final class Layout {
 
     private final Grid grid;
     private final List<Integer> candidates;
+    private final Set<Integer> relayingGateways;
     private final int sweepers;
 
     /**
@@ -36,6 +37,9 @@ public final class Layout {
         List<Integer> nodes = active.stream().sorted(Comparator.comparingInt(Node::cell).thenComparing(Node::zone))
                 .map(Node::id).toList();
         grid = nodes.size() <= Grid.MOST_DIRECT ? new Grid(nodes, Map.of()) : draw(nodes, goals, gateways);
+        relayingGateways = nodes.size() <= Grid.MOST_DIRECT
+                ? Set.of()
+                : gateways.stream().flatMap(List::stream).collect(Collectors.toSet());
         Set<Integer> leaders = goals.stream().flatMap(goal -> goal.stream().limit(1)).collect(Collectors.toSet());
         Set<Integer> busy = Stream.concat(goals.stream(), gateways.stream()).flatMap(List::stream)
                 .collect(Collectors.toSet());
@@ -76,6 +80,11 @@ public final class Layout {
 
     public Grid grid() {
         return grid;
+    }
+
+    /** All reads of an account already meet at its gateway, whose frames to every shard leave anyway. */
+    boolean sweepsAlone(int node) {
+        return relayingGateways.contains(node);
     }
 
     /** The node whose turn it is to sweep for a slot, and those that come next. Not all of them share a cell or a zone. */

@@ -35,7 +35,7 @@ final class LoopPort implements ShardPort {
 
     @Override
     public int sharedFromParts() {
-        return chart.sharedFromParts();
+        return chart.layout().sweepsAlone(network.self()) ? Integer.MAX_VALUE : chart.sharedFromParts();
     }
 
     @Override
@@ -48,6 +48,14 @@ final class LoopPort implements ShardPort {
         gathered.add(task);
         if (!dispatchDue) loop.defer(Loop.Stage.DISPATCH, dispatch);
         dispatchDue = true;
+    }
+
+    @Override
+    public void whenWritable(int shard, Runnable task) {
+        int leader = frames.leaderOf(shard);
+        if (leader == LeaderCache.UNKNOWN) task.run();
+        else
+            network.whenWritable(leader, task);
     }
 
     @Override

@@ -329,7 +329,8 @@ public final class Calls {
     }
 
     private void flush() {
-        filled.forEach(Outbox::send);
+        for (Outbox outbox : filled)
+            port.whenWritable(outbox.shard, outbox::send);
         filled.clear();
     }
 

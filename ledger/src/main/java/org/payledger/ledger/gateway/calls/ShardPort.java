@@ -43,6 +43,11 @@ public interface ShardPort {
     /** Runs a task on the gateway's thread, after the work that is ready now. This is what batches calls. */
     void soon(Runnable task);
 
+    /** Runs a task on the gateway's thread when a frame for a shard can next leave, which may be inline. */
+    default void whenWritable(int shard, Runnable task) {
+        task.run();
+    }
+
     /** Runs a task on the gateway's thread after a delay. */
     void after(long delayMillis, Runnable task);
 }
