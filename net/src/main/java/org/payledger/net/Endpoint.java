@@ -34,6 +34,7 @@ final class Endpoint {
     private final Set<Link> watched = new LinkedHashSet<>();
     private final PendingCalls calls;
     private final Pacer pacer;
+    private final Turnstile turnstile;
     private final boolean packetsAreDear;
     private int peers;
     private long unsentBytes;
@@ -46,6 +47,7 @@ final class Endpoint {
         this.loop = loop;
         calls = new PendingCalls(this, index, firstId);
         pacer = new Pacer(loop, perPacket);
+        turnstile = new Turnstile(loop, pacer::writeNanos);
         packetsAreDear = perPacket.isPositive();
         nextWarningNanos = loop.nanoTime();
     }
@@ -121,8 +123,13 @@ final class Endpoint {
             caller.loop.enter(() -> caller.calls.answered(message));
         } else if (message.kind() == Kind.ONE_WAY) {
             mesh.services().deliver(message);
-        } else if (!message.routed() || mesh.routedRequests().arrived(message.id())) {
-            mesh.services().handle(message, new Answerer(message, bulk, message.routed() ? arrival : null));
+        } else if (!message.routed()) {
+            mesh.services().handle(message, new Answerer(message, bulk, null));
+        } else if (mesh.routedRequests().arrived(message.id())) {
+            var answerer = new Answerer(message, bulk, arrival);
+            if (arrival != null && arrival.link.isPaced()) turnstile.admit(() -> mesh.services().handle(message, answerer));
+            else
+                mesh.services().handle(message, answerer);
         }
     }
 

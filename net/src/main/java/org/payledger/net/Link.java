@@ -52,6 +52,7 @@ final class Link {
     private long unsentBytes;
     private long usualBytes;
     private boolean onlyAnswers = true;
+    private boolean wroteOutOfTurn;
     private boolean flushDue;
     private Loop.@Nullable Timer heldAnswers;
     private long wroteNanos;
@@ -89,6 +90,10 @@ final class Link {
     /** Whether its next packet has nothing but this node's own answers. */
     boolean hasOnlyAnswers() {
         return onlyAnswers;
+    }
+
+    boolean wroteOutOfTurn() {
+        return wroteOutOfTurn;
     }
 
     long wroteNanos() {
@@ -138,7 +143,7 @@ final class Link {
         return isPaced() && outboxBytes < FULL_PACKET_BYTES;
     }
 
-    private boolean isPaced() {
+    boolean isPaced() {
         Connection connection = connection();
         return connection != null && endpoint.needsPacing() && !bulk && !connection.isLoopback();
     }
@@ -213,6 +218,7 @@ final class Link {
             maker.run();
         if (heldAnswers != null) heldAnswers.cancel();
         heldAnswers = null;
+        boolean inTurn = hasTurn();
         onlyAnswers = true;
         endpoint.pacer().leave(this);
         Connection connection = connection();
@@ -221,6 +227,7 @@ final class Link {
         outbox = new ArrayList<>();
         long bytes = outboxBytes;
         outboxBytes = 0;
+        wroteOutOfTurn = !inTurn;
         heardSinceWrite = false;
         wroteNanos = loop.nanoTime();
         usualBytes += (bytes - usualBytes) / 4;

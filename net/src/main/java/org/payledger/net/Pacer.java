@@ -29,11 +29,12 @@ final class Pacer {
     private static final long HEAVIEST_BYTES = 4096;
 
     private final Loop loop;
-    private final long writeNanos;
+    private final long usualWriteNanos;
     private final Runnable serve = this::serve;
     private final Runnable ring = this::ring;
     /** Since when each link has waited. */
     private final Map<Link, Long> line = new LinkedHashMap<>();
+    private long writeNanos;
     private long paidUntilNanos;
     private boolean serving;
     private boolean resting;
@@ -43,7 +44,8 @@ final class Pacer {
     Pacer(Loop loop, Duration perPacket) {
         this.loop = loop;
         // A write pays for the packet that comes back too.
-        writeNanos = 2 * perPacket.toNanos();
+        usualWriteNanos = 2 * perPacket.toNanos();
+        writeNanos = usualWriteNanos;
         paidUntilNanos = loop.nanoTime() - SAVED_WRITES * writeNanos;
     }
 
@@ -52,6 +54,11 @@ final class Pacer {
         if (line.containsKey(link)) return;
         line.put(link, loop.nanoTime());
         review();
+    }
+
+    /** The time that a write is now allowed. */
+    long writeNanos() {
+        return writeNanos;
     }
 
     void leave(Link link) {
@@ -72,12 +79,13 @@ final class Pacer {
 
     private void serve() {
         serving = false;
+        writeNanos = (long) (usualWriteNanos * loop.strain());
         long now = loop.nanoTime();
         paidUntilNanos = now + Math.max(paidUntilNanos - now, -SAVED_WRITES * writeNanos);
         while (!line.isEmpty() && paidUntilNanos - now <= 0) {
             Link link = mostDeserving(now);
             boolean inTurn = untilTurn(link, now) <= 0;
-            if (!inTurn && now - paidUntilNanos < OUT_OF_TURN_WRITES * writeNanos) {
+            if (!inTurn && (link.wroteOutOfTurn() || now - paidUntilNanos < OUT_OF_TURN_WRITES * writeNanos)) {
                 setAlarm(now, untilTurn(link, now));
                 return;
             }
