@@ -5,3 +5,4 @@
 1. On 24 and 32 one-core machines, where does a payment's time go, can a follower be its shard's gateway, and which waits of the pacing are needed?
 2. Should a gateway's calls leave together, a leader space its entries, or all keep one beat? Do twelve two-core machines beat 24 with one?
 3. What does each part of the new pacing gain on 24? Do 20 shards carry 100,000 a second, and is the grid or the direct way quicker there?
+4. Does a pace that follows each machine's load, or resting between a flush's steps, end the stalls? Are 16 shards better than 20?
