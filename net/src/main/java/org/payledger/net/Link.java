@@ -52,7 +52,7 @@ final class Link {
     private long unsentBytes;
     private long usualBytes;
     private boolean onlyAnswers = true;
-    private boolean wroteOutOfTurn;
+    private long wroteOutOfTurnNanos;
     private boolean flushDue;
     private Loop.@Nullable Timer heldAnswers;
     private long wroteNanos;
@@ -76,6 +76,7 @@ final class Link {
         this.node = node;
         this.bulk = bulk;
         loop = endpoint.loop();
+        wroteOutOfTurnNanos = loop.nanoTime();
     }
 
     int node() {
@@ -92,8 +93,8 @@ final class Link {
         return onlyAnswers;
     }
 
-    boolean wroteOutOfTurn() {
-        return wroteOutOfTurn;
+    long wroteOutOfTurnNanos() {
+        return wroteOutOfTurnNanos;
     }
 
     long wroteNanos() {
@@ -227,7 +228,7 @@ final class Link {
         outbox = new ArrayList<>();
         long bytes = outboxBytes;
         outboxBytes = 0;
-        wroteOutOfTurn = !inTurn;
+        if (!inTurn) wroteOutOfTurnNanos = loop.nanoTime();
         heardSinceWrite = false;
         wroteNanos = loop.nanoTime();
         usualBytes += (bytes - usualBytes) / 4;

@@ -85,7 +85,7 @@ final class Pacer {
         while (!line.isEmpty() && paidUntilNanos - now <= 0) {
             Link link = mostDeserving(now);
             boolean inTurn = untilTurn(link, now) <= 0;
-            if (!inTurn && (link.wroteOutOfTurn() || now - paidUntilNanos < OUT_OF_TURN_WRITES * writeNanos)) {
+            if (!inTurn && !affordsOutOfTurn(link, now)) {
                 setAlarm(now, untilTurn(link, now));
                 return;
             }
@@ -113,6 +113,11 @@ final class Pacer {
             }
         }
         return best;
+    }
+
+    private boolean affordsOutOfTurn(Link link, long nowNanos) {
+        return nowNanos - paidUntilNanos >= OUT_OF_TURN_WRITES * writeNanos
+                && nowNanos - link.wroteOutOfTurnNanos() >= LAPSE_WRITES * writeNanos;
     }
 
     private long untilTurn(Link link, long nowNanos) {
