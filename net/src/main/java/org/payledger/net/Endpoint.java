@@ -47,7 +47,7 @@ final class Endpoint {
         this.loop = loop;
         calls = new PendingCalls(this, index, firstId);
         pacer = new Pacer(loop, perPacket);
-        turnstile = new Turnstile(loop, pacer::writeNanos);
+        turnstile = new Turnstile(loop, perPacket);
         packetsAreDear = perPacket.isPositive();
         nextWarningNanos = loop.nanoTime();
     }

@@ -47,7 +47,6 @@ public final class NettyLoop implements Loop {
     private final Events events;
     private final WorkerPools pools;
     private final Pace pace;
-    private final Strain strain = new Strain(Strain::ofThisMachine, System.nanoTime());
     private final Stages stages = new Stages();
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     /** Whether this turn makes frames or packets. One that does neither, as in a replay, would gain nothing by a rest. */
@@ -127,11 +126,6 @@ public final class NettyLoop implements Loop {
     @Override
     public RandomGenerator random() {
         return random;
-    }
-
-    @Override
-    public double strain() {
-        return strain.factor(nanoTime());
     }
 
     void start() {

@@ -29,12 +29,11 @@ final class Pacer {
     private static final long HEAVIEST_BYTES = 4096;
 
     private final Loop loop;
-    private final long usualWriteNanos;
+    private final long writeNanos;
     private final Runnable serve = this::serve;
     private final Runnable ring = this::ring;
     /** Since when each link has waited. */
     private final Map<Link, Long> line = new LinkedHashMap<>();
-    private long writeNanos;
     private long paidUntilNanos;
     private boolean serving;
     private boolean resting;
@@ -44,8 +43,7 @@ final class Pacer {
     Pacer(Loop loop, Duration perPacket) {
         this.loop = loop;
         // A write pays for the packet that comes back too.
-        usualWriteNanos = 2 * perPacket.toNanos();
-        writeNanos = usualWriteNanos;
+        writeNanos = 2 * perPacket.toNanos();
         paidUntilNanos = loop.nanoTime() - SAVED_WRITES * writeNanos;
     }
 
@@ -54,11 +52,6 @@ final class Pacer {
         if (line.containsKey(link)) return;
         line.put(link, loop.nanoTime());
         review();
-    }
-
-    /** The time that a write is now allowed. */
-    long writeNanos() {
-        return writeNanos;
     }
 
     void leave(Link link) {
@@ -79,7 +72,6 @@ final class Pacer {
 
     private void serve() {
         serving = false;
-        writeNanos = (long) (usualWriteNanos * loop.strain());
         long now = loop.nanoTime();
         paidUntilNanos = now + Math.max(paidUntilNanos - now, -SAVED_WRITES * writeNanos);
         while (!line.isEmpty() && paidUntilNanos - now <= 0) {

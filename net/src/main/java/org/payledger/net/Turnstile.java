@@ -1,8 +1,8 @@
 package org.payledger.net;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.function.LongSupplier;
 import org.payledger.runtime.Loop;
 
 /**
@@ -10,20 +10,20 @@ import org.payledger.runtime.Loop;
  * Each of those costs it several packets and a write, however little it holds. A quiet loop holds nothing. Only its loop may use it.
  */
 final class Turnstile {
-    /** How many writes' time it keeps between openings. */
-    private static final int WRITES_APART = 4;
+    /** How many packets' time it keeps between openings. */
+    private static final int PACKETS_APART = 8;
     private static final int SAVED_OPENINGS = 4;
 
     private final Loop loop;
-    private final LongSupplier writeNanos;
+    private final long apartNanos;
     private final Runnable open = this::open;
     private final Queue<Runnable> waiting = new ArrayDeque<>();
     private long opensNanos;
     private boolean due;
 
-    Turnstile(Loop loop, LongSupplier writeNanos) {
+    Turnstile(Loop loop, Duration perPacket) {
         this.loop = loop;
-        this.writeNanos = writeNanos;
+        apartNanos = PACKETS_APART * perPacket.toNanos();
         opensNanos = loop.nanoTime();
     }
 
@@ -40,8 +40,7 @@ final class Turnstile {
     private void open() {
         due = false;
         long now = loop.nanoTime();
-        long apart = WRITES_APART * writeNanos.getAsLong();
-        opensNanos = now + Math.max(opensNanos - now, -SAVED_OPENINGS * apart) + apart;
+        opensNanos = now + Math.max(opensNanos - now, -SAVED_OPENINGS * apartNanos) + apartNanos;
         for (Runnable call; (call = waiting.poll()) != null;)
             call.run();
     }

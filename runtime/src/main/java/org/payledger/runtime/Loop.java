@@ -72,11 +72,6 @@ public interface Loop extends Executor {
     /** Seeded so that no two processes share a sequence, but no good for secrets. Only the loop itself may use it. */
     RandomGenerator random();
 
-    /** How many times further apart than usual its packets should be, since the machine is short of time. */
-    default double strain() {
-        return 1;
-    }
-
     /**
      * Schedules the next round of periodic work after about its period, at a moment that it shares with other such
      * work. Waking up is most of what an idle loop costs.

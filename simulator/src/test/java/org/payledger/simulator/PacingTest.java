@@ -5,13 +5,16 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.payledger.net.Lane;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
+import org.payledger.runtime.Loop;
 
 /** Ten nodes call node 0, which may answer twice a millisecond. */
 class PacingTest {
@@ -19,8 +22,9 @@ class PacingTest {
 
     private final Simulation simulation = new Simulation(1);
     private final Scheduler scheduler = simulation.scheduler();
-    private final List<Network> nodes = IntStream.rangeClosed(0, CALLERS)
-            .mapToObj(node -> simulation.machine(node).start(1).network()).toList();
+    private final List<SimulatedProcess> processes = IntStream.rangeClosed(0, CALLERS)
+            .mapToObj(node -> simulation.machine(node).start(1)).toList();
+    private final List<Network> nodes = processes.stream().<Network>map(SimulatedProcess::network).toList();
     private final List<CompletableFuture<Long>> waits = new ArrayList<>();
 
     PacingTest() {
@@ -61,6 +65,69 @@ class PacingTest {
         assertThat(delays).hasSize(200).allMatch(delay -> delay < ofMillis(2).toNanos());
     }
 
+    @Test
+    void heavyReplicationDoesNotHoldUpAnswers() {
+        flood(() -> {
+            for (int i = 0; i < 10; i++)
+                loopOf(0).schedule(i * 500_000, () -> nodes.getFirst().send(1, Service.RAFT, new byte[1]));
+        });
+        assertThat(waits).allMatch(wait -> wait.getNow(Long.MAX_VALUE) < ofMillis(30).toNanos());
+    }
+
+    @Test
+    void callsThatCameInOnePacketAreAnsweredInOne() {
+        answerAfterTheRequestedMillis();
+        long before = simulation.network().writesOf(0);
+        loopOf(1).execute(() -> IntStream.of(1, 3).forEach(millis -> call(1, millis)));
+        scheduler.runFor(ofMillis(5));
+        assertThat(waits).hasSize(2).allMatch(CompletableFuture::isDone);
+        assertThat(simulation.network().writesOf(0) - before).isEqualTo(1);
+    }
+
+    @Test
+    void aSlowCallHoldsTheAnswersOfItsPacketOnlyBriefly() {
+        answerAfterTheRequestedMillis();
+        loopOf(1).execute(() -> IntStream.of(1, 100).forEach(millis -> call(1, millis)));
+        scheduler.runFor(ofMillis(7));
+        assertThat(waits).map(CompletableFuture::isDone).containsExactly(true, false);
+    }
+
+    @Test
+    void aBusyNodeIsGivenItsCallsTogether() {
+        Set<Long> millis = new HashSet<>();
+        nodes.getFirst().serve(Service.SHARD, (_, request, responder) -> {
+            millis.add(scheduler.nowNanos() / 1_000_000);
+            responder.reply(request);
+        });
+        flood(() -> {});
+        assertThat(millis).hasSizeBetween(200, 300);
+    }
+
+    @Test
+    void aTaskThatWaitsForItsLinksTurnRunsEvenIfThePeerDies() {
+        answerAfterTheRequestedMillis();
+        for (int i = 0; i < 2; i++) {
+            call(1, 100);
+            scheduler.runFor(ofMillis(1));
+        }
+        var ran = new CompletableFuture<Boolean>();
+        loopOf(1).execute(() -> nodes.get(1).whenWritable(0, () -> ran.complete(true)));
+        scheduler.runFor(ofMillis(1));
+        assertThat(ran).isNotDone();
+        simulation.machine(0).kill();
+        scheduler.runFor(ofMillis(20));
+        assertThat(ran).isDone();
+    }
+
+    private void answerAfterTheRequestedMillis() {
+        nodes.getFirst().serve(Service.SHARD, (_, request, responder) -> loopOf(0)
+                .schedule(ofMillis(request[0]).toNanos(), () -> responder.reply(request)));
+    }
+
+    private Loop loopOf(int node) {
+        return processes.get(node).loops().first();
+    }
+
     /** Every caller makes a thousand calls in one second. */
     private void flood(Runnable everyFifthMilli) {
         for (int milli = 0; milli < 1_000; milli++) {
@@ -72,8 +139,12 @@ class PacingTest {
     }
 
     private void call(int from) {
+        call(from, 0);
+    }
+
+    private void call(int from, int millis) {
         long start = scheduler.nowNanos();
-        waits.add(nodes.get(from).call(0, Service.SHARD, Lane.ROUTED, new byte[1], 1_000)
+        waits.add(nodes.get(from).call(0, Service.SHARD, Lane.ROUTED, new byte[]{(byte) millis}, 1_000)
                 .thenApply(_ -> scheduler.nowNanos() - start));
     }
 }

@@ -84,6 +84,11 @@ final class LayoutTest {
                 .allMatch(node -> node < 32).doesNotContainAnyElementsOf(LEADERS).containsAll(GATEWAYS);
     }
 
+    @Test
+    void onlyGatewaysSweepForTheirOwnReads() {
+        assertThat(IntStream.range(0, NODES).filter(layout::sweepsAlone)).containsExactlyElementsOf(GATEWAYS);
+    }
+
     private void callLeaders(List<Integer> callers, Duration limit) {
         List<CompletableFuture<byte[]>> calls = callers.stream().flatMap(caller -> LEADERS.stream()
                 .map(leader -> processes.get(caller).network().call(leader, Service.SHARD, Lane.ROUTED, new byte[1],
