@@ -1,43 +1,128 @@
 #!/usr/bin/env bash
-# The steps of a measurement on separate machines. Each machine runs its own step, from a built checkout, with a copy of the
-# directory that `plan` wrote. It starts nothing on another machine.
+# The steps of a measurement on separate machines. Each machine runs its own step from a copy of the kit, and needs a JDK and xz.
+# It starts nothing on another machine, and causes no fault.
 #
-#   machines.sh plan DIR 'INIT OPTIONS' HOST[:PORT]...          once; the hosts go round three zones
-#   machines.sh node DIR DATA I                                  on node I, until it is stopped; DATA is on its own disk
-#   machines.sh load DIR RUN I N 'BENCH OPTIONS'                 on generator I of N; each RUN needs a new name
+# In a checkout:
+#   machines.sh kit KIT [CHECKOUT]                               packs a build, of this checkout or another, with this script
+#   machines.sh rehearse NODES 'INIT OPTIONS' 'BENCH OPTIONS'    runs a cluster and two generators on this machine
+# From the kit:
+#   machines.sh plan PLAN 'INIT OPTIONS' HOST[:PORT]...          once; each third of the hosts is a zone
+#   machines.sh node PLAN DATA HOST[:PORT]                       on that host, until it is stopped; DATA is on its own disk
+#   machines.sh load PLAN RUN I N 'BENCH OPTIONS'                on generator I of N; each RUN needs a new name
+#   machines.sh peak|faults|top|alone PLAN I N ['BENCH OPTIONS'] the same, with one of the loads below
+#   machines.sh begun LOG                                        waits until the load that writes LOG is being measured
+#   machines.sh result LOG                                       waits for its end, and prints its backlogs and results
 #   machines.sh watch SECONDS                                    on any machine, beside a load: its CPU use and packets
-#   machines.sh rehearse NODES 'INIT OPTIONS' 'BENCH OPTIONS'    all of those on this machine, with two generators
 #
-# PAYLEDGER names another release's launcher, TUNING='"packet_micros": 250' changes a node's tuning, and PORT is a rehearsal's first.
+# The loads, for all generators together:
+#   peak    25,000 payments a second of the mix, and the flash sale, with 60 million ACCOUNTS
+#   faults  25,000 a second for 150 s. Cut the zones off from each other from 10 s to 40 s, and cut ten nodes' power at 80 s
+#   top     a step for each of RATES
+#   alone   payments alone, in batches, flat out
+#
+# TUNING='"packet_micros": 250' changes a node's tuning, and PORT is a rehearsal's first.
 set -euo pipefail
 
-payledger=${PAYLEDGER:-$(dirname "$0")/../../payledger}
+here=$(cd "$(dirname "$0")" && pwd)
+payledger=$here/bin/payledger
+
+kit() {
+  local checkout=${2:-$here/../..}
+  "$checkout/payledger" --version
+  mkdir -p "$1"
+  mkdir "$1/bin" "$1/lib"
+  cp "$checkout/payledger" "$1/bin"
+  cp "$checkout"/tools/target/*.jar "$checkout"/tools/target/lib/*.jar "$1/lib"
+  cp "$0" "$1"
+}
 
 plan() {
-  local dir=$1 options=$2 sites=() host
-  for host in "${@:3}"; do sites+=("$host@zone-$((${#sites[@]} % 3))"); done
+  local dir=$1 options=$2 hosts=("${@:3}") sites=() i zone
+  local third=$(((${#hosts[@]} + 2) / 3))
+  for ((i = 0; i < third; i++)); do
+    for ((zone = 0; zone * third + i < ${#hosts[@]}; zone++)); do sites+=("${hosts[zone * third + i]}@zone-$zone"); done
+  done
   # shellcheck disable=SC2086 # The options are split into words on purpose.
-  "$payledger" init --dir "$dir" $options "${sites[@]}"
+  "$payledger" init --dir "$dir" $options "${sites[@]}" | sed -n 1p
+  printf '%s\n' "${sites[@]%@*}" >"$dir/hosts"
+  # Each node's directory has the whole map, so those of 1,000 nodes take 170 MB.
+  (cd "$dir" && tar -c --remove-files node-* | xz -1 >nodes.tar.xz)
 }
 
 node() {
-  local dir=$1 data=$2
+  local dir=$1 data=$2 line
   # A restart keeps the data, and must not get the founding records again.
   if [[ ! -e $data/node.json ]]; then
-    cp -aT "$dir/node-$3" "$data"
+    line=$(grep -nFx "$3" "$dir/hosts") || { echo "$3 is not in $dir/hosts" >&2 && exit 2; }
+    mkdir -p "$data"
+    tar -xf "$dir/nodes.tar.xz" -C "$data" --strip-components 1 "node-$((${line%%:*} - 1))"
     sed -i "1s/{/{\"tuning\": {${TUNING:-}},/" "$data/node.json"
+    sync -f "$data"
   fi
   exec "$payledger" node --dir "$data"
 }
 
+# Among many machines, one that holds nothing may well be down.
+has_leaders() {
+  { "$payledger" status --dir "$1" 2>&1 || true; } |
+    awk '$1 == "SHARD" { table = 1; next } !NF { table = 0 } table { shards++; led += $3 ~ /^[0-9]+$/ } END { exit !shards || led < shards }'
+}
+
 load() {
-  local dir=$1 run=$2 generator=$3 generators=$4 options=$5 tries=0
-  until "$payledger" status --dir "$dir" >/dev/null 2>&1; do
-    ((++tries < 60)) || "$payledger" status --dir "$dir"
-    sleep 2
-  done
+  local dir=$1 run=$2 generator=$3 generators=$4 options=$5 status=0
+  until has_leaders "$dir" || ((SECONDS > 180)); do sleep 2; done
+  ((SECONDS <= 180)) || "$payledger" status --dir "$dir" | grep '^Problem' || true
   # shellcheck disable=SC2086
-  "$payledger" bench --dir "$dir" --client --run "$run" --generator "$generator" --generators "$generators" $options
+  "$payledger" bench --dir "$dir" --run "$run" --generator "$generator" --generators "$generators" $options || status=$?
+  echo "ended with status $status"
+  return $status
+}
+
+peak() {
+  load "$1" "${RUN:-peak}" "$2" "$3" "--client --rate $((25000 / $3)) --flash-sale $((6000 / $3)) \
+    --customers $((${ACCOUNTS:-60000000} / $3)) --warm-up 120 --seconds 60 ${4:-}"
+}
+
+faults() {
+  load "$1" "${RUN:-faults}" "$2" "$3" "--client --rate $((25000 / $3)) --in-flight $((2000000 / $3)) \
+    --customers $((${ACCOUNTS:-1000000} / $3)) --warm-up 20 --seconds 150 ${4:-}"
+}
+
+top() {
+  local rates='' rate
+  for rate in ${RATES:-100000 175000 250000}; do rates+=,$((rate / $3)); done
+  load "$1" "${RUN:-top}" "$2" "$3" "--client --rate ${rates#,} \
+    --customers $((${ACCOUNTS:-1000000} / $3)) --warm-up 20 --seconds 40 ${4:-}"
+}
+
+alone() {
+  load "$1" "${RUN:-alone}" "$2" "$3" "--payments-alone --batch 1000 --minimal --flat-out \
+    --in-flight $((5000 * $(wc -l <"$1/hosts") / $3)) --customers $((${ACCOUNTS:-1000000} / $3)) --warm-up 50 --seconds 30 ${4:-}"
+}
+
+await() {
+  until grep -qsE "$2" "$1"; do sleep 0.2; done
+}
+
+begun() {
+  await "$1" '^(1 s |ended with)'
+  tail -n 1 "$1"
+}
+
+# A backlog is a spell of seconds that each had no answer, or an answer that had taken over a second.
+result() {
+  await "$1" '^ended with'
+  awk '$2 == "s" && $4 == "payments/s" {
+      gsub(",", "", $3)
+      if ($3 == 0 || $10 > 1000) { if (!from) from = $1; if ($3 == 0) silent = $1; to = $1 } else report()
+      next
+    }
+    function report() {
+      if (from) print "backlog from " from " s to " to " s" (silent ? ", with no answers until " silent " s" : "")
+      from = silent = 0
+    }
+    $1 != "warm-up" { report(); print }' "$1"
+  grep -qx 'ended with status 0' "$1"
 }
 
 # Prints busy ticks, all ticks, and TCP segments sent and received.
@@ -56,21 +141,21 @@ rehearse() {
   scratch=$(mktemp -d)
   pids=()
   trap 'kill -9 "${pids[@]}" 2>/dev/null || true; wait 2>/dev/null; rm -rf "$scratch"' EXIT
+  kit "$scratch"
+  local step=$scratch/machines.sh
   for ((i = 0; i < $1; i++)); do hosts+=("127.0.0.1:$((${PORT:-7400} + 2 * i))"); done
-  plan "$scratch/plan" "$2" "${hosts[@]}" | sed -n 1p
+  "$step" plan "$scratch/plan" "$2" "${hosts[@]}"
   for ((i = 0; i < $1; i++)); do
     PAYLEDGER_JAVA_OPTS="-XX:ActiveProcessorCount=1 -Xms256m -Xmx256m" \
-      "$0" node "$scratch/plan" "$scratch/data-$i" $i >"$scratch/log-$i" 2>&1 &
+      "$step" node "$scratch/plan" "$scratch/data-$i" "${hosts[i]}" >"$scratch/log-$i" 2>&1 &
     pids+=($!)
   done
-  load "$scratch/plan" rehearsal 1 2 "$3" >"$scratch/log-generator" &
-  local second=$!
-  load "$scratch/plan" rehearsal 0 2 "$3"
-  wait $second
+  for i in 0 1; do "$step" load "$scratch/plan" rehearsal $i 2 "--client $3" >"$scratch/load-$i" 2>&1 & done
+  result "$scratch/load-0"
   watch 1
 }
 
 case ${1:-} in
-  plan | node | load | watch | rehearse) "$@" ;;
-  *) sed -n '2,11s/^# \?//p' "$0" >&2 && exit 2 ;;
+  kit | plan | node | load | peak | faults | top | alone | begun | result | watch | rehearse) "$@" ;;
+  *) sed -n '2,/^set/s/^# \?//p' "$0" >&2 && exit 2 ;;
 esac

@@ -127,7 +127,8 @@ final class Endpoint {
             mesh.services().handle(message, new Answerer(message, bulk, null));
         } else if (mesh.routedRequests().arrived(message.id())) {
             var answerer = new Answerer(message, bulk, arrival);
-            if (arrival != null && arrival.link.isPaced()) turnstile.admit(() -> mesh.services().handle(message, answerer));
+            if (arrival != null && arrival.link.isPaced())
+                turnstile.admit(() -> mesh.services().handle(message, answerer));
             else
                 mesh.services().handle(message, answerer);
         }
