@@ -7,3 +7,4 @@
 3. What does each part of the new pacing gain on 24? Do 20 shards carry 100,000 a second, and is the grid or the direct way quicker there?
 4. Does a pace that follows each machine's load, or resting between a flush's steps, end the stalls? Are 16 shards better than 20?
 5. Does the script for 1,000 machines work on 96, and does that cluster come through the partition and the power losses?
+6. Why do the generators freeze for seconds after the partition? 24 machines should show it.

@@ -69,7 +69,7 @@ class PacingTest {
     void heavyReplicationDoesNotHoldUpAnswers() {
         flood(() -> {
             for (int i = 0; i < 10; i++)
-                loopOf(0).schedule(i * 500_000, () -> nodes.getFirst().send(1, Service.RAFT, new byte[1]));
+                loopOf(0).schedule(i * 500_000L, () -> nodes.getFirst().send(1, Service.RAFT, new byte[1]));
         });
         assertThat(waits).allMatch(wait -> wait.getNow(Long.MAX_VALUE) < ofMillis(30).toNanos());
     }
