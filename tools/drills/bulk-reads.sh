@@ -19,9 +19,10 @@ load=$!
 set +m
 trap 'kill -- -$load 2>/dev/null || true; wait; rm -rf "$dir"' EXIT
 
-# The readers keep off the nodes' cores.
+# The readers keep off the nodes' cores, and give way to the load's generator.
 mapfile -t cores < <(awk '/^Cpus_allowed_list/ { print $2 }' /proc/self/status | tr , '\n' | while IFS=- read -r a b; do seq "$a" "${b:-$a}"; done)
 taskset -cp "$(IFS=, && echo "${cores[*]:nodes}")" $$ >/dev/null
+renice -n 19 $$ >/dev/null
 
 p99s() { awk '$2 == "s" && $7 == "p99" { print $8 }' "$dir/load"; }
 
@@ -47,7 +48,7 @@ backups() {
   done
 }
 
-until (($(p99s | wc -l) >= 40)); do kill -0 $load && sleep 1; done
+until (($(p99s | wc -l) >= 30)); do kill -0 $load && sleep 1; done
 cluster=$(dirname "$dir"/*/cluster.json)
 beside sleep $((period / 2))
 for read in "list balances" "list feed" backups; do

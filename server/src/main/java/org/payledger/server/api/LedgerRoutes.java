@@ -65,7 +65,7 @@ final class LedgerRoutes {
         int partitions = query.integer("partitions", 1, SlotMap.SLOTS, 1);
         return request.gateway()
                 .balances(Times.parse(query, "as_of"), query.integer("partition", 0, partitions - 1, 0),
-                        partitions, paging.cursor(), request.pageRows(paging.limit()))
+                        partitions, paging.cursor(), paging.limit())
                 .thenApply(page -> Paging.response(page, (json, row) -> {
                     json.startObject().field("id", row.id());
                     json.field("currency", row.currency());
@@ -80,11 +80,10 @@ final class LedgerRoutes {
         Ids ids = request.gateway().ids();
         int partition = Query.integer("partition", request.parameter(), 0, Character.MAX_VALUE);
         Long from = Times.parse(query, "from");
-        int rows = request.pageRows(paging.limit());
         Gateway gateway = request.gateway();
         return gateway.hasShard(partition).thenCompose(exists -> {
             if (!exists) throw Problem.invalid("'partition' must be an integer from 0 to " + (gateway.shards() - 1));
-            return gateway.feed(partition, from, paging.cursor(), rows);
+            return gateway.feed(partition, from, paging.cursor(), paging.limit());
         })
                 .thenApply(page -> Paging.response(page, (json, row) -> Documents.transaction(json, ids, row)));
     }

@@ -134,12 +134,6 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     }
 
     @Override
-    public int pageRows(int asked) {
-        Admission writes = connection.loop.admission(Lane.WRITES);
-        return writes.isBusy() ? Math.min(asked, lane.pageRows(writes.rate())) : asked;
-    }
-
-    @Override
     public long startNanos() {
         return startNanos;
     }

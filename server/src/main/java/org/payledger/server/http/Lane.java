@@ -13,16 +13,13 @@ public enum Lane {
     /** Reads of many rows, which cost their shards as much as hundreds of payments. */
     LISTS(125, false, 12_000_000),
     /** Pages of all accounts, which cost the most for their size. */
-    SCANS(125, false, 1_500_000),
+    SCANS(125, false, 2_500_000),
     /** The parts of a backup's files. */
     BACKUPS(125, false, 16_000_000),
     /** What an operator needs, most of all from a node that is in trouble. */
     OPERATIONS(125, false, 0),
     /** Health checks, metrics and static files. */
     PUBLIC(125, false, 0);
-
-    /** About what a payment costs. */
-    private static final int WRITE_BYTES = 1000;
 
     /** How long the lane may spend starting requests in one turn. */
     final long sliceNanos;
@@ -49,10 +46,5 @@ public enum Lane {
     /** How much it may answer beside writes of some cost a second. The feed is a list, and must keep up with them. */
     long pace(long writesRate) {
         return pacedBytesPerSecond + (this == LISTS ? writesRate : 0);
-    }
-
-    /** How many rows a page may have beside them. For the feed that is those of about 50 ms, for the same reason. */
-    int pageRows(long writesRate) {
-        return this == LISTS ? Math.clamp(writesRate / WRITE_BYTES / 20, 200, Integer.MAX_VALUE) : 100;
     }
 }

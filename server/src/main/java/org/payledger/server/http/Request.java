@@ -55,9 +55,6 @@ public sealed interface Request permits Exchange {
      */
     void expectRecords(int count);
 
-    /** How many rows to give a reader of the whole ledger. A long page would hold up its loop's payments for milliseconds. */
-    int pageRows(int asked);
-
     /** When the request's head arrived, by {@link System#nanoTime}. */
     long startNanos();
 
