@@ -376,7 +376,7 @@ public final class Journal {
     public Reply after(long position, long time, int limit) {
         if (isLost(position, time)) return Reply.ABSENT;
         long start = position > 0 ? position : lastUpTo(time);
-        ReadAhead records = new ReadAhead(store, floor(), start, limit);
+        FeedRecords records = new FeedRecords(store, floor(), start, limit);
         TransactionPage page = new TransactionPage(limit, Frames.FULL_PAGE_BYTES, effort());
         try {
             for (long at = start; at < lastPosition() && !page.full(); at++) {

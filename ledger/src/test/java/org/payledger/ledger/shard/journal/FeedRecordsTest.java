@@ -13,7 +13,7 @@ import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 
-final class ReadAheadTest implements StoreReader {
+final class FeedRecordsTest implements StoreReader {
     private final List<byte[]> journal = new ArrayList<>();
     private final List<Long> reads = new ArrayList<>();
 
@@ -33,7 +33,7 @@ final class ReadAheadTest implements StoreReader {
 
     @Test
     void aPageAndThenItsPaymentsAreEachReadOnceAndInOrder() {
-        var records = new ReadAhead(this, 0, 5, 100);
+        var records = new FeedRecords(this, 0, 5, 100);
         for (int position : new int[]{6, 4, 7, 1, 8, 3})
             assertThat(records.apply(position)).isEqualTo(journal.get(position - 1));
         assertThat(reads).containsExactly(6L, 7L, 8L, 1L, 3L, 4L);
@@ -41,7 +41,7 @@ final class ReadAheadTest implements StoreReader {
 
     @Test
     void aRecordBelowTheFloorOrBeyondTheLimitIsReadOnlyWhenAskedFor() {
-        var records = new ReadAhead(this, 2, 5, 2);
+        var records = new FeedRecords(this, 2, 5, 2);
         assertThat(reads).containsExactly(6L, 7L, 4L);
         assertThat(records.apply(1)).isEqualTo(journal.getFirst());
         assertThat(records.apply(8)).isEqualTo(journal.getLast());

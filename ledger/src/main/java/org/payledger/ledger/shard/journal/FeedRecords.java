@@ -15,7 +15,7 @@ import org.payledger.ledger.store.StoreReader;
  * block, and a reader holds one block at a time. So this reads the page's records first, and then their payments in
  * order, which decompresses each block once. Any other record is read when it is asked for.
  */
-final class ReadAhead implements LongFunction<byte[]> {
+final class FeedRecords implements LongFunction<byte[]> {
     private final StoreReader store;
     private final long first;
     private final List<byte[]> page;
@@ -23,7 +23,7 @@ final class ReadAhead implements LongFunction<byte[]> {
     private final List<byte[]> payments;
 
     /** @param floor no record up to this position is read ahead, since it may have left the store */
-    ReadAhead(StoreReader store, long floor, long after, int limit) {
+    FeedRecords(StoreReader store, long floor, long after, int limit) {
         this.store = store;
         first = Math.max(floor, after) + 1;
         page = read(LongStream.rangeClosed(first, Math.min(after + limit, store.lastPosition())).toArray());
