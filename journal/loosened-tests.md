@@ -370,3 +370,10 @@ the whole listing is read as four partitions. Two new tests beside it cover the 
 The operator no longer has a replica take the archive's copy when wrong clocks have dated an abandoned survivor's order after the present one's. The archive then holds a lineage that
 [looks exactly like the later](indistinguishable-histories.md#lost-nodes-that-return-with-their-data), so the present survivor's files are set aside and every order is declined until they are put back. The operator already erased such a survivor's own disk.
 Seed 71000045 of the losses showed it, just before this change.
+
+## Two faults of the simulation's own
+
+- The operator gave up after five orders, even if an aimed kill had voided each (seed 61010020 on 6a49b070). A round in which an ordered node died no longer counts. Five that are not so disturbed must still do.
+- The nemesis emptied a second disk while a replica that could not read its files had given them up (seed 61000444), which is the stated wait for an operator. Such a replica now counts as one of the minority that may forget.
+
+Both seeds pass on that commit with only these changes.

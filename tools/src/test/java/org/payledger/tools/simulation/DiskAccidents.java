@@ -1,5 +1,6 @@
 package org.payledger.tools.simulation;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ final class DiskAccidents {
 
     /** Returns what brings the node back, or nothing if too many disks are in doubt already. */
     Optional<Runnable> forget(int id, Fault how, int other) {
+        cluster.running().stream().filter(DiskAccidents::hasGivenUpFiles).forEach(node -> forgetful.add(node.id));
         long inDoubt = Stream.of(forgetful, rotten, Set.of(id)).flatMap(Set::stream).distinct()
                 .count();
         if (inDoubt > (cluster.plan.replicas() - 1) / 2 || foreign.contains(id) || !images.containsKey(id))
@@ -133,6 +135,13 @@ final class DiskAccidents {
         spare.disk().restore(old.get(random.nextInt(old.size())).disk);
         cluster.startCopy(id);
         return Optional.of(spare::losePower);
+    }
+
+    /** A replica does so by itself if it cannot read them. */
+    private static boolean hasGivenUpFiles(NodeProcess node) {
+        Path replicas = NodeProcess.directoryOn(node.machine.disk()).consensus();
+        return node.hosts().stream().anyMatch(host -> !host.replica().status().caughtUp()
+                && Files.exists(replicas.resolve("group-" + host.number()).resolve("leftovers")));
     }
 
     private Machine stopped(int id) {

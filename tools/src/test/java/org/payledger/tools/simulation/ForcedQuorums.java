@@ -60,7 +60,8 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
         traffic.burst(5000);
         // A leader that has lost its majority takes a second to notice.
         runFor(random.nextInt(2000, 6000));
-        for (int tries = 0; tries < 5 && !leaderless().isEmpty(); tries++) {
+        for (int tries = 0, voided = 0; tries - voided < 5 && tries < 20 && !leaderless().isEmpty(); tries++) {
+            List<NodeProcess> ordered = cluster.running();
             // At first the survivors may be out of each other's reach too.
             if (tries == 0 && random.nextBoolean())
                 cluster.isolate(cluster.running().get(random.nextInt(cluster.running().size())).id);
@@ -68,6 +69,8 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
                 cluster.running().forEach(node -> order(node.id, shard));
             cluster.await(() -> leaderless().isEmpty(), Duration.ofSeconds(tries == 0 ? 7 : 12));
             cluster.simulation.network().heal();
+            // An order does not outlive its process.
+            if (!ordered.stream().allMatch(NodeProcess::isUp)) voided++;
             if (!leaderless().isEmpty() && cluster.lacksASecondSource()) lost.forEach(cluster::start);
         }
         cluster.demand("the forced quorums", () -> leaderless().isEmpty());
