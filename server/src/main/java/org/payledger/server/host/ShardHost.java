@@ -307,7 +307,9 @@ public final class ShardHost {
     private void answer(long index, List<Caller> callers, List<byte[]> replies, Opinion own, boolean isMilestone) {
         // The other side of a move will remember it, and a voter that lacked it could then not be forced.
         CompletableFuture<?> spread = isMilestone ? replica.whenEveryVoterHasAll(MILESTONE_WAIT) : null;
+        Runnable decided = proposals.confirming();
         polls.about(index).compare(own, verdict -> {
+            decided.run();
             if (verdict != Poll.Verdict.CONFIRMED) callers.forEach(caller -> caller.refuse(Refusal.NOT_LEADER));
             else if (spread == null) reply(callers, replies);
             else

@@ -34,6 +34,12 @@ public final class Proposals {
     /** By then the gateway has given up on the frame. */
     static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /**
+     * No entry is logged while an answer has waited this long to be confirmed. A new copy commits but confirms nothing, so the
+     * follower that does could otherwise fall ever further behind the callers' retries.
+     */
+    static final long UNCONFIRMED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private record Waiting(Frame frame, Caller caller, long sinceNanos) {}
 
     private final Log log;
@@ -43,6 +49,8 @@ public final class Proposals {
     private final ArrayDeque<Waiting> finishing = new ArrayDeque<>();
     private final ArrayDeque<Waiting> starting = new ArrayDeque<>();
     private final AtomicInteger waitingBytes = new AtomicInteger();
+    /** When each of the entries that wait to be confirmed was applied, in order. */
+    private final ArrayDeque<Long> unconfirmedNanos = new ArrayDeque<>();
     private int inFlight;
     private boolean deferred;
 
@@ -74,6 +82,16 @@ public final class Proposals {
         deferIfDue();
     }
 
+    /** Notes that an applied entry's answers wait for the followers. Run the result once they have been given or refused. */
+    public Runnable confirming() {
+        Long since = nanos.getAsLong();
+        unconfirmedNanos.add(since);
+        return () -> {
+            unconfirmedNanos.remove(since);
+            deferIfDue();
+        };
+    }
+
     /** Any thread may ask. */
     public int waitingBytes() {
         return waitingBytes.get();
@@ -81,6 +99,8 @@ public final class Proposals {
 
     private boolean isDue() {
         if (finishing.isEmpty() && starting.isEmpty()) return false;
+        if (!unconfirmedNanos.isEmpty() && nanos.getAsLong() - unconfirmedNanos.getFirst() > UNCONFIRMED_NANOS)
+            return false;
         return inFlight < (waitingBytes() >= ENTRY_BYTES ? MAX_IN_FLIGHT : 1)
                 || (inFlight < MAX_IN_LONG_FLIGHT && cadence.isDue(this::deferIfDue));
     }

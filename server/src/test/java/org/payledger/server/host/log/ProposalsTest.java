@@ -49,6 +49,24 @@ class ProposalsTest {
     }
 
     @Test
+    void logsNothingWhileAnAnswerHasWaitedLongToBeConfirmed() {
+        offer(1, 10, START);
+        settle();
+        Runnable decided = proposals.confirming();
+        offer(2, 10, START);
+        settle();
+        proposals.confirming().run();
+        nanos += Proposals.UNCONFIRMED_NANOS + 1;
+        offer(3, 10, START);
+        offer(4, 10, START);
+        assertThat(entries).containsExactly(List.of(1), List.of(2));
+
+        decided.run();
+        endTurns();
+        assertThat(entries).last().isEqualTo(List.of(3, 4));
+    }
+
+    @Test
     void sendsToFarFollowersSixteenTimesInARoundTripAndToNearOnesOnce() {
         offer(1, 10, START);
         nanos += 5_000_000;
