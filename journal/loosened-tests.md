@@ -377,3 +377,5 @@ Seed 71000045 of the losses showed it, just before this change.
 - The nemesis emptied a second disk while a replica that could not read its files had given them up (seed 61000444), which is the stated wait for an operator. Such a replica now counts as one of the minority that may forget.
 
 Both seeds pass on that commit with only these changes.
+
+`SlowMachineTest.aClusterGrowsOntoNodesWhoseDisksAreFarSlower` demanded that a shard's members be listed as 3, 4, 5. That is the order in which they happened to join, so it now demands the same three in any order.

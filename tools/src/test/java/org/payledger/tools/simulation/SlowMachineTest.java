@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -113,7 +114,7 @@ final class SlowMachineTest {
             script.addACell();
             script.awaitWell();
             assertThat(script.cluster.map().placements())
-                    .anyMatch(placement -> placement.members().equals(List.of(3, 4, 5)));
+                    .anyMatch(placement -> Set.copyOf(placement.members()).equals(Set.of(3, 4, 5)));
         }
     }
 
