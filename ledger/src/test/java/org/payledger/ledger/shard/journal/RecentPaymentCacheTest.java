@@ -28,4 +28,9 @@ class RecentPaymentCacheTest {
         pending.limit(16 * 4096);
         assertThat(pay(10_000)).isEqualTo(4096);
     }
+
+    @Test
+    void forgetsNoPaymentWhileItGrowsToAMillion() {
+        assertThat(pay(1_000_000)).isEqualTo(1_000_000);
+    }
 }
