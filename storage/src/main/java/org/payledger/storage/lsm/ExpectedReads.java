@@ -1,66 +1,63 @@
 package org.payledger.storage.lsm;
 
-import java.util.Arrays;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The keys that were last prefetched, in order. A large entry's rows would leave the processor's caches again before
- * they were read, so each window of them is loaded only when the reads reach it. It also remembers which of them the
- * layers lack. That finding depends only on a key's hash and prefix, so it is exact.
+ * The last few lists of keys that a tree's reader has prefetched. A busy leader prefetches for several entries before it
+ * applies the first, so the first reads of each entry look for its list.
  */
 final class ExpectedReads {
-    /** How many of the expected keys a reader may pass over without being lost track of. */
-    private static final int MAX_SKIPPED = 32;
-    /** Each key has its hash, its prefix, and its tag above a bit for whether it is absent. */
-    private static final int WORDS = 3;
+    private static final int MOST_LISTS = 6;
+    private static final int SEARCHES = 4;
 
-    private long[] words = {};
-    private int end;
-    private int next;
-    private int loaded;
+    /** The oldest comes first. */
+    private final ArrayDeque<ExpectedKeys> lists = new ArrayDeque<>(0);
+    private @Nullable ExpectedKeys current;
     private int entry;
+    private int searchesLeft;
 
-    void clear() {
-        end = 0;
-        next = 0;
-        loaded = 0;
+    /**
+     * Returns an empty list, for the next reads.
+     *
+     * @param keepsEarlier whether the earlier lists may yet be read
+     */
+    ExpectedKeys begin(boolean keepsEarlier) {
+        ExpectedKeys list = lists.size() < (keepsEarlier ? MOST_LISTS : 1) ? new ExpectedKeys() : lists.removeFirst();
+        list.clear();
+        lists.add(list);
+        current = list;
+        return list;
     }
 
-    void add(Probe key) {
-        if (end == words.length) words = Arrays.copyOf(words, 2 * end + WORDS * Prefetch.ROWS);
-        words[end] = key.hash;
-        words[end + 1] = key.prefix;
-        words[end + 2] = (long) key.tag << 1;
-        end += WORDS;
-    }
-
-    void markAbsent(int number) {
-        words[WORDS * number + 2] |= 1;
-    }
-
-    /** Notes a read, and returns whether its key is known to be absent. The first read past a window loads the next. */
+    /** Notes a read, and returns whether its key is known to be absent. */
     boolean reach(Probe key, Memtable active, Prefetch window) {
-        // A reader may go through some keys to see where they lead, before the entry that reads them all begins.
+        ExpectedKeys list = current;
+        if (list == null) return false;
         if (entry != window.entries) {
             entry = window.entries;
-            next = 0;
-            loaded = 0;
+            searchesLeft = SEARCHES;
         }
-        int limit = Math.min(end, next + WORDS * MAX_SKIPPED);
-        for (int at = next; at < limit; at += WORDS) {
-            if (words[at] != key.hash) continue;
-            next = at;
-            if (at >= loaded) load(active, window);
-            return (words[at + 2] & 1) != 0 && words[at + 1] == key.prefix;
-        }
-        return false;
+        if (searchesLeft > 0) list = search(key, list);
+        int distance = list.distanceTo(key);
+        return distance < ExpectedKeys.MAX_SKIPPED && list.reach(key, distance, active, window);
     }
 
-    /** A key that is absent is about to be written to the active memtable, so its slot there is needed all the same. */
-    private void load(Memtable active, Prefetch window) {
-        int count = Math.min(Prefetch.ROWS, (end - next) / WORDS);
-        for (int i = 0; i < count; i++)
-            window.tags[i] = (int) (words[next + WORDS * i + 2] >> 1);
-        loaded = next + WORDS * count;
-        active.sift(window, Prefetch.firstBits(count));
+    /** The time may also move in the middle of an entry, whose reads then go on in the present list. */
+    private ExpectedKeys search(Probe key, ExpectedKeys present) {
+        ExpectedKeys nearest = null;
+        int least = ExpectedKeys.MAX_SKIPPED;
+        for (ExpectedKeys list : lists.reversed()) {
+            int place = list.placeOf(key);
+            if (place >= least) continue;
+            nearest = list;
+            least = place;
+        }
+        int onward = present.distanceTo(key);
+        searchesLeft = Math.min(onward, least) < ExpectedKeys.MAX_SKIPPED ? 0 : searchesLeft - 1;
+        if (nearest == null || onward < least) return present;
+        nearest.rewind();
+        current = nearest;
+        return nearest;
     }
 }

@@ -22,6 +22,8 @@ public final class LsmStorage implements Storage {
     private static final int HISTORY_SHARE = 16;
     /** Resident tables leave one part in so many to the filters and indexes that new requests read. */
     private static final int LEAST_INDEX_SHARE = 4;
+    /** About what a {@link Segment}'s records take in memory. */
+    private static final long JOURNAL_CACHE_BYTES = 24 << 20;
     private static final int MIN_CACHED_PAGES = 64;
     private static final long MIN_BLOCK_CACHE_BYTES = 1 << 20;
 
@@ -87,9 +89,19 @@ public final class LsmStorage implements Storage {
         return Math.min(bufferBytes, bufferBytes / LEAST_BUFFER_SHARE + spare) / 5 / Math.max(1, openStores.get());
     }
 
+    /**
+     * The largest memtable that stays for reads after its flush. Retries, look-ups and refunds are mostly about the latest
+     * payments, so their rows share what the journal's cache cannot use.
+     */
     long maxCacheBytes(Shape shape) {
-        if (!shape.cachesFlushed()) return 0;
-        return maxActiveBytes() / (shape.name().equals(Table.ACCOUNTS.name()) || shape.use() == Shape.Use.LOG ? 1 : 8);
+        long share = maxActiveBytes();
+        return switch (shape.use()) {
+            case LOG -> share;
+            case REWRITTEN -> shape.name().equals(Table.ACCOUNTS.name()) ? share : share / 8;
+            case RANDOM -> Math.max(0, share - JOURNAL_CACHE_BYTES) / 2;
+            case TIMED, RECENT -> Math.max(0, share - JOURNAL_CACHE_BYTES) / 4;
+            case RANGES, PERIODIC -> 0;
+        };
     }
 
     /** This cache is on the heap. */

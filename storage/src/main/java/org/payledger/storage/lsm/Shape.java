@@ -160,8 +160,5 @@ record Shape(String name, Use use, boolean expires) {
         return use == Use.REWRITTEN || use == Use.RANDOM || use == Use.LOG ? Long.MAX_VALUE : 24 << 20;
     }
 
-    /** Whether the memtable that was flushed last stays in memory, for reads. */
-    boolean cachesFlushed() {
-        return use == Use.REWRITTEN || use == Use.LOG;
-    }
+    
 }

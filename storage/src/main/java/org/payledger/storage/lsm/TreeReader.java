@@ -113,21 +113,21 @@ final class TreeReader {
 
     /** Prepares {@link #find} for these keys, in this order, and returns whether it will need no run. */
     boolean prefetch(Keys keys) {
-        if (keys.count() > 1) expected.clear();
-        else if (active.resident) return true;
+        if (keys.count() <= 1 && active.resident) return true;
+        ExpectedKeys list = keys.count() > 1 ? expected.begin(pin == null) : null;
         boolean inMemory = true;
         try (var _ = visit()) {
             for (int from = 0; from < keys.count(); from += Prefetch.ROWS)
-                inMemory &= prefetch(keys, from, Math.min(Prefetch.ROWS, keys.count() - from));
+                inMemory &= prefetch(keys, from, Math.min(Prefetch.ROWS, keys.count() - from), list);
         }
         return inMemory;
     }
 
-    private boolean prefetch(Keys keys, int from, int count) {
+    private boolean prefetch(Keys keys, int from, int count, @Nullable ExpectedKeys list) {
         long lowest = Long.MAX_VALUE;
         for (int i = 0; i < count; i++) {
             probe.set(keys.bytes(), keys.offset(from + i), keys.length(from + i));
-            if (keys.count() > 1) expected.add(probe);
+            if (list != null) list.add(probe);
             if (active.resident) continue;
             space.tags[i] = probe.tag;
             space.hashes[i] = probe.filterHash();
@@ -136,8 +136,10 @@ final class TreeReader {
         }
         if (active.resident) return true;
         long missing = active.sift(space, Prefetch.firstBits(count));
+        // Where nearly every key is new, the cache is worth asking only about those that its run's filter lets through.
+        Memtable lastResort = tree.shape.use() == Shape.Use.RANDOM ? layers.cache : null;
         for (Memtable memtable : layers.memtables) {
-            if (memtable.reaches(lowest)) missing = memtable.sift(space, missing);
+            if (!memtable.equals(lastResort) && memtable.reaches(lowest)) missing = memtable.sift(space, missing);
         }
         long suspects = 0;
         int left = 0;
@@ -151,6 +153,10 @@ final class TreeReader {
             }
         }
         if (summary != null && left > 0) suspects |= sift(summary, keys, from, missing & ~suspects, left);
+        if (lastResort != null && suspects != 0) {
+            missing ^= suspects ^ lastResort.sift(space, suspects);
+            suspects &= missing;
+        }
         for (long rest = missing; rest != 0; rest &= rest - 1) {
             int i = Long.numberOfTrailingZeros(rest);
             if ((suspects >>> i & 1) != 0) {
@@ -159,7 +165,7 @@ final class TreeReader {
             }
             keys.markAbsent(from + i);
             // A view's index may be in the middle of a split.
-            if (keys.count() > 1 && pin == null && probe.hashSuitsFilters) expected.markAbsent(from + i);
+            if (list != null && pin == null && probe.hashSuitsFilters) list.markAbsent(from + i);
         }
         return suspects == 0;
     }

@@ -125,6 +125,30 @@ class NeverBlocksTest {
     }
 
     @Test
+    void aStoreWithMemoryToSpareReadsItsLatestKeysAndStatesFromMemoryAfterTheirFlush() {
+        var large = new SimulatedStore(1, 1 << 30);
+        LsmStore roomy = large.open("store");
+        List<Table> tables = List.of(Table.CLAIMS, Table.RESULTS, Table.STATES);
+        Keys keys = new Keys();
+        for (int row = 0; row < 2; row++) {
+            for (Table table : tables)
+                roomy.put(table, key(row), key(row));
+            large.await(roomy.export(large.path("at" + row)));
+            }
+        assertThat(roomy.hasRoom(() -> {})).isTrue();
+        for (Table table : tables) {
+            keys.clear();
+            for (int row = 0; row < 3; row++)
+                keys.add(key(row), 0, Long.BYTES);
+            assertThat(roomy.prefetch(table, keys)).isFalse();
+            assertThat(List.of(keys.isCold(0), keys.isCold(1), keys.isCold(2))).containsExactly(true, false, false);
+            assertThat(List.of(keys.isAbsent(1), keys.isAbsent(2))).containsExactly(false, true);
+            assertThat(large.onLoop(() -> roomy.get(table, key(1)))).isEqualTo(key(1));
+        }
+        assertThat(large.machine.disk().usesOnLoops()).isZero();
+    }
+
+    @Test
     void rowsThatWereFetchedAreReadFromMemory() {
         for (int round = 0; round < 8; round++) {
             node.await(writeUntilThereIsNoRoom());
