@@ -1,5 +1,6 @@
 package org.payledger.codec;
 
+import java.lang.classfile.Label;
 import static java.lang.classfile.ClassFile.ACC_FINAL;
 import static java.lang.classfile.ClassFile.ACC_PUBLIC;
 import static java.lang.classfile.ClassFile.ACC_STATIC;
@@ -60,8 +61,8 @@ final class RecordCoders {
     private final List<Coder> coders = new ArrayList<>();
     /** Whether the last part is {@link Added}, and so is written with the first. */
     private final boolean extended;
-    /** The types of the {@link Since} components, which are not among the parts. */
-    private final List<ClassDesc> additions = new ArrayList<>();
+    /** The {@link Since} components, which are not among the parts. */
+    private final List<Part> additions = new ArrayList<>();
     private final boolean hasAdditions;
     private final int level;
 
@@ -70,7 +71,7 @@ final class RecordCoders {
         generated = ClassDesc.of(type.getName() + "$Coder");
         for (RecordComponent component : type.getRecordComponents()) {
             if (component.isAnnotationPresent(Since.class)) {
-                additions.add(describe(component.getType()));
+                additions.add(new Part(component.getName(), describe(component.getType()), null));
                 continue;
             }
             String scalar = component.isAnnotationPresent(Fixed.class) ? "Fixed" : SCALARS.get(component.getType());
@@ -124,8 +125,7 @@ final class RecordCoders {
     }
 
     private void write(CodeBuilder code) {
-        if (hasAdditions)
-            code.getstatic(generated, ADDITIONS, CODER).aload(1).aload(2).invokevirtual(CODER, "write", WRITE);
+        if (!additions.isEmpty()) writeAdditions(code);
         if (extended) {
             code.aload(1);
             for (Part part : List.of(parts.getFirst(), parts.getLast())) {
@@ -144,6 +144,18 @@ final class RecordCoders {
             }
         }
         code.return_();
+    }
+
+    /** Most values have none, and are spared the reflection by which {@link Additions} finds them. */
+    private void writeAdditions(CodeBuilder code) {
+        Label some = code.newLabel();
+        Label done = code.newLabel();
+        for (Part part : additions) {
+            code.aload(2).checkcast(target).invokevirtual(target, part.name, MethodTypeDesc.of(part.type))
+                    .ifnonnull(some);
+        }
+        code.goto_(done).labelBinding(some).getstatic(generated, ADDITIONS, CODER).aload(1).aload(2)
+                .invokevirtual(CODER, "write", WRITE).labelBinding(done);
     }
 
     private void read(CodeBuilder code) {
@@ -173,8 +185,8 @@ final class RecordCoders {
         for (int i = 0; i < slots.length; i++)
             code.loadLocal(TypeKind.from(parts.get(i).type), slots[i]);
         for (int i = 0; i < additions.size(); i++)
-            code.aload(added).loadConstant(i).aaload().checkcast(additions.get(i));
-        List<ClassDesc> types = Stream.concat(parts.stream().map(Part::type), additions.stream()).toList();
+            code.aload(added).loadConstant(i).aaload().checkcast(additions.get(i).type);
+        List<ClassDesc> types = Stream.concat(parts.stream(), additions.stream()).map(Part::type).toList();
         code.invokespecial(target, INIT_NAME, MethodTypeDesc.of(CD_void, types)).areturn();
     }
 
