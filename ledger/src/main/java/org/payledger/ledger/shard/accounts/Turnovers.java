@@ -1,5 +1,6 @@
 package org.payledger.ledger.shard.accounts;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,12 +67,13 @@ public final class Turnovers {
         if (journal.isLost(from.position(), from.time())) return Reply.OUTDATED;
         Map<Group, Exacts> sums = new LinkedHashMap<>();
         for (Turnover.Row row : from.rows()) {
-            Exacts pair = sums.computeIfAbsent(new Group(row.kind(), row.currency()), _ -> new Exacts(2));
+            Exacts pair = pairOf(row.kind(), row.currency(), sums);
             pair.set(0, row.debits());
             pair.set(1, row.credits());
         }
         List<Command.KeepTurnover.OldCharge> charges = new ArrayList<>();
         long unindexed = query.asOf() == 0 ? unindexed() : 0;
+        var payments = new ShortPayments(sums);
         Effort effort = journal.effort();
         long position = from.position();
         long time = from.time();
@@ -81,7 +83,7 @@ public final class Turnovers {
             if (head.time > until) break;
             time = head.time;
             position++;
-            if (head.isShortPayment) addShortPayment(head, sums);
+            if (head.isShortPayment) payments.add(head);
             else if (!head.isShortSuccess) add(journal.read(position), sums, position <= unindexed ? charges : null);
             cutShort = position - from.position() == RECORDS_PER_PAGE || effort.isSpent()
                     || charges.size() == Query.Summing.MOST_CHARGES;
@@ -106,16 +108,44 @@ public final class Turnovers {
         return Reply.OK;
     }
 
-    /** Nearly every record is one, and decoding it whole would double the cost. */
-    private static void addShortPayment(RecordHead payment, Map<Group, Exacts> sums) {
-        add(AccountKind.CUSTOMER, payment.currency, -payment.amount, sums);
-        add(AccountKind.MERCHANT, payment.currency, payment.amount - payment.fee, sums);
-        add(AccountKind.FEES, payment.currency, payment.fee, sums);
+    /** Nearly every record is one, and decoding it whole or looking its groups up would double the cost. */
+    private static final class ShortPayments {
+        private final Map<Group, Exacts> sums;
+        /** The sums of the latest currency, by kind. */
+        private final @Nullable Exacts[] known = new Exacts[AccountKind.values().length];
+        private String currency = "";
+
+        ShortPayments(Map<Group, Exacts> sums) {
+            this.sums = sums;
+        }
+
+        void add(RecordHead payment) {
+            if (!payment.currency.equals(currency)) {
+                Arrays.fill(known, null);
+                currency = payment.currency;
+            }
+            add(AccountKind.CUSTOMER, -payment.amount);
+            add(AccountKind.MERCHANT, payment.amount - payment.fee);
+            add(AccountKind.FEES, payment.fee);
+        }
+
+        private void add(AccountKind kind, long amount) {
+            if (amount == 0) return;
+            Exacts pair = known[kind.ordinal()];
+            if (pair == null) {
+                pair = pairOf(kind, currency, sums);
+                known[kind.ordinal()] = pair;
+            }
+            addTo(pair, amount);
+        }
     }
 
-    private static void add(AccountKind kind, String currency, long amount, Map<Group, Exacts> sums) {
-        if (amount == 0) return;
-        sums.computeIfAbsent(new Group(kind, currency), _ -> new Exacts(2)).add(amount < 0 ? 0 : 1, Math.abs(amount));
+    private static Exacts pairOf(AccountKind kind, String currency, Map<Group, Exacts> sums) {
+        return sums.computeIfAbsent(new Group(kind, currency), _ -> new Exacts(2));
+    }
+
+    private static void addTo(Exacts pair, long amount) {
+        pair.add(amount < 0 ? 0 : 1, Math.abs(amount));
     }
 
     private void add(Recorded recorded, Map<Group, Exacts> sums,
@@ -127,7 +157,7 @@ public final class Turnovers {
             AccountKind kind = recorded.cause() instanceof Cause.Payment payment
                     ? payment.kindAt(i)
                     : book.get(entry.account()).kind;
-            add(kind, entry.currency(), entry.amount(), sums);
+            addTo(pairOf(kind, entry.currency(), sums), entry.amount());
         }
         book.forget();
         if (charges != null && recorded.cause() instanceof Cause.Reported(Cause.Earlier payment, Notice notice, _)

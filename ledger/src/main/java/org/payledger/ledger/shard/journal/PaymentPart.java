@@ -176,7 +176,10 @@ public sealed interface PaymentPart {
 
         /** All that it was reported under. */
         public List<Integer> attempts() {
-            return isReported() ? Stream.concat(Stream.of(attempt), tries().others.stream()).toList() : List.of();
+            if (!isReported()) return List.of();
+            List<Integer> all = new ArrayList<>(tries().others);
+            all.addFirst(attempt);
+            return all;
         }
 
         public boolean isReported() {

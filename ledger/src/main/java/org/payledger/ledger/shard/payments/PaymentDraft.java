@@ -198,10 +198,11 @@ final class PaymentDraft {
     /** The attempts of a refund once it has been reported under the notice's too. */
     private List<Integer> withThisAttempt(Refund refund) {
         List<Integer> earlier = refund.attempts();
+        if (earlier.isEmpty()) return List.of(attempt);
         List<Integer> joined = earlier.stream().map(this::shared).distinct().toList();
         boolean covered = joined.stream().anyMatch(other -> Binding.counts(attempts, attempt, other)
                 || Binding.counts(attempts, other, attempt));
-        if (!earlier.isEmpty() && (covered || !version5)) return joined;
+        if (covered || !version5) return joined;
         return Stream.concat(joined.stream(), Stream.of(attempt)).toList();
     }
 

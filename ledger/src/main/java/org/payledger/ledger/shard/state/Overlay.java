@@ -1,5 +1,6 @@
 package org.payledger.ledger.shard.state;
 
+import org.payledger.ledger.store.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -58,6 +59,12 @@ public final class Overlay implements Store {
     public byte[] read(long position) {
         long beyond = position - view.lastPosition();
         return beyond > 0 ? appended.get(Math.toIntExact(beyond - 1)) : view.read(position);
+    }
+
+    @Override
+    public void read(long position, Slice record) {
+        if (position > view.lastPosition()) Store.super.read(position, record);
+        else view.read(position, record);
     }
 
     @Override
