@@ -247,6 +247,8 @@ final class Forest {
         nextTendingMicros = nowMicros + TENDING_INTERVAL_MICROS;
         undo.trim();
         tendResidents();
+        for (int tree = 0; tree < trees.length; tree++)
+            trees[tree].countActive(active[tree].changed().size());
         storage.chunks.restock(workers);
         maxActiveBytes = storage.maxActiveBytes();
     }

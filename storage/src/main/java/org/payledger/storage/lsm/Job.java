@@ -20,4 +20,9 @@ interface Job {
     default long rank() {
         return 0;
     }
+
+    /** Whether it has done more than it needs to for now, so that any other job goes first. */
+    default boolean isAhead() {
+        return false;
+    }
 }

@@ -31,6 +31,8 @@ public final class LsmStorage implements Storage {
     final IndexMemory indexes;
     final KeySort.Pool sorters = new KeySort.Pool();
     final AtomicInteger openStores = new AtomicInteger();
+    /** How many are under way in all the stores. */
+    final AtomicInteger merges = new AtomicInteger();
     /** See {@link Probe.Placing}. */
     final long secret;
 

@@ -15,8 +15,10 @@ import org.slf4j.LoggerFactory;
 final class Merge implements Job {
     private static final Logger LOG = LoggerFactory.getLogger(Merge.class);
     private static final long REST_NANOS = 80_000_000;
+    /** A node's merges share the pace of one, but none rests so long that it must then catch up in a burst. */
+    private static final int MOST_RESTS = 6;
     /** Its inputs cost each look-up a filter until it ends, so under heavy writes it must end soon. */
-    private static final int ROWS_PER_ARRIVAL = 8;
+    private static final int ROWS_PER_ARRIVAL = 3;
 
     /** Newest first. */
     final List<Run> inputs;
@@ -44,13 +46,19 @@ final class Merge implements Job {
         this.inputs = inputs;
         this.oldest = oldest;
         rows = inputs.stream().mapToLong(run -> run.info.rows()).sum();
-        arrivedBefore = tree.flushedRows();
+        arrivedBefore = tree.arrivedRows();
+        tree.storage.merges.incrementAndGet();
         inputs.forEach(Run::retain);
     }
 
     @Override
     public long rank() {
         return rows - rowsDone;
+    }
+
+    @Override
+    public boolean isAhead() {
+        return rowsDone > ROWS_PER_ARRIVAL * (tree.arrivedRows() - arrivedBefore) && !tree.backlogged();
     }
 
     @Override
@@ -69,7 +77,7 @@ final class Merge implements Job {
         // Each replica's checkpoints cut the pieces' blocks differently, so a small segment is compressed afresh.
         boolean copiesBlocks = journal && !(whole && rows == Segment.PAGES);
         if (copiesBlocks ? joinNext(draft) : mergeSome(draft))
-            return rowsDone > ROWS_PER_ARRIVAL * (tree.flushedRows() - arrivedBefore) ? REST_NANOS : 0;
+            return isAhead() ? REST_NANOS * Math.min(MOST_RESTS, tree.storage.merges.get()) : 0;
         Run output = draft.finish(inputs.stream().mapToLong(run -> run.info.newestMicros()).max().orElseThrow());
         tree.replace(inputs, output);
         if (output != null) output.release();
@@ -77,7 +85,9 @@ final class Merge implements Job {
     }
 
     private boolean joinNext(RunDraft into) throws IOException {
-        into.writer.append(inputs.reversed().get(runsDone++));
+        Run next = inputs.reversed().get(runsDone++);
+        into.writer.append(next);
+        rowsDone += next.info.rows();
         return runsDone < inputs.size();
     }
 
@@ -102,6 +112,7 @@ final class Merge implements Job {
     public void end(@Nullable RuntimeException failure) {
         if (draft != null) draft.close();
         inputs.forEach(Run::release);
+        tree.storage.merges.decrementAndGet();
         tree.ended(this, failure);
     }
 }

@@ -23,10 +23,11 @@ final class Tree {
     final Shape shape;
     final Probe.Placing placing;
     final StoreDirectory directory;
+    final LsmStorage storage;
     /** Whether its active memtable is. */
     volatile boolean resident;
 
-    private final LsmStorage storage;
+    
     private final Executor cleaner;
     private final Upkeep upkeep;
     private final List<Merge> merges = new ArrayList<>();
@@ -36,7 +37,8 @@ final class Tree {
     private volatile Layers layers;
     private volatile boolean backlogged;
     private @Nullable Seal seal;
-    private long flushedRows;
+    private long frozenRows;
+    private volatile long arrivedRows;
     private Retention retention = Retention.UNKNOWN;
     /** Lower keys have been evicted. */
     private byte[] firstKey = Bytes.NONE;
@@ -71,20 +73,27 @@ final class Tree {
     }
 
     synchronized void freeze(Changes changes) {
+        frozenRows += changes.count();
+        countActive(0);
         Layers old = layers;
         layers = old.under(changes);
         old.release();
     }
 
-    synchronized long flushedRows() {
-        return flushedRows;
+    /** Only the writer may call it, with the rows that it has changed since it last froze any. */
+    void countActive(int rows) {
+        arrivedRows = frozenRows + rows;
+    }
+
+    /** About how many rows have been written that need a flush, or have had one. */
+    long arrivedRows() {
+        return arrivedRows;
     }
 
     /** Puts a run, if it had any rows, in place of the oldest frozen changes. */
     void flushed(@Nullable Run run, Flush.Kind kind) {
         synchronized (this) {
             Changes oldest = layers.frozen.getLast();
-            flushedRows += oldest.count();
             List<Run> runs = new ArrayList<>(kind == Flush.Kind.WHOLE ? List.of() : List.of(layers.runs));
             if (run != null) runs.addFirst(run);
             publish(layers.frozen.subList(0, layers.frozen.size() - 1),

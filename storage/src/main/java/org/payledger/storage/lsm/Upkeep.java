@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Upkeep {
     /** Flushes, checkpoints and expiry, in the order that they were asked for. */
     final Lane ordered = new Lane();
-    /** Merges, the shortest first, so that small runs do not pile up behind a long one. */
+    /** Merges: those that are behind, and of those the shortest first, so that small runs do not pile up behind a long one. */
     final Lane merges = new Lane();
 
     /** Counts the changes to any tree's layers, after each is made. */
@@ -107,7 +107,7 @@ final class Upkeep {
                 running = !jobs.isEmpty();
                 if (!running) return Workers.DONE;
                 // One job's rest must not hold up the others.
-                return jobs.size() == 1 ? rest : 0;
+                return jobs.size() == 1 || jobs.stream().allMatch(Job::isAhead) ? rest : 0;
             }
         }
 
@@ -116,7 +116,7 @@ final class Upkeep {
             Job job;
             synchronized (this) {
                 if (jobs.isEmpty()) return 0;
-                job = Collections.min(jobs, Comparator.comparingLong(Job::rank));
+                job = Collections.min(jobs, Comparator.comparing(Job::isAhead).thenComparingLong(Job::rank));
             }
             RuntimeException problem = failure.get();
             try {
