@@ -12,8 +12,13 @@ import org.payledger.ledger.model.Hashes;
 final class LatestNotes {
     static final int NONE = -1;
     private static final int FIRST_SLOTS = 1 << 10;
+    private static final int LINE_BYTES = 64;
+    private static final int NOTE_LINES = 3;
     /** Callers choose account ids, and must not be able to choose slots. */
     private static final long SEED = new SecureRandom().nextLong();
+
+    /** It keeps the compiler from dropping the loads of {@link #prefetch}. */
+    long loadedSum;
 
     private final RowNotes kept;
     /** Each is 32 bits of a key's hash above its note's start plus one, or 0. */
@@ -24,9 +29,23 @@ final class LatestNotes {
         kept = new RowNotes(notes);
     }
 
+    /**
+     * Loads the slots of some {@linkplain #hashOf hashes}, and the notes that they lead to. Such loads wait for memory together.
+     */
+    void prefetch(int[] hashes, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++)
+            sum += slots[homeOf(hashes[i])];
+        for (int i = 0; i < count; i++) {
+            int start = (int) slots[homeOf(hashes[i])];
+            for (int line = 0; line < NOTE_LINES; line++)
+                sum += kept.bytes[Math.min(start + line * LINE_BYTES, kept.bytes.length - 1)];
+        }
+        loadedSum += sum;
+    }
+
     /** If a note's account is here, makes this its latest note and returns the one before. Otherwise {@link #NONE}. */
-    int replace(RowNotes note) {
-        int hash = hashOf(note);
+    int replace(RowNotes note, int hash) {
         for (int at = homeOf(hash); slots[at] != 0; at = homeOf(at + 1)) {
             if (hashIn(slots[at]) != hash || !kept.moveTo(startIn(slots[at])).hasKeyOf(note)) continue;
             slots[at] = slot(hash, note.start);
@@ -36,13 +55,13 @@ final class LatestNotes {
     }
 
     /** Adds the note of an account that is not here. */
-    void add(RowNotes note) {
+    void add(RowNotes note, int hash) {
         if (++count > slots.length / 2) {
             long[] old = slots;
             slots = new long[2 * old.length];
             Arrays.stream(old).filter(slot -> slot != 0).forEach(this::place);
         }
-        place(slot(hashOf(note), note.start));
+        place(slot(hash, note.start));
     }
 
     /** In the order of the notes. */
@@ -63,7 +82,7 @@ final class LatestNotes {
         return hash & (slots.length - 1);
     }
 
-    private static int hashOf(RowNotes note) {
+    static int hashOf(RowNotes note) {
         long hash = SEED;
         for (int at = 0; at < note.keyLength; at += Long.BYTES)
             hash = Hashes

@@ -24,6 +24,7 @@ final class ReadBack {
     /** The accounts whose first noted row is not the view's. Most have only one note, and are not kept. */
     private final LatestNotes unseen;
     private final Keys window = new Keys();
+    private final int[] hashes = new int[PREFETCHED];
     private final Slice held = new Slice();
     private byte[] key = {};
 
@@ -40,21 +41,24 @@ final class ReadBack {
     void check() {
         do {
             window.clear();
-            while (window.count() < PREFETCHED && ahead.next())
+            while (window.count() < PREFETCHED && ahead.next()) {
+                hashes[window.count()] = LatestNotes.hashOf(ahead);
                 window.add(ahead.bytes, ahead.keyAt, ahead.keyLength);
+            }
+            unseen.prefetch(hashes, window.count());
             end.prefetch(Table.ACCOUNTS, window);
             for (int i = 0; i < window.count() && note.next(); i++)
-                follow();
+                follow(hashes[i]);
         } while (window.count() == PREFETCHED);
         int[] last = unseen.starts();
         for (int from = 0; from < last.length; from += PREFETCHED)
             checkLast(last, from, Math.min(from + PREFETCHED, last.length));
     }
 
-    private void follow() {
-        int latest = unseen.replace(note);
+    private void follow(int hash) {
+        int latest = unseen.replace(note, hash);
         if (latest == LatestNotes.NONE) {
-            if (!isHeld(note)) unseen.add(note);
+            if (!isHeld(note)) unseen.add(note, hash);
         } else if (!earlier.moveTo(latest).newRowIs(note.bytes, note.oldAt, note.oldLength)) {
             compare(earlier, note.oldRow());
         }
