@@ -1,5 +1,6 @@
 package org.payledger.tools.cluster;
 
+import org.payledger.runtime.Loops;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -73,10 +74,10 @@ public final class JvmOptions {
 
     private static String many(long heapMb) {
         return String.format(Locale.ROOT, """
-                # A larger young generation keeps touching fresh memory, which lengthens a virtual machine's pauses.
+                # A pause copies the requests in flight whatever the size of the young generation, so a large one has fewer.
                 -Xmn%dm
                 -XX:MaxTenuringThreshold=1
-                """, Math.min(heapMb / 3, 512));
+                """, Math.min(heapMb / 3, 2048));
     }
 
     static int shardsForSharedMachine(int nodes) {
@@ -85,10 +86,12 @@ public final class JvmOptions {
 
     /**
      * One shard is the quickest and cheapest until its loop is full, and a small machine is full before that. Otherwise
-     * every node leads as many. See {@code journal/few-logs.md}.
+     * every node leads as many, and three nodes fill their replicas' loops. See {@code journal/few-logs.md}.
      */
     static int shardsForSharedMachine(int nodes, int cores) {
         if (nodes <= 3 && cores < CORES_THAT_FILL_A_REPLICA * nodes) return 1;
-        return nodes * Math.clamp(cores / (8L * nodes), 1, 4);
+        int loops = Math.ceilDiv(cores, nodes);
+        int shares = nodes == 3 ? (loops - Loops.onlyForCallers(loops)) / nodes : cores / (MANY_CORES * nodes);
+        return nodes * Math.clamp(shares, 1, 4);
     }
 }
