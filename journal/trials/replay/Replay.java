@@ -30,6 +30,12 @@ public final class Replay {
         return IntStream.iterate(0, i -> i + 1).mapToObj(i -> prefix + i).filter(id -> SlotMap.slotOf(id) < OWN).limit(count).toList();
     }
 
+    static void writeOrder(Encoder order, String customer, String merchant, long amount) {
+        order.truncate(0);
+        CommandWriter.payment(order, (customer + merchant).getBytes(UTF_8), 0, customer.length(), customer.length(),
+                merchant.length(), amount, 30, "USD", Metadata.NONE);
+    }
+
     static long cpu() {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
@@ -61,18 +67,14 @@ public final class Replay {
         apply(Frames.finish(out, 0));
         var random = new SplittableRandom(1);
         int millions = Integer.parseInt(arguments[1]);
-        for (int million = -2; million < millions; million++) {
+        for (int million = -1; million < millions; million++) {
             if (million == 0) applying = saving = 0;
             for (int entry = 0; entry < 1_000_000 / PER_ENTRY; entry++) {
                 Frames.start(out);
                 for (int call = 0; call < 2 * PER_ENTRY; call++) {
                     boolean claims = call < PER_ENTRY, together = random.nextInt(SHARDS) == 0;
-                    byte[] customer = customers.get(random.nextInt(customers.size())).getBytes(UTF_8);
-                    byte[] text = (new String(customer, UTF_8)
-                            + merchants.get((int) Math.pow(merchants.size(), random.nextDouble()) - 1)).getBytes(UTF_8);
-                    order.truncate(0);
-                    CommandWriter.payment(order, text, 0, customer.length, customer.length, text.length - customer.length,
-                            random.nextLong(100, 20_000), 30, "USD", Metadata.NONE);
+                    if (!claims || together) writeOrder(order, customers.get(random.nextInt(customers.size())),
+                            merchants.get((int) Math.pow(merchants.size(), random.nextDouble()) - 1), random.nextLong(100, 20_000));
                     int slot = claims ? random.nextInt(OWN) : random.nextInt(OWN + 1, SlotMap.SLOTS);
                     long high = random.nextLong(), low = random.nextLong() * SlotMap.SLOTS + slot;
                     if (claims) {

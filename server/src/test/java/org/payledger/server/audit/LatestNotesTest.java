@@ -25,7 +25,8 @@ final class LatestNotesTest {
         Map<String, Integer> expected = new HashMap<>();
         for (RowNotes note = new RowNotes(notes); note.next();) {
             Integer before = expected.put(new String(note.key(), UTF_8), note.start);
-            assertThat(latest.replace(note, LatestNotes.hashOf(note))).isEqualTo(before == null ? LatestNotes.NONE : before);
+            assertThat(latest.replace(note, LatestNotes.hashOf(note)))
+                    .isEqualTo(before == null ? LatestNotes.NONE : before);
             if (before == null) latest.add(note, LatestNotes.hashOf(note));
         }
         assertThat(latest.starts()).isEqualTo(expected.values().stream().mapToInt(start -> start).sorted().toArray());

@@ -160,5 +160,4 @@ record Shape(String name, Use use, boolean expires) {
         return use == Use.REWRITTEN || use == Use.RANDOM || use == Use.LOG ? Long.MAX_VALUE : 24 << 20;
     }
 
-    
 }

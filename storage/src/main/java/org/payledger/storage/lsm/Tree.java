@@ -27,7 +27,6 @@ final class Tree {
     /** Whether its active memtable is. */
     volatile boolean resident;
 
-    
     private final Executor cleaner;
     private final Upkeep upkeep;
     private final List<Merge> merges = new ArrayList<>();

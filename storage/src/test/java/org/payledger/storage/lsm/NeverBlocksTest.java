@@ -134,7 +134,7 @@ class NeverBlocksTest {
             for (Table table : tables)
                 roomy.put(table, key(row), key(row));
             large.await(roomy.export(large.path("at" + row)));
-            }
+        }
         assertThat(roomy.hasRoom(() -> {})).isTrue();
         for (Table table : tables) {
             keys.clear();

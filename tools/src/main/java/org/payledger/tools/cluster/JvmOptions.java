@@ -1,10 +1,10 @@
 package org.payledger.tools.cluster;
 
-import org.payledger.runtime.Loops;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Locale;
+import org.payledger.runtime.Loops;
 
 /** The contents of a node's {@code jvm.options}, and the number of shards that suits a machine. */
 public final class JvmOptions {
@@ -73,11 +73,13 @@ public final class JvmOptions {
     }
 
     private static String many(long heapMb) {
-        return String.format(Locale.ROOT, """
-                # A pause copies the requests in flight whatever the size of the young generation, so a large one has fewer.
-                -Xmn%dm
-                -XX:MaxTenuringThreshold=1
-                """, Math.min(heapMb / 3, 2048));
+        return String.format(Locale.ROOT,
+                """
+                        # A pause copies the requests in flight whatever the size of the young generation, so a large one has fewer.
+                        -Xmn%dm
+                        -XX:MaxTenuringThreshold=1
+                        """,
+                Math.min(heapMb / 3, 2048));
     }
 
     static int shardsForSharedMachine(int nodes) {

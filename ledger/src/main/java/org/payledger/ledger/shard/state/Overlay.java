@@ -1,6 +1,5 @@
 package org.payledger.ledger.shard.state;
 
-import org.payledger.ledger.store.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -11,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -64,7 +64,8 @@ public final class Overlay implements Store {
     @Override
     public void read(long position, Slice record) {
         if (position > view.lastPosition()) Store.super.read(position, record);
-        else view.read(position, record);
+        else
+            view.read(position, record);
     }
 
     @Override
