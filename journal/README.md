@@ -102,6 +102,7 @@ its test. Those that are still open say so.
 | [Short forms](short-forms.md) | Short records and rows, and flat notices and reads |
 | [Requests where they lie](requests-in-place.md) | Heads and JSON are read in the bytes that arrived; epoll and BoringSSL gained nothing |
 | [Cheap callers](cheap-callers.md) | What the benchmark, the client and the commands cost |
+| [Bulk reads and `verify`](bulk-reads.md) | Read the journal in order, and give whole pages beside payments |
 | [The path of the mix](path-of-the-mix.md) | A flat profile, nearly empty read frames, and streams that loaded the loops unevenly |
 | [Pacing](pacing.md) | Links take turns for a node's packets, and a client sends to followers |
 | [Large clusters of 0.4.0](large-clusters-of-0.4.0.md) | Its latencies, top rates and faults on 12 to 96 machines |
