@@ -34,14 +34,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Warms a node up by running a throwaway cluster under load in the node's process, until the compilers rest. That
- * cluster shares only code with the real node. It has its own ledger, secrets, files, metrics and ports on loopback,
- * and its threads have a low priority, so the real node's replicas vote and keep up meanwhile.
+ * Warms a node up by running a {@link ThrowawayCluster} in the node's process, until the compilers rest. Its threads have a
+ * low priority, so the real node's replicas vote and keep up meanwhile.
  */
 final class Rehearsal implements WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
-    private static final int NODES = 3;
-    private static final int MOST_FOUNDINGS = 5;
     private static final long LEAST_HEAP_BYTES = 400L << 20;
     private static final long LEAST_FREE_DISK_BYTES = 2L << 30;
     private static final long LOOK_MILLIS = 500;
@@ -52,24 +49,21 @@ final class Rehearsal implements WarmUp {
 
     private final NodeDirectory real;
     private final Callable<List<Site>> sites;
-    private final ClusterDirectory stage;
     private final long madeNanos = System.nanoTime();
-    private final List<Server> servers = new CopyOnWriteArrayList<>();
 
     Rehearsal(NodeDirectory real) {
-        this(real, Rehearsal::freeSites);
+        this(real, ThrowawayCluster::freeSites);
     }
 
     Rehearsal(NodeDirectory real, Callable<List<Site>> sites) {
         this.real = real;
         this.sites = sites;
-        stage = new ClusterDirectory(real.rehearsal());
     }
 
     @Override
     public void run(BooleanSupplier worthwhile) throws IOException {
         // A node that was killed in a rehearsal has left one.
-        Disk.deleteTree(stage.root());
+        Disk.deleteTree(real.rehearsal());
         NodeConfig config = real.readConfig();
         Duration allowed = config.tuningOrDefault().warmUp();
         // Catching up has run much of the same code, and a short rehearsal would only load its own classes.
@@ -82,33 +76,31 @@ final class Rehearsal implements WarmUp {
         ThreadFactory factory = stageThreads();
         ExecutorService threads = Executors.newThreadPerTaskExecutor(factory);
         BooleanSupplier goOn = () -> System.nanoTime() - startNanos < limit.toNanos() && worthwhile.getAsBoolean();
-        Future<Process> load = threads.submit(() -> open(config, threads));
+        var stage = new ThrowawayCluster(real.rehearsal(), sites, threads);
+        Future<Process> load = threads.submit(() -> stage.open(config.tls() != null, config.tuningOrDefault().loopCount()));
         try {
             while (!load.isDone() && goOn.getAsBoolean())
                 Thread.sleep(LOOK_MILLIS / 2);
-            if (load.isDone()) awaitCompilers(load.get(), goOn);
+            if (load.isDone()) awaitCompilers(stage, load.get(), goOn);
             LOG.info("Warmed up for {} ms", NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         } catch (ExecutionException | InterruptedException e) {
             LOG.warn("Could not warm up, so the first requests will be slow", e);
         } finally {
             if (load.state() == Future.State.SUCCESS) load.resultNow().destroyForcibly();
             // A node that is needed must not wait for this, which takes seconds on a busy core.
-            factory.newThread(() -> clearAway(load, threads)).start();
+            factory.newThread(() -> clearAway(stage, load, threads)).start();
         }
     }
 
-    private void clearAway(Future<Process> load, ExecutorService threads) {
+    private static void clearAway(ThrowawayCluster stage, Future<Process> load, ExecutorService threads) {
         try {
             load.get().destroyForcibly();
         } catch (ExecutionException | InterruptedException _) {
             // There is no load to end.
         }
-        servers.forEach(server -> threads.execute(server::close));
-        threads.close();
-        servers.clear();
-        try {
-            Disk.deleteTree(stage.root());
-        } catch (IOException _) {
+        try (threads) {
+            stage.clear();
+        } catch (IOException | InterruptedException _) {
             // The next start deletes what is left.
         }
     }
@@ -128,71 +120,10 @@ final class Rehearsal implements WarmUp {
         });
     }
 
-    /** Starts the nodes, and returns their load. Another process may take a free port before its node has listened. */
-    private Process open(NodeConfig config, ExecutorService threads) throws Exception {
-        for (int foundings = 1;; foundings++) {
-            try {
-                found(config, threads);
-                return startLoad(stage.root());
-            } catch (ExecutionException e) {
-                if (foundings == MOST_FOUNDINGS) throw e;
-                threads.invokeAll(servers.stream().map(server -> Executors.callable(server::close)).toList());
-                servers.clear();
-                Disk.deleteTree(stage.root());
-            }
-        }
-    }
-
-    private void found(NodeConfig config, ExecutorService threads) throws Exception {
-        stage.found(new LedgerOptions().newMap(NODES, NODES), sites.call(),
-                new ClusterDirectory.Security(config.tls() != null, null), "", null);
-        List<Callable<Boolean>> starts = new ArrayList<>();
-        for (int id : stage.nodes()) {
-            NodeDirectory node = stage.node(id);
-            // Small buffers and logs bring on the flushes and checkpoints that a real node meets only later.
-            node.editConfig(json -> json.putObject("tuning").put("store_memory_mb", 16).put("checkpoint_log_mb", 2)
-                    .put("loops", Math.min(2, config.tuningOrDefault().loopCount())).put("stop_delay_seconds", 0)
-                    .put("packet_micros", 100).put("election_timeout_ms", 1000).put("witness_directory", "witness"));
-            starts.add(() -> servers.add(Server.start(node, NONE)));
-        }
-        for (Future<Boolean> start : threads.invokeAll(starts))
-            start.get();
-    }
-
-    private static Process startLoad(Path cluster) throws IOException {
-        var builder = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow", "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1", "-Xmx96m", "-Xmn32m", "-XX:-UsePerfData",
-                "org.payledger.tools.bench.RehearsalLoad",
-                cluster.toString());
-        // The environment may name a real cluster, which must never get this load.
-        builder.environment().keySet().removeIf(name -> name.startsWith("PAYLEDGER_") || name.endsWith("_OPTIONS"));
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-        return builder.redirectErrorStream(true).redirectOutput(cluster.resolve("load.log").toFile()).start();
-    }
-
-    static List<Site> freeSites() throws IOException {
-        List<ServerSocket> held = new ArrayList<>();
-        try {
-            List<Site> sites = new ArrayList<>();
-            while (sites.size() < NODES)
-                sites.add(new Site(hold(held), hold(held), ""));
-            return sites;
-        } finally {
-            for (ServerSocket socket : held)
-                socket.close();
-        }
-    }
-
-    private static Address hold(List<ServerSocket> held) throws IOException {
-        held.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-        return new Address(held.getLast().getInetAddress().getHostAddress(), held.getLast().getLocalPort());
-    }
-
-    private void awaitCompilers(Process load, BooleanSupplier goOn)
+    private static void awaitCompilers(ThrowawayCluster stage, Process load, BooleanSupplier goOn)
             throws InterruptedException, ExecutionException {
         CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
-        for (int calm = 0; compilers != null && (calm < CALM_LOOKS || entries() < FEWEST_ENTRIES)
+        for (int calm = 0; compilers != null && (calm < CALM_LOOKS || stage.entries() < FEWEST_ENTRIES)
                 && goOn.getAsBoolean();) {
             long before = compilers.getTotalCompilationTime();
             if (load.waitFor(LOOK_MILLIS, MILLISECONDS)) {
@@ -200,9 +131,5 @@ final class Rehearsal implements WarmUp {
             }
             calm = compilers.getTotalCompilationTime() - before < CALM_COMPILING_MILLIS ? calm + 1 : 0;
         }
-    }
-
-    private long entries() {
-        return servers.getFirst().report().replicas().stream().mapToLong(NodeReport.Replica::appliedIndex).sum();
     }
 }

@@ -33,7 +33,7 @@ class RehearsalTest {
         var loaded = new AtomicBoolean();
         try (var taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             new Rehearsal(node, () -> {
-                List<Site> free = Rehearsal.freeSites();
+                List<Site> free = ThrowawayCluster.freeSites();
                 if (foundings.incrementAndGet() > 1) return free;
                 var address = new Address(taken.getInetAddress().getHostAddress(), taken.getLocalPort());
                 return List.of(new Site(address, free.getFirst().peer(), ""), free.get(1), free.get(2));
