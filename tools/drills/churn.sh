@@ -42,7 +42,7 @@ done
 "$payledger" init --dir "$dir" "${init[@]}" "${sites[@]}" >/dev/null
 for place in "${!homes[@]}"; do start "$place"; done
 for place in "${!homes[@]}"; do
-  until "${curl[@]}" "$scheme://${addresses[place]}/health"; do kill -0 "${pids[place]}" && sleep 0.5; done
+  until "${curl[@]}" "$scheme://${addresses[place]}/health"; do kill -0 "${pids[place]}"; sleep 0.5; done
 done
 mapfile -t tokens < <(seq -f "$dir/token-%g" 0 $((turns - 1)))
 "$payledger" cluster token --dir "$dir" "${token[@]}" "${tokens[@]}" >/dev/null
@@ -51,7 +51,7 @@ rm -f "$dir/ca.key"
 "$payledger" bench --dir "$dir" --client --customers "${CUSTOMERS:-100000}" --rate "${RATE:-5000}" \
   --seconds $((turns * period + 5)) >"$logs/bench" 2>&1 &
 bench=$!
-until grep -q '^5 s' "$logs/bench"; do kill -0 "$bench" && sleep 0.2; done
+until grep -q '^5 s' "$logs/bench"; do kill -0 "$bench"; sleep 0.2; done
 
 failed=0
 for ((turn = 0; turn < turns; turn++)); do

@@ -35,7 +35,7 @@ start() {
   disown
 }
 
-await() { until curl -sf "http://$(address "$1")/health" >/dev/null; do kill -0 "${pids[$1]}" && sleep 0.1; done; }
+await() { until curl -sf "http://$(address "$1")/health" >/dev/null; do kill -0 "${pids[$1]}"; sleep 0.1; done; }
 
 stop() {
   for node; do kill -9 "${pids[node]}"; done
@@ -87,7 +87,7 @@ load() {
   taskset -c "${cores[3]}" "$own" bench --dir "$dir" --client --rate "$rate" --customers 100000 --in-flight 2000000 \
     --warm-up "${WARM_UP:-30}" --seconds "$1" >"$dir/log-load" 2>&1 &
   bench=$!
-  until (($(seconds_measured) >= 3)); do kill -0 "$bench" && sleep 0.02; done
+  until (($(seconds_measured) >= 3)); do kill -0 "$bench"; sleep 0.02; done
 }
 
 # Whether some node can read an account that has a part on every shard.
