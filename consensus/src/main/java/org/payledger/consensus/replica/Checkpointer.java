@@ -30,8 +30,12 @@ final class Checkpointer {
     private static final long AGE_NANOS = TimeUnit.MINUTES.toNanos(10);
     /** Bounds the replay after a restart where entries are slow to apply, as on a small machine. */
     private static final long REPLAY_NANOS = TimeUnit.SECONDS.toNanos(3);
-    /** The same, while a voter is benched. The others' callers would then wait for the replay, in a JVM that is still cold. */
-    private static final long NEEDED_REPLAY_NANOS = REPLAY_NANOS / 6;
+    /** A replica with time to spare keeps its replay down to this, which takes a cold JVM five times as long. */
+    private static final long SHORT_REPLAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** Those early checkpoints are this far apart, times the share of the time that goes on applying entries. */
+    private static final long EARLY_SPACING_NANOS = TimeUnit.SECONDS.toNanos(15);
+    /** While a voter is benched, callers would wait for this replica's replay, so checkpoints come so many times sooner. */
+    private static final int HASTE_WHILE_NEEDED = 3;
     /** About what the log's indexes take of the heap for an entry, however small it is. */
     private static final int INDEX_BYTES = 128;
     /** While a peer copies a checkpoint, the log after it is kept, up to this many times its usual length. */
@@ -51,8 +55,10 @@ final class Checkpointer {
     private final NavigableMap<Long, Manifest> kept = new TreeMap<>();
     private final List<CompletableFuture<Void>> wanted = new ArrayList<>();
     private final List<CompletableFuture<Void>> served = new ArrayList<>();
-    /** The log is kept back to the checkpoint before the latest, for followers that are a little behind. */
+    /** The log is kept back to the start of the stretch before this one, for followers that are a little behind. */
     private long previousIndex;
+    /** Where this stretch of the log began. A checkpoint ends it, but an early one only if it has its full size. */
+    private long stretchIndex;
     /** The log cannot be read somewhere up to this index, so a follower that lacks that much needs a checkpoint. */
     private long unreadableIndex;
     private long takenAt;
@@ -73,6 +79,7 @@ final class Checkpointer {
         disk = files.log();
         checkpoints = site.directory().checkpoints();
         kept.put(files.checkpoint().index(), files.checkpoint());
+        stretchIndex = latest().index();
         restartCounting();
     }
 
@@ -123,7 +130,7 @@ final class Checkpointer {
         unswept |= kept.headMap(latest().index(), false).keySet().retainAll(offered);
         if (unswept) sweep();
         else if (applier.isStalled()) stop();
-        else if (!wanted.isEmpty() || isDue()) take();
+        else if (!wanted.isEmpty() || isDue() || isDueEarly()) take();
     }
 
     CompletableFuture<byte[]> serve(Request.OfCheckpoint request) {
@@ -186,18 +193,29 @@ final class Checkpointer {
 
     private boolean isDue() {
         long saved = latest().index();
-        long grown = disk.bytesAfter(saved) - disk.bytesAfter(applier.applied());
-        return applier.applied() > saved
-                && (saved < unreadableIndex || grown > share * site.options().checkpointLogBytes()
-                        || (applier.applied() - saved) * INDEX_BYTES > share * machine.logCacheBytes()
-                        || applier.applyingNanos() - applyingNanosThen > share
-                                * (isNeeded() ? NEEDED_REPLAY_NANOS : REPLAY_NANOS)
-                        || site.loop().nanoTime() - takenAt > AGE_NANOS);
+        return applier.applied() > saved && (saved < unreadableIndex || isFullAfter(saved)
+                || replayNanos() * haste() > share * REPLAY_NANOS || site.loop().nanoTime() - takenAt > AGE_NANOS);
     }
 
-    private boolean isNeeded() {
+    private boolean isDueEarly() {
+        double elapsedNanos = (double) (site.loop().nanoTime() - takenAt);
+        return applier.applied() > latest().index() && replayNanos() > SHORT_REPLAY_NANOS
+                && elapsedNanos * haste() > share * EARLY_SPACING_NANOS * replayNanos() / elapsedNanos;
+    }
+
+    private boolean isFullAfter(long index) {
+        long grown = disk.bytesAfter(index) - disk.bytesAfter(applier.applied());
+        return grown > share * site.options().checkpointLogBytes()
+                || (applier.applied() - index) * INDEX_BYTES > share * machine.logCacheBytes();
+    }
+
+    private long replayNanos() {
+        return applier.applyingNanos() - applyingNanosThen;
+    }
+
+    private int haste() {
         Membership members = log.members();
-        return members.isActive(site.self()) && !members.hasActiveToSpare();
+        return members.isActive(site.self()) && !members.hasActiveToSpare() ? HASTE_WHILE_NEEDED : 1;
     }
 
     private void sweep() {
@@ -233,6 +251,7 @@ final class Checkpointer {
                 termStarts.add(log.at(index));
         }
         var described = new Manifest(last, log.membersAt(last.index()), List.of(), termStarts);
+        boolean endsStretch = !served.isEmpty() || isDue() || isFullAfter(stretchIndex);
         restartCounting();
         CompletableFuture<?> filled;
         try {
@@ -244,7 +263,10 @@ final class Checkpointer {
             if (failure != null) jobs.halt(Halt.ofStateMachine(failure));
             jobs.offload(Loop.Workers.BACKGROUND, () -> checkpoints.commitDraft(draft, described, before),
                     manifest -> {
-                        previousIndex = before.index();
+                        if (endsStretch) {
+                            previousIndex = stretchIndex;
+                            stretchIndex = last.index();
+                        }
                         kept.put(manifest.index(), manifest);
                         log.checkpointed(last);
                         release();
