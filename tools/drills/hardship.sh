@@ -53,6 +53,15 @@ found() {
   for node in 0 1 2; do await $node; done
 }
 
+# Nodes that have served for 90 s have made the archive of classes from which they next start.
+found_and_age() {
+  found '"warm_up_seconds": 0'
+  "$own" bench --dir "$dir" --client --rate 500 --customers 1000 --merchants 100 --warm-up 0 --seconds 2 >/dev/null 2>&1
+  for node in 0 1 2; do
+    until compgen -G "$dir/node-$node/classes/classes-*-*.jsa" >/dev/null; do kill -0 "${pids[node]}"; sleep 0.2; done
+  done
+}
+
 since() { awk "BEGIN { printf \"%.1f s\", $EPOCHREALTIME - $began }"; }
 
 flood() {
@@ -136,14 +145,14 @@ partition)
   recovery
   ;;
 all-killed)
-  found '"warm_up_seconds": 0'
+  found_and_age
   load $((3 + ${AFTER:-50}))
   stop 0 1 2
   for node in 0 1 2; do start $node; done
   recovery
   ;;
 second-paused | second-rebooted | second-killed)
-  found '"warm_up_seconds": 0'
+  found_and_age
   load $((24 + ${AFTER:-30}))
   stop 2
   sleep 15
