@@ -224,8 +224,12 @@ public final class Gossip {
                 : null;
     }
 
-    /** Whether this node's machine stalls far more than most of its neighbours', which can then take its callers. */
+    /**
+     * Whether this node's machine stalls far more than most of its neighbours', which can then take its callers. Any start
+     * looks like that, so a node is judged only once it has worked for a while.
+     */
     public boolean isTooSlowForCallers() {
+        if (!warmth.isSeasoned()) return false;
         List<Integer> others = neighbours;
         return 2 * others.stream().map(this::hindranceOf)
                 .filter(other -> other != null && hindrance.get().stallsFarMoreThan(other)).count() > others.size();

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 import org.payledger.runtime.Loop;
 
 /**
- * Measures this node's {@link Hindrance}. A loop that is late because it works is only busy, so its own CPU time is taken off.
+ * Measures this node's {@link Hindrance}. A loop that is late because the node works is only busy, so that CPU time is taken off.
  * It runs on one loop, and any thread may ask.
  */
 public final class HindranceMeter {
@@ -32,7 +32,7 @@ public final class HindranceMeter {
     /**
      * Make it on the loop.
      *
-     * @param cpuNanos the CPU time of the thread that asks
+     * @param cpuNanos how long this process's own work has had the core of the thread that asks
      * @param writeNanos how long the quickest recent write of a log took
      */
     public HindranceMeter(Loop loop, LongSupplier cpuNanos, LongSupplier writeNanos) {

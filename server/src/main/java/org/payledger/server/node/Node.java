@@ -70,7 +70,7 @@ public final class Node {
      * @param chart the view of {@code maps} by which the network routes
      * @param compilingMillis how long the JVM's compilers have worked so far
      * @param probeNanos does a small, fixed piece of work, and says how long that took
-     * @param cpuNanos the CPU time of the thread that asks
+     * @param cpuNanos how long this process's own work has had the core of the thread that asks
      * @param charges is called on the first loop
      */
     public record Environment(Loops loops, Network network, NodeDirectory directory, Maps maps, MapChart chart,

@@ -206,7 +206,7 @@ public final class Server implements AutoCloseable {
         return new Node.Environment(loops.loops(), network, directory, maps, chart, consensus,
                 Storage.create(tuning.storeMemoryBytes(), tuning.indexMemoryBytes(), new SecureRandom()),
                 tuning.rebuildAfter(), registry,
-                ThisMachine.compilingMillis(), new SpeedProbe(), ThisMachine.threadCpuNanos(),
+                ThisMachine.compilingMillis(), new SpeedProbe(), ThisMachine.ownCpuNanos(),
                 new OldCharges(loops.loops().first()), Archiving.DEFAULT);
     }
 

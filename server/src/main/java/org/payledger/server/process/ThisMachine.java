@@ -1,5 +1,6 @@
 package org.payledger.server.process;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -26,9 +27,15 @@ final class ThisMachine {
         return compiler == null ? () -> 0 : compiler::getTotalCompilationTime;
     }
 
-    /** The CPU time of the thread that asks. */
-    static LongSupplier threadCpuNanos() {
-        return ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime;
+    /** The CPU time of the thread that asks, and one core's share of that of the process's other threads. */
+    static LongSupplier ownCpuNanos() {
+        var threads = ManagementFactory.getThreadMXBean();
+        var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        int cores = Runtime.getRuntime().availableProcessors();
+        return () -> {
+            long own = threads.getCurrentThreadCpuTime();
+            return own + (system.getProcessCpuTime() - own) / cores;
+        };
     }
 
     /** When this process started, by {@link System#nanoTime}. */

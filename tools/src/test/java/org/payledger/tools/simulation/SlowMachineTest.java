@@ -60,6 +60,7 @@ final class SlowMachineTest {
                 process.resume();
                 cluster.scheduler.runFor(Duration.ofMillis(runningMillis));
                 if (millis >= 6_000) assertThat(cluster.leadersOf(0)).hasSize(1).doesNotContain(slow);
+                if (millis < 20_000) assertThat(tooSlowForCallers(cluster)).as("soon after its start").isEmpty();
             }
             assertOnlyThisIsNamed(cluster, slow, "its machine is slow");
             assertThat(tooSlowForCallers(cluster)).containsExactly(slow);
@@ -95,7 +96,7 @@ final class SlowMachineTest {
             Cluster cluster = script.cluster;
             List<SimulatedProcess> slow = List.of(requireNonNull(cluster.machine(0).process()),
                     requireNonNull(cluster.machine(1).process()));
-            for (int cycle = 0; cycle < 100; cycle++) {
+            for (int cycle = 0; cycle < 400; cycle++) {
                 slow.forEach(SimulatedProcess::pause);
                 cluster.scheduler.runFor(Duration.ofMillis(90));
                 slow.forEach(SimulatedProcess::resume);
