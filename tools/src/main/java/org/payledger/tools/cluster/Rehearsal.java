@@ -77,7 +77,8 @@ final class Rehearsal implements WarmUp {
         ExecutorService threads = Executors.newThreadPerTaskExecutor(factory);
         BooleanSupplier goOn = () -> System.nanoTime() - startNanos < limit.toNanos() && worthwhile.getAsBoolean();
         var stage = new ThrowawayCluster(real.rehearsal(), sites, threads);
-        Future<Process> load = threads.submit(() -> stage.open(config.tls() != null, config.tuningOrDefault().loopCount()));
+        Future<Process> load = threads
+                .submit(() -> stage.open(config.tls() != null, config.tuningOrDefault().loopCount()));
         try {
             while (!load.isDone() && goOn.getAsBoolean())
                 Thread.sleep(LOOK_MILLIS / 2);
