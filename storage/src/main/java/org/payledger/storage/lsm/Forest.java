@@ -357,8 +357,8 @@ final class Forest {
     private long heldBytes() {
         long bytes = backlog.frozenBytes() + undo.sealedBytes();
         for (Tree tree : trees) {
-            Memtable cache = tree.peek().cache;
-            if (cache != null) bytes -= cache.frozenBytes;
+            for (Memtable cached : tree.peek().cached)
+                bytes -= cached.frozenBytes;
         }
         return bytes;
     }

@@ -3,15 +3,14 @@ package org.payledger.storage.lsm;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Everything in a tree but its active memtable, at one moment, newest first. Keeps all of it alive. Immutable. */
 final class Layers extends Counted {
     /** What waits to be flushed. */
     final List<Changes> frozen;
-    /** The memtable that was flushed last, if it is kept for reads. */
-    final @Nullable Memtable cache;
-    /** Those of the frozen changes, and the cache. */
+    /** The memtables that were flushed last, as far as they are kept for reads. */
+    final List<Memtable> cached;
+    /** Those of the frozen changes, and the cached ones. */
     final Memtable[] memtables;
     final Run[] runs;
     /** For each run, the highest key prefix in it or in any older run. */
@@ -19,13 +18,13 @@ final class Layers extends Counted {
     final Summary summary;
     private final Executor cleaner;
 
-    Layers(List<Changes> frozen, @Nullable Memtable cache, List<Run> runs, Summary summary, Executor cleaner) {
+    Layers(List<Changes> frozen, List<Memtable> cached, List<Run> runs, Summary summary, Executor cleaner) {
         this.summary = summary;
         this.frozen = List.copyOf(frozen);
-        this.cache = cache;
+        this.cached = List.copyOf(cached);
         this.runs = runs.toArray(Run[]::new);
         this.cleaner = cleaner;
-        memtables = Stream.concat(frozen.stream().map(Changes::memtable), Stream.ofNullable(cache))
+        memtables = Stream.concat(frozen.stream().map(Changes::memtable), cached.stream())
                 .toArray(Memtable[]::new);
         ceilings = new long[runs.size()];
         long ceiling = Long.MIN_VALUE;
@@ -38,7 +37,7 @@ final class Layers extends Counted {
 
     /** The same, under more changes. */
     Layers under(Changes newest) {
-        return new Layers(Stream.concat(Stream.of(newest), frozen.stream()).toList(), cache, List.of(runs), summary,
+        return new Layers(Stream.concat(Stream.of(newest), frozen.stream()).toList(), cached, List.of(runs), summary,
                 cleaner);
     }
 

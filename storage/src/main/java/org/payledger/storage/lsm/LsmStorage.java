@@ -92,16 +92,17 @@ public final class LsmStorage implements Storage {
     }
 
     /**
-     * The largest memtable that stays for reads after its flush. Retries, look-ups and refunds are mostly about the latest
-     * payments, so their rows share what the journal's cache cannot use.
+     * How much of a tree's flushed memtables stays for reads. Retries, look-ups and refunds are mostly about the latest
+     * payments, so their records and rows share whatever is beyond one segment of the journal.
      */
     long maxCacheBytes(Shape shape) {
         long share = maxActiveBytes();
+        long spare = Math.max(0, share - JOURNAL_CACHE_BYTES);
         return switch (shape.use()) {
-            case LOG -> share;
+            case LOG -> share - spare / 3 * 2;
             case REWRITTEN -> shape.name().equals(Table.ACCOUNTS.name()) ? share : share / 8;
-            case RANDOM -> Math.max(0, share - JOURNAL_CACHE_BYTES) / 2;
-            case TIMED, RECENT -> Math.max(0, share - JOURNAL_CACHE_BYTES) / 4;
+            case RANDOM -> spare / 3;
+            case TIMED, RECENT -> spare / 6;
             case RANGES, PERIODIC -> 0;
         };
     }

@@ -19,6 +19,9 @@ final class Tree {
     /** This many times the fan-in of runs waiting to be merged means that merges are losing the race. */
     private static final int BACKLOG_FAN_INS = 12;
     private static final int MAX_MERGES = 4;
+    private static final int MAX_CACHED = 16;
+    /** Its entries, its index and its list take a chunk each. */
+    private static final int LEAST_MEMTABLE_BYTES = 3 * ChunkPool.SMALL_BYTES;
 
     final Shape shape;
     final Probe.Placing placing;
@@ -51,7 +54,7 @@ final class Tree {
         this.upkeep = upkeep;
         placing = Probe.Placing.of(shape, storage.secret);
         cleaner = workers::once;
-        layers = new Layers(List.of(), null, runs, Summary.of(summaries, runs), cleaner);
+        layers = new Layers(List.of(), List.of(), runs, Summary.of(summaries, runs), cleaner);
         dropUnused(summaries);
         claimMemory();
     }
@@ -96,9 +99,21 @@ final class Tree {
             List<Run> runs = new ArrayList<>(kind == Flush.Kind.WHOLE ? List.of() : List.of(layers.runs));
             if (run != null) runs.addFirst(run);
             publish(layers.frozen.subList(0, layers.frozen.size() - 1),
-                    kind == Flush.Kind.CACHED ? oldest.memtable() : null, runs);
+                    kind == Flush.Kind.CACHED ? cachedWith(oldest.memtable()) : List.of(), runs);
         }
         startMerges();
+    }
+
+    /** A busy journal fills a memtable in a second or two, so it keeps several. A look-up passes over those by their ranges. */
+    private List<Memtable> cachedWith(Memtable newest) {
+        List<Memtable> kept = new ArrayList<>(List.of(newest));
+        long room = shape.use() == Shape.Use.LOG ? storage.maxCacheBytes(shape) - newest.frozenBytes : 0;
+        for (Memtable older : layers.cached) {
+            room -= Math.max(older.frozenBytes, LEAST_MEMTABLE_BYTES);
+            if (room <= 0 || kept.size() == MAX_CACHED) break;
+            kept.add(older);
+        }
+        return kept;
     }
 
     /** Drops the runs that hold only expired rows. */
@@ -110,7 +125,7 @@ final class Tree {
                     && layers.runs[kept - 1].info.newestMicros() < latest.expiredBeforeMicros()) {
                 kept--;
             }
-            if (kept < layers.runs.length) publish(layers.frozen, null, List.of(layers.runs).subList(0, kept));
+            if (kept < layers.runs.length) publish(layers.frozen, List.of(), List.of(layers.runs).subList(0, kept));
         }
         startMerges();
     }
@@ -121,7 +136,7 @@ final class Tree {
         synchronized (this) {
             firstKey = first;
             List<Run> kept = Stream.of(layers.runs).filter(run -> run.info.highestPrefix() >= firstPrefix()).toList();
-            if (kept.size() < layers.runs.length) publish(layers.frozen, layers.cache, kept);
+            if (kept.size() < layers.runs.length) publish(layers.frozen, layers.cached, kept);
         }
         startMerges();
     }
@@ -144,7 +159,7 @@ final class Tree {
         if (from < 0) return;
         runs.subList(from, from + inputs.size()).clear();
         if (output != null) runs.add(from, output);
-        publish(layers.frozen, layers.cache, runs);
+        publish(layers.frozen, layers.cached, runs);
     }
 
     /** After a merge that failed, the next flush or expiry tries again. */
@@ -166,7 +181,7 @@ final class Tree {
     /** Puts a file in place of what the summary had for its prints. */
     void summarized(SummaryFile file) {
         synchronized (this) {
-            publish(layers.frozen, layers.cache, List.of(layers.runs), layers.summary.with(file));
+            publish(layers.frozen, layers.cached, List.of(layers.runs), layers.summary.with(file));
             dropUnused(List.of(file));
         }
         claimMemory();
@@ -228,13 +243,13 @@ final class Tree {
         }
     }
 
-    private void publish(List<Changes> frozen, @Nullable Memtable cache, List<Run> runs) {
-        publish(frozen, cache, runs, layers.summary.over(runs));
+    private void publish(List<Changes> frozen, List<Memtable> cached, List<Run> runs) {
+        publish(frozen, cached, runs, layers.summary.over(runs));
     }
 
-    private void publish(List<Changes> frozen, @Nullable Memtable cache, List<Run> runs, Summary summary) {
+    private void publish(List<Changes> frozen, List<Memtable> cached, List<Run> runs, Summary summary) {
         Layers old = layers;
-        layers = new Layers(frozen, cache, runs, summary, cleaner);
+        layers = new Layers(frozen, cached, runs, summary, cleaner);
         dropUnused(old.summary.files);
         upkeep.layerChanges.incrementAndGet();
         old.release();

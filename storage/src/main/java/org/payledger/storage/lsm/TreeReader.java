@@ -137,7 +137,9 @@ final class TreeReader {
         if (active.resident) return true;
         long missing = active.sift(space, Prefetch.firstBits(count));
         // Where nearly every key is new, the cache is worth asking only about those that its run's filter lets through.
-        Memtable lastResort = tree.shape.use() == Shape.Use.RANDOM ? layers.cache : null;
+        Memtable lastResort = tree.shape.use() == Shape.Use.RANDOM && !layers.cached.isEmpty()
+                ? layers.cached.getFirst()
+                : null;
         for (Memtable memtable : layers.memtables) {
             if (!memtable.equals(lastResort) && memtable.reaches(lowest)) missing = memtable.sift(space, missing);
         }

@@ -79,6 +79,12 @@ class LsmModelTest {
         store.close();
     }
 
+    @Property(tries = 20)
+    void matchesTheModelWithMemoryToKeepWhatItHasFlushed(@ForAll @Size(min = 8, max = 24) List<Action> actions,
+            @ForAll long seed, @ForAll @IntRange(min = 6, max = 17) int indexBits) {
+        matchesTheModel(actions, seed, 30, indexBits);
+    }
+
     @Example
     void theJournalIsWholeAfterItsRunsAreJoined() throws IOException {
         Random random = new Random(1);

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.store.Keys;
 import org.payledger.ledger.store.Slice;
@@ -146,6 +147,22 @@ class NeverBlocksTest {
             assertThat(large.onLoop(() -> roomy.get(table, key(1)))).isEqualTo(key(1));
         }
         assertThat(large.machine.disk().usesOnLoops()).isZero();
+    }
+
+    @Test
+    void theJournalsLatestFlushesStayInMemoryAsFarAsTheyFit() {
+        int memoryBytes = 16 << 20;
+        var large = new SimulatedStore(1, memoryBytes);
+        LsmStore roomy = large.open("store");
+        int recordsPerFlush = 4 * JournalPage.RECORDS;
+        for (int flush = 0; flush < 5; flush++) {
+            for (int record = 0; record < recordsPerFlush; record++)
+                roomy.append(new byte[memoryBytes / 18 / recordsPerFlush]);
+            large.await(roomy.export(large.path("at" + flush)));
+            roomy.advance(flush, 0, Long.MAX_VALUE);
+        }
+        assertThat(IntStream.range(0, 5).mapToObj(flush -> roomy.prefetchRecord(1L + (long) flush * recordsPerFlush)))
+                .containsExactly(false, false, true, true, true);
     }
 
     @Test
