@@ -163,10 +163,7 @@ final class Attempts {
         long nowNanos = System.nanoTime();
         while (!unreached.isEmpty() && unreached.getFirst().number <= number) {
             unreachedBytes -= unreached.getFirst().bytes;
-            unreached.getFirst().reachedNanos = nowNanos;
-            for (Errand errand : unreached.removeFirst().errands) {
-                if (errand != null) errand.fetch();
-            }
+            unreached.removeFirst().reachedNanos = nowNanos;
         }
     }
 

@@ -65,10 +65,6 @@ final class Call<T> {
         if (place != null) transport.deadlines().remove(place);
     }
 
-    int fetch() {
-        return outcome.getNumberOfDependents();
-    }
-
     boolean hasEnded() {
         return decided != null || ended != 0;
     }

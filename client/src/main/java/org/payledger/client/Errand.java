@@ -51,11 +51,6 @@ abstract class Errand {
         return lastNode;
     }
 
-    /** Brings what an answer will touch into this core's cache. The calls of a packet then wait for memory together. */
-    final void fetch() {
-        place = call.fetch();
-    }
-
     final void send() {
         if (joinStream()) return;
         call.watchDeadline();
