@@ -164,7 +164,7 @@ final class Duplex {
 
     /** Whether more than the end of a chunk is left, or the last read was so full that more has probably come. */
     boolean hasInput() {
-        return inputEnd - inputAt > 2 || inputEnd >= TLS_RECORD_BYTES;
+        return inputEnd - inputAt > 2 || inputEnd >= (isSecure() ? TLS_RECORD_BYTES : BUFFER_BYTES);
     }
 
     /** Ends it at once, from any thread. It closes the socket beneath TLS, whose own closing can wait for a writer. */

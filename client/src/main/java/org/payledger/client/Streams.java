@@ -117,7 +117,7 @@ final class Streams {
     private @Nullable Stream choose(Errand errand) {
         Destinations known = destinations;
         Stream nearest = known.of(errand);
-        if (nearest != null && cost(nearest, errand) < FAILED_LAST) return nearest;
+        if (nearest != null && penalty(nearest, errand) == 0) return nearest;
         List<Stream> open = known.streams();
         if (open.isEmpty()) return null;
         // Of two at random, take the less busy. Look further only if neither will do.
@@ -126,7 +126,7 @@ final class Streams {
         long least = REJECTED;
         for (int i = 0; i < open.size() && (i < 2 || least >= FAILED_LAST); i++) {
             Stream stream = open.get((first + i) % open.size());
-            long cost = cost(stream, errand);
+            long cost = penalty(stream, errand) + stream.load();
             if (cost < least) {
                 best = stream;
                 least = cost;
@@ -135,9 +135,9 @@ final class Streams {
         return best;
     }
 
-    private static long cost(Stream stream, Errand errand) {
+    private static long penalty(Stream stream, Errand errand) {
         if (stream.isClosed() || errand.call.rejectedBy().contains(stream.node)) return REJECTED;
-        return stream.load() + (stream.isSilent() ? SILENT : 0)
+        return (stream.isSilent() ? SILENT : 0)
                 + (stream.node.equals(errand.lastNode()) ? FAILED_LAST : 0);
     }
 
