@@ -31,8 +31,14 @@ final class Streams {
     /** Calls a second, or unanswered, that earn a stream to one more node. The first is 16 to a packet. */
     private static final int RATE_FOR_NODE = 2_000;
     private static final int LOAD_FOR_NODE = 512;
-    /** One thread of a node reads a stream, so at this rate, or that load, a node with a thread to spare gets another. */
-    private static final int RATE_FOR_THREAD = 40_000;
+    /**
+     * One thread of a node reads a stream, so beyond this rate or load a node with a thread to spare gets another. Fewer
+     * and fuller streams cost both ends less.
+     */
+    private static final int RATE_FOR_THREAD = 75_000;
+    private static final int LOAD_FOR_THREAD = 2_048;
+    /** Calls a second for each gateway beyond which all nodes share the work. */
+    private static final int MOST_RATE_FOR_GATEWAY = 40_000;
     /** Calls a second for each gateway at which they are used, which is four to a packet. */
     private static final int RATE_FOR_GATEWAY = 500;
     /** Unanswered calls for each gateway beyond which they have fallen behind. */
@@ -189,7 +195,7 @@ final class Streams {
         }
         int count = gateways.urls().size();
         if (count > 0 && rate >= RATE_FOR_GATEWAY * count) busyUntilNanos = nowNanos + STEADY_NANOS;
-        if (count > 0 && (load > LOAD_FOR_GATEWAY * count || rate > RATE_FOR_THREAD * count))
+        if (count > 0 && (load > LOAD_FOR_GATEWAY * count || rate > MOST_RATE_FOR_GATEWAY * count))
             allNodesUntilNanos = nowNanos + STEADY_NANOS;
         if (made > 0 || load > 0) calledNanos = nowNanos;
         double earned = earned(rate, load, nodes, threads);
@@ -201,10 +207,11 @@ final class Streams {
 
     /** @param threads of the largest node, or 0 if none has said */
     static double earned(double rate, int load, int nodes, int threads) {
-        int forEach = (int) (rate / nodes / RATE_FOR_THREAD);
-        if (threads > 0) forEach = Math.min(threads, Math.max(forEach, load / nodes / LOAD_FOR_NODE));
-        return Math.max(Math.min(nodes, Math.max(rate / RATE_FOR_NODE, (double) load / LOAD_FOR_NODE)),
-                nodes * forEach);
+        double forEach = Math.ceil(rate / nodes / RATE_FOR_THREAD);
+        if (threads > 0) forEach = Math.min(threads, Math.max(forEach, 1 + load / (nodes * LOAD_FOR_THREAD)));
+        return forEach > 1
+                ? nodes * forEach
+                : Math.min(nodes, Math.max(rate / RATE_FOR_NODE, (double) load / LOAD_FOR_NODE));
     }
 
     private void learnFrom(Stream stream) {

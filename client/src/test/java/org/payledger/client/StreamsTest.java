@@ -98,7 +98,7 @@ class StreamsTest {
         nodes.forEach(node -> node.routes = "\"nodes\":3,\"shards\":3,\"threads\":2");
         openStreams();
         nodes.forEach(node -> node.script = line -> key(line).startsWith("stalled") ? null : applied(key(line)));
-        var stalled = IntStream.range(0, 4000).mapToObj(i -> client.transfer("stalled" + i, TRANSFER)).toList();
+        var stalled = IntStream.range(0, 7000).mapToObj(i -> client.transfer("stalled" + i, TRANSFER)).toList();
         while (stalled.stream().noneMatch(CompletableFuture::isDone)
                 && nodes.stream().anyMatch(node -> node.streams.get() < 2)) {
             transferAll("k", 10);
