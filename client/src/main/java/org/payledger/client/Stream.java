@@ -323,7 +323,7 @@ final class Stream {
         answeredNanos = nowNanos;
         silent = false;
         long gap = gapNanos;
-        long fitting = Math.min(LONGEST_GAP_NANOS, (nowNanos - last.writtenNanos()) / Long.getLong("k.gil", 5));
+        long fitting = Math.min(LONGEST_GAP_NANOS, (nowNanos - last.writtenNanos()) / GAPS_IN_LATENCY);
         gapNanos = Math.max(SHORTEST_GAP_NANOS, gap + (fitting - gap) / 8);
     }
 

@@ -229,7 +229,7 @@ final class Streams {
         List<Stream> toGateways = arrangeGateways(inUse);
         // Gateways that cannot be reached leave their work to the given nodes.
         boolean relieved = 2 * toGateways.size() > inUse.urls().size();
-        List<Stream> open = arrangeGiven((int) Math.min(relieved ? FEWEST : 3 * Integer.getInteger("k.mt", 40), Math.ceil(demand)));
+        List<Stream> open = arrangeGiven((int) Math.min(relieved ? FEWEST : MOST, Math.ceil(demand)));
         List<JsonNode> led = open.stream().map(stream -> stream.routes().path("slots")).toList();
         boolean mostLead = 4 * led.stream().filter(slots -> !slots.isEmpty()).count() >= 3L * open.size();
         if (!mostLead || !toGateways.isEmpty()) led = List.of();

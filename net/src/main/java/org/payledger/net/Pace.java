@@ -62,7 +62,7 @@ final class Pace {
         long busy = busyNanos.getAsLong();
         double elapsed = (double) (nowNanos - sampledNanos);
         load += (Math.min(1, (busy - sampledBusyNanos) / elapsed) - load) * Math.min(1, elapsed / SMOOTHING_NANOS);
-        boolean c = longestGapNanos > 10_000_000; gapNanos = (long) ((c ? Long.getLong("k.cp", 24) * 500_000 : longestGapNanos) * Math.pow(load, Long.getLong(c ? "k.ce" : "k.re", 5)));
+        gapNanos = (long) (longestGapNanos * Math.pow(load, 5));
         sampledNanos = nowNanos;
         sampledBusyNanos = busy;
     }

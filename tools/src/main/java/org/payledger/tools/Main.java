@@ -54,11 +54,6 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
- if (System.getenv("KNOBS") != null) Thread.ofPlatform().daemon().start(() -> { String last = ""; try { while (true) { Thread.sleep(100);
-  String now = java.nio.file.Files.readString(java.nio.file.Path.of(System.getenv("KNOBS"))).strip(); if (now.equals(last)) continue;
-  for (String k : last.split(",")) System.clearProperty("k." + k.split("=")[0]);
-  for (String k : now.split(",")) System.setProperty("k." + k.split("=")[0], k.substring(k.indexOf('=') + 1));
-  last = now; } } catch (Exception e) { e.printStackTrace(); } });
         // Numbers go into files and addresses, where another locale's digits would not be read back.
         Locale.setDefault(Locale.ROOT);
         for (int i = 0; i < args.length; i++) {

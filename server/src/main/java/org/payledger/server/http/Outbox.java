@@ -153,7 +153,7 @@ final class Outbox {
     /** Answers wait only while more are to come, and the head of a stream never does. */
     private boolean awaitsTurn() {
         if (heardSinceWrite || unansweredCalls == 0 || chunkStart != 0 || nextBytes >= FULL_PACKET_BYTES) return false;
-        long leftNanos = wroteNanos + (System.getProperty("k.turn") != null ? 3_000_000 : TURN_NANOS) - connection.loop.nowNanos();
+        long leftNanos = wroteNanos + TURN_NANOS - connection.loop.nowNanos();
         if (leftNanos > 0 && !turnTimed) {
             turnTimed = true;
             connection.loop.eventLoop().schedule(() -> {

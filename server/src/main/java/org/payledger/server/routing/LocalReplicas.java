@@ -12,8 +12,8 @@ import org.payledger.server.host.log.Caller.Refusal;
 final class LocalReplicas implements Replicas {
     static final long LEADING_WAIT_MILLIS = 250;
 
-    final Loops loops;
-    final IntFunction<@Nullable ShardHost> hosts;
+    private final Loops loops;
+    private final IntFunction<@Nullable ShardHost> hosts;
 
     LocalReplicas(Loops loops, IntFunction<@Nullable ShardHost> hosts) {
         this.loops = loops;

@@ -35,9 +35,7 @@ final class NetworkReplicas implements Replicas {
             local.submit(node, request, caller);
             return;
         }
-        if (System.getProperty("k.via") != null && local instanceof LocalReplicas own && own.hosts.apply(request.shard()) != null && !own.loops.ofShard(request.shard()).isCurrent()) {
- own.loops.ofShard(request.shard()).execute(() -> submit(node, request, caller)); return; }
-call(node, request, DEADLINE_MILLIS).whenComplete((answer, failure) -> {
+        call(node, request, DEADLINE_MILLIS).whenComplete((answer, failure) -> {
             if (failure != null) {
                 boolean full = CallFailed.is(failure, CallFailed.Reason.QUEUE_FULL);
                 caller.refuse(full ? Refusal.OVERLOADED : Refusal.NOT_LEADER);

@@ -126,7 +126,7 @@ final class Driver implements Traffic.Meter {
 
         /** No answer ends this sleep, and Netty's own would last whole milliseconds. */
         private void rest() {
-            LockSupport.parkNanos(tickedNanos + Long.getLong("k.tick", tickNanos / 1000) * 1000 - System.nanoTime());
+            LockSupport.parkNanos(tickedNanos + tickNanos - System.nanoTime());
             // A scheduled task runs after the loop has polled, so requests find connections that are still in the cache.
             loop.schedule(this::tick, 0, NANOSECONDS);
         }
