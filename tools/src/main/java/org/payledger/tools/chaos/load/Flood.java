@@ -49,7 +49,7 @@ public final class Flood implements AutoCloseable {
         for (int i = 0; i < threads; i++)
             clients.add(new LoadClient(loops.next(), settings));
         for (LoadClient client : clients)
-            pace(client, people);
+            client.loop().scheduleWithFixedDelay(new Source(client, settings, people)::sendDue, 1, 1, MILLISECONDS);
     }
 
     /** Returns whether every account is there. */
@@ -68,26 +68,51 @@ public final class Flood implements AutoCloseable {
                 wrong.sumThenReset());
     }
 
-    private void pace(LoadClient client, Population people) {
-        var random = new SplittableRandom();
-        long[] dueNanos = {System.nanoTime()};
-        client.loop().scheduleWithFixedDelay(() -> {
+    /**
+     * One loop's share of the flood. Once every connection is full, payments wait here as a mere count. As millions of objects
+     * they would stop this process for half a second at each collection, and the nodes would idle.
+     */
+    private final class Source {
+        private final LoadClient client;
+        private final Population people;
+        private final long mostOutstanding;
+        private final long timeoutNanos;
+        private final SplittableRandom random = new SplittableRandom();
+        private long dueNanos = System.nanoTime();
+        private int outstanding;
+
+        Source(LoadClient client, LoadSettings settings, Population people) {
+            this.client = client;
+            this.people = people;
+            // Twice the places, so that a node that is behind leaves none empty at the others.
+            mostOutstanding = 2L * settings.urls().size() * settings.connections() * settings.pipeline();
+            timeoutNanos = settings.timeout().toNanos();
+        }
+
+        void sendDue() {
             int rate = perSecond;
             long now = System.nanoTime();
-            if (rate == 0) dueNanos[0] = now;
-            for (; dueNanos[0] - now < 0; dueNanos[0] += 1_000_000_000L * clients.size() / rate) {
-                send(client, people.payment(random), dueNanos[0]);
+            if (rate == 0) dueNanos = now;
+            for (; dueNanos - now < 0; dueNanos += 1_000_000_000L * clients.size() / rate) {
+                if (outstanding < mostOutstanding) send(people.payment(random), dueNanos);
+                else if (now - dueNanos > timeoutNanos) unanswered.increment();
+                else
+                    return;
             }
-        }, 1, 1, MILLISECONDS);
-    }
+        }
 
-    private void send(LoadClient client, Pay pay, long dueNanos) {
-        if (ledger == null) {
-            client.send(Requests.keyed(pay), response -> count(response.status(), dueNanos));
-        } else {
-            ledger.pay(pay.key(),
-                    new NewPayment(pay.customer(), pay.merchant(), pay.amount(), pay.fee(), pay.currency()))
-                    .thenAccept(outcome -> count(statusOf(outcome), dueNanos));
+        private void send(Pay pay, long sinceNanos) {
+            if (ledger == null) {
+                outstanding++;
+                client.send(Requests.keyed(pay), response -> {
+                    outstanding--;
+                    count(response.status(), sinceNanos);
+                });
+            } else {
+                ledger.pay(pay.key(),
+                        new NewPayment(pay.customer(), pay.merchant(), pay.amount(), pay.fee(), pay.currency()))
+                        .thenAccept(outcome -> count(statusOf(outcome), sinceNanos));
+            }
         }
     }
 
