@@ -34,5 +34,5 @@ wrongly names as gone, if the survivor is the one that is away. That takes an or
 
 ## Result
 
-`tools/drills/failover.sh second` ran once for each release, at 500 payments a second on four busy cores. After a pause of 5.5 s the shards served again in 0.7 s, and after a stop 5.1 s
+A forerunner of `tools/drills/hardship.sh second-paused` and `second-rebooted` ran once for each release, at 500 payments a second on four busy cores. After a pause of 5.5 s the shards served again in 0.7 s, and after a stop 5.1 s
 from the start of the process. Release 0.5.0 served in neither case until the dead node was started.

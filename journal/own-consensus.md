@@ -133,7 +133,7 @@ idle shard, or when the others have no majority without it, it goes as fast as i
 | `origin` | After it has copied a checkpoint, whose state that was. It goes once [all replicas have been compared](../docs/operating/audit.md#digests) |
 | `leftovers/` | The log and checkpoints of a damaged replica, until it has checked a replacement and caught up. A rebuild needs room for both |
 
-A checkpoint is taken after about `checkpoint_log_mb` of log, 3 s spent applying entries (0.5 s while the shard cannot spare the replica, since another is benched), 10 minutes, or as many entries as the replica's share of the heap can index, and does not
+A checkpoint is taken after about `checkpoint_log_mb` of log, 3 s spent applying entries (1 s while the shard cannot spare the replica, since another is benched, and [less while it has time to spare](hardships.md#less-to-replay)), 10 minutes, or as many entries as the replica's share of the heap can index, and does not
 stop writes. The log is kept back to the checkpoint before the latest, so it takes up to about three times
 `checkpoint_log_mb` on disk. A follower that is further behind copies the leader's checkpoint. It skips the files that
 it has, resumes after an interruption, and takes at most 64 MiB/s for each of its cores, up to eight. During a copy the

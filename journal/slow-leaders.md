@@ -50,7 +50,21 @@ Otherwise a cluster on slow disks, or on a few shared cores, would name them all
 Our first version also refused a slow heir when the leader had to give up its replica, so a growth onto slower disks never ended.
 
 At 1,500 payments a second on four busy cores, with callers on the other two nodes, the longest wait was 294 ms in the first two seconds and 51 ms from the fifth.
-At 5,000 a second with a third of the callers on the slow node itself, it was 3.4 s and then 0.9-1.5 s, since that node still passes its health check. `tools/drills/failover.sh slow` repeats the fault.
+At 5,000 a second with a third of the callers on the slow node itself, it was 3.4 s and then 0.9-1.5 s, since that node still passed its health check. `tools/drills/hardship.sh slow-leader` repeats the fault.
+
+### Its own callers
+
+| Option | Outcome |
+|---|---|
+| Clients compare the nodes' latencies | Not built. Three clients would each need the rule, a far node would look slow, and a load balancer would learn nothing |
+| The node refuses calls | Not built. A caller with no other node would get nothing, where it now gets slow answers |
+| **The node says so, in `/health` and `/v1/routes`, and ends its connections once** | Chosen. Each client already had a way to pass over a silent node |
+
+Only stalls count, since a slow disk holds up no caller of a follower. The node must be far worse than most of its neighbours, so two of three never send everyone to the third.
+[Hardships](hardships.md) has the figures.
+
+The first version failed a cold node's health check for 10 s, since its own compilers and its start made its loop late. One core's share of the other threads' CPU time is now taken off too, and a node
+is judged only after 30 s of work.
 
 ## Even placement
 
