@@ -108,6 +108,7 @@ its test. Those that are still open say so.
 | [Large clusters of 0.4.0](large-clusters-of-0.4.0.md) | Its latencies, top rates and faults on 12 to 96 machines |
 | [A short path](short-path.md) | Shards by demand, a gateway for each, and relays; what only separate machines can answer |
 | [Slow leaders](slow-leaders.md) | When a leader moves off a machine |
+| [Failures at the peak](hardships.md) | Early checkpoints, what does not speed up a cold start, and each hardship beside 0.5.0 |
 | [Seeking windows](seeking-windows.md) | Crashes aimed at rare moments of a disk, and what 800,000 seeds found |
 | [Histories that look the same](indistinguishable-histories.md) | Five wrong answers that no system can avoid, and the attempts to refute each |
 | [Loosened tests](loosened-tests.md) | Which excuses in the fault tests are gone, and why the others are sound |

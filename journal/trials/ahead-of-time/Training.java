@@ -6,6 +6,7 @@ import java.util.concurrent.TimeUnit;
 import org.payledger.runtime.LowPriority;
 import org.payledger.tools.Main;
 
+/** Runs a throwaway cluster in a directory for some seconds, so that the JVM can record it. See journal/hardships.md. */
 public final class Training {
     public static void main(String[] args) throws Exception {
         Main.commandLine().parseArgs("node", "--dir", args[0]);
