@@ -152,7 +152,7 @@ all-killed)
   recovery
   ;;
 second-paused | second-rebooted | second-killed)
-  found_and_age
+  if [[ $1 == *paused ]]; then found '"warm_up_seconds": 0'; else found_and_age; fi
   load $((24 + ${AFTER:-30}))
   stop 2
   sleep 15
