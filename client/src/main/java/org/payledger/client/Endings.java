@@ -1,9 +1,12 @@
 package org.payledger.client;
 
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  * callbacks nowhere else, so none can hold up reading, retries or deadlines.
  *
  * <p>About one thread for each core may do this at once. While slow callbacks keep others waiting, that number doubles, up
- * to {@link #MOST_THREADS}. A backlog of quick callbacks adds no thread, since it only shows that the cores are busy.
+ * to {@link #MOST_THREADS}. Callbacks that are quick, or that already keep the cores busy, add no thread: if they spin
+ * on something, more threads only keep the one that they wait for from running.
  */
 final class Endings {
     static final int MOST_THREADS = 256;
 
-    private static final int USUAL_THREADS = Math.max(2, Math.min(16, Runtime.getRuntime().availableProcessors()));
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+    private static final int USUAL_THREADS = Math.max(2, Math.min(16, CORES));
     private static final Duration PATIENCE = Duration.ofMillis(10);
     /** Callbacks are slow if each thread begins fewer than this between two looks. */
     private static final int QUICK_CALLBACKS = 50;
@@ -43,6 +48,9 @@ final class Endings {
 
     private final Surroundings surroundings;
     private final Deque<Packet> waiting = new ArrayDeque<>();
+    /** The threads that are running callbacks, each with its CPU time at the last look that found them slow, or -1. */
+    private final Map<Thread, Long> cpuNanos = new HashMap<>();
+    private long measuredNanos;
     private int threads;
     private int allowed = USUAL_THREADS;
     private boolean watching;
@@ -84,9 +92,13 @@ final class Endings {
     private synchronized @Nullable Packet next(boolean latestFirst) {
         while (!waiting.isEmpty() && (latestFirst || threads <= MOST_THREADS)) {
             Packet packet = latestFirst ? waiting.getLast() : waiting.getFirst();
-            if (packet.left() > 0) return packet;
+            if (packet.left() > 0) {
+                cpuNanos.putIfAbsent(Thread.currentThread(), -1L);
+                return packet;
+            }
             countBegun(latestFirst ? waiting.removeLast() : waiting.removeFirst());
         }
+        cpuNanos.remove(Thread.currentThread());
         threads--;
         return null;
     }
@@ -114,7 +126,7 @@ final class Endings {
         stuckLooks = overdue > 0 && begun == 0 ? stuckLooks + 1 : 0;
         if (overdue == 0) {
             allowed = Math.min(MOST_THREADS, threads + USUAL_THREADS);
-        } else if (threads < MOST_THREADS && begun < (long) QUICK_CALLBACKS * threads) {
+        } else if (threads < MOST_THREADS && begun < (long) QUICK_CALLBACKS * threads && !keepCoresBusy()) {
             for (int more = Math.min(overdue, Math.min(threads, MOST_THREADS - threads)); more > 0; more--)
                 addThread(false);
         } else if (stuckLooks >= LOOKS_IN_DEADLOCK) {
@@ -126,6 +138,20 @@ final class Endings {
         looks++;
         watching = false;
         if (!waiting.isEmpty()) watch();
+    }
+
+    /** Whether the callbacks have had half of the cores since this was last asked. */
+    @SuppressWarnings("deprecation") // Java 17 has no threadId.
+    private boolean keepCoresBusy() {
+        long usedNanos = 0;
+        for (Map.Entry<Thread, Long> thread : cpuNanos.entrySet()) {
+            long total = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getKey().getId());
+            long before = thread.setValue(total);
+            if (before >= 0) usedNanos += total - before;
+        }
+        long sinceNanos = measuredNanos;
+        measuredNanos = surroundings.nanoTime();
+        return usedNanos > 0 && 2 * usedNanos >= CORES * (measuredNanos - sinceNanos);
     }
 
     private void addThread(boolean latestFirst) {
