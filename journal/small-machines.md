@@ -8,3 +8,4 @@
 4. Does a pace that follows each machine's load, or resting between a flush's steps, end the stalls? Are 16 shards better than 20?
 5. Does the script for 1,000 machines work on 96, and does that cluster come through the partition and the power losses?
 6. Why do the generators freeze for seconds after the partition? 24 machines should show it.
+7. Do 50 shards on 200 machines carry 250,000 a second, as the run on 1,000 needs? Does resting between background steps help 24 with 60 million accounts?
