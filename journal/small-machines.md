@@ -9,3 +9,4 @@
 5. Does the script for 1,000 machines work on 96, and does that cluster come through the partition and the power losses?
 6. Why do the generators freeze for seconds after the partition? 24 machines should show it.
 7. Do 50 shards on 200 machines carry 250,000 a second, as the run on 1,000 needs? Does resting between background steps help 24 with 60 million accounts?
+8. The peak against 0.5.0 on three sets of 24 and one of 96, and which larger machines reach 50 ms with the same 24 cores?

@@ -72,6 +72,8 @@ load() {
   local dir=$1 run=$2 generator=$3 generators=$4 options=$5 status=0
   until has_leaders "$dir" || ((SECONDS > 180)); do sleep 2; done
   ((SECONDS <= 180)) || "$payledger" status --dir "$dir" | grep '^Problem' || true
+  # A virtual machine is slow to touch memory for the first time, which would count as the cluster's latency.
+  export PAYLEDGER_JAVA_OPTS=${PAYLEDGER_JAVA_OPTS--XX:InitialRAMPercentage=20 -XX:+AlwaysPreTouch}
   # shellcheck disable=SC2086
   "$payledger" bench --dir "$dir" --run "$run" --generator "$generator" --generators "$generators" $options || status=$?
   echo "ended with status $status"
@@ -150,7 +152,7 @@ rehearse() {
       "$step" node "$scratch/plan" "$scratch/data-$i" "${hosts[i]}" >"$scratch/log-$i" 2>&1 &
     pids+=($!)
   done
-  for i in 0 1; do "$step" load "$scratch/plan" rehearsal $i 2 "--client $3" >"$scratch/load-$i" 2>&1 & done
+  for i in 0 1; do PAYLEDGER_JAVA_OPTS='' "$step" load "$scratch/plan" rehearsal $i 2 "--client $3" >"$scratch/load-$i" 2>&1 & done
   result "$scratch/load-0"
   watch 1
 }
