@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,7 @@ final class Endings {
     }
 
     private final Surroundings surroundings;
+    private final ToLongFunction<Thread> cpuClock;
     private final Deque<Packet> waiting = new ArrayDeque<>();
     /** The threads that are running callbacks, each with its CPU time at the last look that found them slow, or -1. */
     private final Map<Thread, Long> cpuNanos = new HashMap<>();
@@ -59,6 +61,11 @@ final class Endings {
     private int stuckLooks;
 
     Endings(Surroundings surroundings) {
+        this(surroundings, Endings::cpuNanosOf);
+    }
+
+    Endings(Surroundings surroundings, ToLongFunction<Thread> cpuClock) {
+        this.cpuClock = cpuClock;
         this.surroundings = surroundings;
     }
 
@@ -141,17 +148,20 @@ final class Endings {
     }
 
     /** Whether the callbacks have had half of the cores since this was last asked. */
-    @SuppressWarnings("deprecation") // Java 17 has no threadId.
     private boolean keepCoresBusy() {
         long usedNanos = 0;
         for (Map.Entry<Thread, Long> thread : cpuNanos.entrySet()) {
-            long total = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getKey().getId());
+            long total = cpuClock.applyAsLong(thread.getKey());
             long before = thread.setValue(total);
             if (before >= 0) usedNanos += total - before;
         }
         long sinceNanos = measuredNanos;
         measuredNanos = surroundings.nanoTime();
         return usedNanos > 0 && 2 * usedNanos >= CORES * (measuredNanos - sinceNanos);
+    }
+
+    private static long cpuNanosOf(Thread thread) {
+        return ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getId());
     }
 
     private void addThread(boolean latestFirst) {

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.payledger.client.model.NewTransfer;
+import org.payledger.client.model.Problem;
 import org.payledger.client.model.Transfer;
 import tools.jackson.databind.JsonNode;
 
@@ -88,6 +89,24 @@ class BoundsTest {
 
         released.complete(true);
         assertThat(callbacks).allMatch(callback -> callback.join() instanceof Outcome.Applied);
+    }
+
+    @Test
+    void callbacksThatKeepTheCoresBusyGetNoMoreThreads() throws InterruptedException {
+        var transport = new Transport(List.of(node.url()), new RealSurroundings(false, null, Duration.ofSeconds(1)),
+                Duration.ofSeconds(1));
+        // Each thread seems to use every core, whatever else this machine runs.
+        int cores = Runtime.getRuntime().availableProcessors();
+        var endings = new Endings(transport.surroundings(), thread -> 10L * cores * (System.nanoTime() - startNanos));
+        var begun = new AtomicInteger();
+        for (int i = 0; i < 1_000; i++) {
+            var call = new Call<>(transport, Duration.ofSeconds(80), Shape.ANY, () -> {});
+            call.outcome().thenRun(begun::incrementAndGet).thenRun(released::join);
+            call.decide(new Outcome.Unknown<>(new Problem(0, "timeout", "")));
+            endings.add(call);
+        }
+        Thread.sleep(1_000);
+        assertThat(begun.get()).isLessThanOrEqualTo(MOST_CALLBACKS / 2 + secondsSoFar());
     }
 
     @Test
