@@ -10,3 +10,4 @@
 6. Why do the generators freeze for seconds after the partition? 24 machines should show it.
 7. Do 50 shards on 200 machines carry 250,000 a second, as the run on 1,000 needs? Does resting between background steps help 24 with 60 million accounts?
 8. The peak against 0.5.0 on three sets of 24 and one of 96, and which larger machines reach 50 ms with the same 24 cores?
+9. On 96, with the client mended: the faults again, the top rate, and payments alone against 12.
