@@ -51,6 +51,7 @@ public final class NettyLoop implements Loop {
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     /** Whether this turn makes frames or packets. One that does neither, as in a replay, would gain nothing by a rest. */
     private boolean sends;
+    private boolean hasRemotePeers;
 
     NettyLoop(String name, IoEventLoopGroup group, IoHandlerFactory sockets, WorkerPools pools, Pace pace) {
         this.pools = pools;
@@ -128,6 +129,11 @@ public final class NettyLoop implements Loop {
         return random;
     }
 
+    /** Only the loop itself may call this. */
+    void noteRemotePeer() {
+        hasRemotePeers = true;
+    }
+
     void start() {
         thread.start();
     }
@@ -149,7 +155,7 @@ public final class NettyLoop implements Loop {
             rest();
             events.run(stages.isEmpty() ? UNTIL_WOKEN : NO_WAIT, TASKS_NANOS);
             if (!events.isShuttingDown()) stages.run(runner, tasks);
-            if (sends) pace.turned(nanoTime());
+            if (sends) pace.turned(nanoTime(), hasRemotePeers);
             sends = false;
         }
     }

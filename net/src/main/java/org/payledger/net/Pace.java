@@ -18,38 +18,48 @@ final class Pace {
 
     /** What a loop runs, and so how many packets' time its turns keep apart when it is full. */
     enum Work {
-        EVERYTHING(8),
+        /** A step waits for several of its turns, so a long rest pays only where packets go to other machines. */
+        EVERYTHING(1, 8),
         /** Its turns must be short, since a payment waits for many of them. */
-        REPLICAS(6),
+        REPLICAS(6, 6),
         /** Longer turns make larger frames, which spares the replicas' loops too. */
-        CALLERS(24);
+        CALLERS(24, 24);
 
         private final int packets;
+        private final int packetsIfRemote;
 
-        Work(int packets) {
+        Work(int packets, int packetsIfRemote) {
             this.packets = packets;
+            this.packetsIfRemote = packetsIfRemote;
         }
     }
 
-    private final long longestGapNanos;
+    private final long packetNanos;
+    private final Work work;
     private final LongSupplier busyNanos;
     private long sampledNanos;
     private long sampledBusyNanos;
     private double load;
-    private long gapNanos;
+    private long nanosForPacket;
     private long nextTurnNanos;
 
     /** @param busyNanos for how long the calling thread has wanted a core */
     Pace(Duration perPacket, Work work, LongSupplier busyNanos, long nowNanos) {
         this.busyNanos = busyNanos;
-        longestGapNanos = work.packets * perPacket.toNanos();
+        this.work = work;
+        packetNanos = perPacket.toNanos();
         sampledNanos = nowNanos;
         nextTurnNanos = nowNanos;
     }
 
-    /** Counts a turn that has made frames or packets, once it has ended. */
-    void turned(long nowNanos) {
+    /**
+     * Counts a turn that has made frames or packets, once it has ended.
+     *
+     * @param remote whether the loop has peers on other machines
+     */
+    void turned(long nowNanos, boolean remote) {
         if (nowNanos - sampledNanos >= SAMPLE_NANOS) sample(nowNanos);
+        long gapNanos = nanosForPacket * (remote ? work.packetsIfRemote : work.packets);
         nextTurnNanos = nowNanos + Math.max(restNanos(nowNanos), -SAVED_TURNS * gapNanos) + gapNanos;
     }
 
@@ -62,7 +72,7 @@ final class Pace {
         long busy = busyNanos.getAsLong();
         double elapsed = (double) (nowNanos - sampledNanos);
         load += (Math.min(1, (busy - sampledBusyNanos) / elapsed) - load) * Math.min(1, elapsed / SMOOTHING_NANOS);
-        gapNanos = (long) (longestGapNanos * Math.pow(load, 5));
+        nanosForPacket = (long) (packetNanos * Math.pow(load, 5));
         sampledNanos = nowNanos;
         sampledBusyNanos = busy;
     }

@@ -35,6 +35,7 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
         loop = NettyLoop.of(channel.eventLoop());
         loopback = channel.remoteAddress() instanceof InetSocketAddress remote
                 && remote.getAddress().isLoopbackAddress();
+        if (!loopback) loop.noteRemotePeer();
         wroteNanos = loop.nanoTime();
     }
 

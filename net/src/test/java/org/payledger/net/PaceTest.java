@@ -28,7 +28,7 @@ class PaceTest {
             served = arrived;
             nowNanos += workNanos;
             busyNanos += workNanos;
-            pace.turned(nowNanos);
+            pace.turned(nowNanos, false);
         }
     }
 
@@ -36,6 +36,16 @@ class PaceTest {
     void aQuietLoopMakesNoRequestWait() {
         runForASecond(1000);
         assertThat(restedNanos).isZero();
+    }
+
+    @Test
+    void aFullLoopThatDoesEverythingRestsLongOnlyIfItHasPeersOnOtherMachines() {
+        for (boolean remote : new boolean[]{false, true}) {
+            var full = new Pace(Duration.ofNanos(500_000), Pace.Work.EVERYTHING, () -> SECOND, 0);
+            for (int turn = 0; turn < 3; turn++)
+                full.turned(SECOND, remote);
+            assertThat(full.restNanos(SECOND)).isEqualTo(remote ? 4_000_000 : 500_000);
+        }
     }
 
     @Test
