@@ -59,8 +59,9 @@ public final class NettyLoops implements AutoCloseable {
         return new MultiThreadIoEventLoopGroup(count, NioIoHandler.newFactory()) {
             @Override
             protected IoEventLoop newChild(Executor unused, IoHandlerFactory sockets, Object... arguments) {
+                var demand = new ThreadDemand();
                 all.add(new NettyLoop("loop-" + all.size(), this, sockets, pools,
-                        new Pace(perPacket, work, new ThreadDemand()::nanos, System.nanoTime())));
+                        new Pace(perPacket, work, demand::nanos, demand::waitedNanos, System.nanoTime())));
                 return all.getLast().eventLoop();
             }
         };

@@ -17,6 +17,11 @@ final class ThreadDemand {
 
     private long waitedNanos;
 
+    /** The part of the last {@link #nanos} that was spent waiting. */
+    long waitedNanos() {
+        return waitedNanos;
+    }
+
     /** Only one thread may call this. */
     long nanos() {
         try {

@@ -11,7 +11,8 @@ class PaceTest {
 
     private long nowNanos;
     private long busyNanos;
-    private final Pace pace = new Pace(Duration.ofNanos(500_000), Pace.Work.CALLERS, () -> busyNanos, 0);
+    private boolean crowded = true;
+    private final Pace pace = new Pace(Duration.ofNanos(500_000), Pace.Work.CALLERS, () -> busyNanos, () -> crowded ? busyNanos / 4 : 0, 0);
     private long restedNanos;
     private int turns;
 
@@ -41,7 +42,7 @@ class PaceTest {
     @Test
     void aFullLoopThatDoesEverythingRestsLongOnlyIfItHasPeersOnOtherMachines() {
         for (boolean remote : new boolean[]{false, true}) {
-            var full = new Pace(Duration.ofNanos(500_000), Pace.Work.EVERYTHING, () -> SECOND, 0);
+            var full = new Pace(Duration.ofNanos(500_000), Pace.Work.EVERYTHING, () -> SECOND, () -> SECOND / 4, 0);
             for (int turn = 0; turn < 3; turn++)
                 full.turned(SECOND, remote);
             assertThat(full.restNanos(SECOND)).isEqualTo(remote ? 4_000_000 : 500_000);
@@ -53,6 +54,13 @@ class PaceTest {
         runForASecond(60_000);
         runForASecond(60_000);
         assertThat(turns).isBetween(200, 2000);
+    }
+
+    @Test
+    void aBusyLoopThatNeverWaitsForACoreMakesNoRequestWait() {
+        crowded = false;
+        runForASecond(60_000);
+        assertThat(restedNanos).isZero();
     }
 
     @Test
