@@ -379,3 +379,5 @@ Seed 71000045 of the losses showed it, just before this change.
 Both seeds pass on that commit with only these changes.
 
 `SlowMachineTest.aClusterGrowsOntoNodesWhoseDisksAreFarSlower` demanded that a shard's members be listed as 3, 4, 5. That is the order in which they happened to join, so it now demands the same three in any order.
+
+The operator of a forced quorum without loss kept ordering a copy whose refusal asked for a later one, and so held the other back (seed 2000013675). It now leaves that copy out, as the runbook says, and the seed passes.

@@ -71,7 +71,8 @@ final class Pace {
      */
     void turned(long nowNanos, boolean remote) {
         if (nowNanos - sampledNanos >= SAMPLE_NANOS) sample(nowNanos);
-        long gapNanos = (long) (nanosForPacket * (remote ? work.packetsIfRemote : work.packets * Math.min(1, waiting / CROWDED)));
+        long gapNanos = (long) (nanosForPacket
+                * (remote ? work.packetsIfRemote : work.packets * Math.min(1, waiting / CROWDED)));
         nextTurnNanos = nowNanos + Math.max(restNanos(nowNanos), -SAVED_TURNS * gapNanos) + gapNanos;
     }
 
@@ -88,7 +89,8 @@ final class Pace {
         sampledNanos = nowNanos;
         sampledBusyNanos = busy;
         long waited = waitedNanos.getAsLong();
-        waiting += (Math.min(1, (waited - sampledWaitedNanos) / elapsed) - waiting) * Math.min(1, elapsed / CROWDING_NANOS);
+        waiting += (Math.min(1, (waited - sampledWaitedNanos) / elapsed) - waiting)
+                * Math.min(1, elapsed / CROWDING_NANOS);
         sampledWaitedNanos = waited;
     }
 }

@@ -12,7 +12,8 @@ class PaceTest {
     private long nowNanos;
     private long busyNanos;
     private boolean crowded = true;
-    private final Pace pace = new Pace(Duration.ofNanos(500_000), Pace.Work.CALLERS, () -> busyNanos, () -> crowded ? busyNanos / 4 : 0, 0);
+    private final Pace pace = new Pace(Duration.ofNanos(500_000), Pace.Work.CALLERS, () -> busyNanos,
+            () -> crowded ? busyNanos / 4 : 0, 0);
     private long restedNanos;
     private int turns;
 

@@ -66,7 +66,8 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
             if (tries == 0 && random.nextBoolean())
                 cluster.isolate(cluster.running().get(random.nextInt(cluster.running().size())).id);
             for (int shard : leaderless())
-                cluster.running().forEach(node -> order(node.id, shard));
+                cluster.running().stream().filter(node -> !isOutdated(node, shard))
+                        .forEach(node -> order(node.id, shard));
             cluster.await(() -> leaderless().isEmpty(), Duration.ofSeconds(tries == 0 ? 7 : 12));
             cluster.simulation.network().heal();
             // An order does not outlive its process.
@@ -85,6 +86,12 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
         }
         operator.finish();
         cluster.demand("a cluster that is well after a forced quorum", cluster::isWell);
+    }
+
+    /** Its refusal asks for another copy, which an order on this one would hold back. */
+    private static boolean isOutdated(NodeProcess node, int shard) {
+        ReplicaStatus status = node.status(shard);
+        return status != null && String.valueOf(status.problem()).contains("force a later copy of shard " + shard);
     }
 
     private List<Integer> majorityOfAShard() {
