@@ -21,8 +21,8 @@ in_node() { node "$root/clients/typescript/dist/test/bench.js" "$dir/cluster/clu
 in_python() { (cd "$root/clients/python" && "${PYTHON:-python3}" -m tests.bench "$dir/cluster/cluster.json" "$@"); }
 
 # The nodes compile their code first.
-in_node pay 2000 15 >/dev/null
-in_node http 64 10 >/dev/null
+in_node pay 2000 45 >/dev/null
+in_node http 64 20 >/dev/null
 for _ in 1 2 3; do
   in_node fetch 256 5
   in_node http 64 5
@@ -30,5 +30,5 @@ for _ in 1 2 3; do
   in_python urllib 64 5
   in_python http 64 5
   in_python blocking 64 5
-  in_python pay 1000 5
+  in_python pay 300 5
 done

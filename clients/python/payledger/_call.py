@@ -1,44 +1,47 @@
 import asyncio
 from collections.abc import Callable
-from typing import Any, NamedTuple
+from typing import Any
 
 from ._outcome import Applied, Outcome, Problem, Refused, Unknown, is_recorded, read_problem
+from ._routing import key_target
 
 Json = dict[str, Any]
-
-
-class Request(NamedTuple):
-    # The JSON object of its line, without the id. A signature grows old, so a signed line is made for each attempt.
-    line: str | Callable[[], str]
-    target: int
-    # Reads the body of a yes, or gives None if that is not the ledger's.
-    read: Callable[[Json], Any]
-
-    def text(self) -> str:
-        return self.line if isinstance(self.line, str) else self.line()
+_YES = range(200, 300)
 
 
 class Call:
-    """One request, from its first attempt to its outcome. It has ended when `outcome` is done."""
+    """One request, from its first attempt to its outcome. It has ended when `outcome` is done.
 
-    def __init__(self, request: Request, timeout: float, outcome: asyncio.Future[Outcome[Any]]) -> None:
-        self.request = request
+    `line` is its JSON object, without the id. A signature grows old, so a signed line is made for each attempt.
+    `target` may be a key, whose hash is taken only where leaders are known.
+    `read` reads the body of a yes, or gives None if that is not the ledger's.
+    """
+
+    # The attempts that ended with neither a yes nor a no.
+    failures = 0
+    # How often its present attempt has been taken from a silent node.
+    copies = 0
+    # The link on which its last attempt failed.
+    failed_on: object = None
+    # URLs. All the addresses of a name are taken to be one cluster's.
+    rejected_by: tuple[str, ...] = ()
+    _problem: Problem | None = None
+
+    def __init__(self, line: str | Callable[[], str], target: int | str, read: Callable[[Json], Any], timeout: float,
+                 outcome: asyncio.Future[Outcome[Any]]) -> None:
+        self.line = line
+        self._target = target
+        self._read = read
         self.timeout = timeout
         self.outcome = outcome
-        # The attempts that ended with neither a yes nor a no.
-        self.failures = 0
-        # How often its present attempt has been taken from a silent node.
-        self.copies = 0
-        # The link on which its last attempt failed.
-        self.failed_on: object = None
-        # URLs. All the addresses of a name are taken to be one cluster's.
-        self.rejected_by: tuple[str, ...] = ()
-        self._problem: Problem | None = None
+
+    def target(self) -> int:
+        return key_target(self._target) if isinstance(self._target, str) else self._target
 
     def conclude(self, url: str, answer: Json) -> Problem | None:
         """Ends the call if the answer, which may be to any attempt, settles it. Otherwise it returns the problem."""
         status, body = answer.get("status"), answer.get("body")
-        value = self.request.read(body) if status in range(200, 300) and isinstance(body, dict) else None
+        value = self._read(body) if status in _YES and isinstance(body, dict) else None
         if value is not None:
             self._end(Applied(value, answer.get("replayed") is True))
             return None

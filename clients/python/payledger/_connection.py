@@ -87,8 +87,8 @@ class Connection:
         async for data in _body(reader, headers):
             rest += data
             if status == 200:
-                *lines, rest = rest.split(b"\n")
-                for line in map(_parse, lines):
+                lines, _, rest = rest.rpartition(b"\n")
+                for line in _parse_lines(lines):
                     if isinstance(line, dict):
                         self._listener.receive(line)
             if len(rest) > _MOST_LINE_BYTES:
@@ -106,6 +106,14 @@ async def _body(reader: asyncio.StreamReader, headers: dict[str, str]) -> AsyncI
     else:
         while data := await reader.read(_BUFFER_BYTES):
             yield data
+
+
+def _parse_lines(text: bytes) -> list[object]:
+    """As one array they share the strings of their fields' names. A line that cannot be read harms no other."""
+    together = _parse(b"[%b]" % text.replace(b"\n", b",\n"))
+    if isinstance(together, list) and len(together) == text.count(b"\n") + 1:
+        return together
+    return [_parse(line) for line in text.split(b"\n")]
 
 
 def _parse(text: bytes) -> object:

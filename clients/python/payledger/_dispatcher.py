@@ -1,9 +1,10 @@
 import asyncio
 import random
+from collections.abc import Callable
 from time import monotonic
 from typing import Any
 
-from ._call import Call, Request
+from ._call import Call, Json
 from ._connection import Endpoint
 from ._gateways import Gateways
 from ._link import TICKS_IN_SECOND, Link
@@ -12,6 +13,10 @@ from ._outcome import Outcome, Problem, Unknown
 from ._pending import Pending
 from ._routing import SLOTS
 
+# A node takes 128 KiB, id included. It cannot say which call a longer line was.
+_MOST_LINE_BYTES = 127 * 1024
+# Calls that may go to any node go to the least busy in runs of this length.
+_CALLS_IN_RUN = 32
 # One process cannot fill packets for more nodes.
 _MOST_NODES_IN_USE = 8
 # The gateways are used from this many calls a second for each, unless this many are unanswered for each.
@@ -43,13 +48,18 @@ class Dispatcher:
         self._idle_ticks = 0
         self._gateways = Gateways()
         self._to_gateways: dict[str, Link] = {}
+        self._rest_of_run: list[Link] = []
         self._calls = 0
         self._counted_since = monotonic()
         self._busy_until = 0.0
         self._behind_until = 0.0
         self._review()
 
-    async def call(self, request: Request, timeout: float) -> Outcome[Any]:
+    async def call(self, line: str | Callable[[], str], target: int | str, read: Callable[[Json], Any],
+                   timeout: float) -> Outcome[Any]:
+        """The arguments are those of a `Call`."""
+        if len(line if isinstance(line, str) else line()) > _MOST_LINE_BYTES:
+            return Unknown(Problem(413, "too_large", f"a call is at most {_MOST_LINE_BYTES} bytes"))
         loop = asyncio.get_running_loop()
         if self._ticker is None or self._ticker.done():
             self._ticker = loop.create_task(self._run())
@@ -57,16 +67,17 @@ class Dispatcher:
             raise RuntimeError("a Ledger serves one event loop at a time")
         if self._pending.count >= self._max_pending:
             return Unknown(Problem(0, "overloaded", f"this client already has {self._max_pending} calls pending"))
-        call = Call(request, timeout, loop.create_future())
+        call = Call(line, target, read, timeout, loop.create_future())
         group = self._pending.add(call, loop)
         self._idle_ticks = 0
         self._calls += 1
         try:
-            self._send(call)
+            self._choose(call).add(call)
             return await call.outcome
         finally:
             self._pending.remove(call, group)
-            self._retries.pop(call, None)
+            if call.failures:
+                self._retries.pop(call, None)
 
     async def close(self) -> None:
         if self._ticker and self._ticker.cancel():
@@ -124,21 +135,26 @@ class Dispatcher:
         self._choose(call).add(call)
 
     def _choose(self, call: Call) -> Link:
-        target = call.request.target
-        gateway = self._to_gateways.get(self._gateways.by_target.get(target, ""))
-        if gateway and _is_fit(gateway, call):
-            return gateway
-        for slots, shard, leader in self._leaders:
-            if (target in slots or target == shard) and _is_fit(leader, call):
-                return leader
+        if self._leaders or self._to_gateways:
+            target = call.target()
+            gateway = self._to_gateways.get(self._gateways.by_target.get(target, ""))
+            if gateway and _is_fit(gateway, call):
+                return gateway
+            for slots, shard, leader in self._leaders:
+                if (target in slots or target == shard) and _is_fit(leader, call):
+                    return leader
+        if self._rest_of_run and _is_fit(self._rest_of_run[-1], call):
+            return self._rest_of_run.pop()
         fit = [link for link in self._in_use if _is_fit(link, call)]
         if not fit:
             return min(self._links.current, key=lambda link: (
                 link.url in call.rejected_by, link.rest_until > monotonic(), not link.is_well,
                 link is call.failed_on, self._random.random()))
-        return min(fit, key=lambda link: link.load)
+        self._rest_of_run = [min(fit, key=lambda link: link.load)] * _CALLS_IN_RUN
+        return self._rest_of_run.pop()
 
     def _review(self) -> None:
+        self._rest_of_run = []
         self._in_use = [link for link in self._links.current if link.is_well][:_MOST_NODES_IN_USE]
         # Where few nodes lead, those are the busiest, and calls are spread instead.
         most_lead = 4 * sum(1 for link in self._in_use if link.leads) >= 3 * len(self._in_use)

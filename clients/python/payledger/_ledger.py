@@ -7,13 +7,13 @@ import re
 import ssl
 import time
 import uuid
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from datetime import datetime
 from typing import Any, Literal, TypeVar, cast
 from urllib.parse import quote, urlsplit
 
 from . import documents as api
-from ._call import Json, Request
+from ._call import Json
 from ._connection import Endpoint
 from ._dispatcher import Dispatcher
 from ._outcome import Applied, LedgerError, Outcome, Problem, Unknown
@@ -27,9 +27,8 @@ Payments = Pages[api.Payment, api.Page[api.Payment]]
 
 _PAGE_ROWS = 1000
 _SECRET_PREFIX = "whsec_"
-# A node takes 128 KiB, id included. It cannot say which call a longer line was.
-_MOST_LINE_BYTES = 127 * 1024
-_to_json = json.JSONEncoder(separators=(",", ":"), allow_nan=False).encode
+_MINIMAL_END = ',"headers":{"prefer":"return=minimal"}}'
+_to_json = json.JSONEncoder(separators=(",", ":"), allow_nan=False, check_circular=False).encode
 
 
 def tagged_key(payer: str, order: str) -> str:
@@ -88,44 +87,44 @@ class Ledger:
         """Its id serves as the key: the same definition replays, and another is refused."""
         target = account_target(_text("an id", account["id"]))
         line = _to_json({"path": "/v1/accounts", "body": account})
-        return await self._call(Request(line, target, _read_document), timeout)
+        return await self._dispatcher.call(line, target, _read_document, self._seconds(timeout))
 
     async def pay(self, key: str, payment: api.NewPayment, *, timeout: float | None = None) -> Outcome[api.Payment]:
-        return await self._call(_write("/v1/payments", key, payment), timeout)
+        return await self._write("/v1/payments", key, payment, timeout)
 
     async def pay_for_id(self, key: str, payment: api.NewPayment, *, timeout: float | None = None) -> Outcome[str]:
         """As `pay`, but only the id comes back, which costs the cluster and the client less."""
-        return await self._call(_write("/v1/payments", key, payment, minimal=True), timeout)
+        return await self._write("/v1/payments", key, payment, timeout, minimal=True)
 
     async def transfer(self, key: str, transfer: api.NewTransfer, *,
                        timeout: float | None = None) -> Outcome[api.Transfer]:
-        return await self._call(_write("/v1/transfers", key, transfer), timeout)
+        return await self._write("/v1/transfers", key, transfer, timeout)
 
     async def transact(self, key: str, transaction: api.NewTransaction, *,
                        timeout: float | None = None) -> Outcome[api.Transaction]:
-        return await self._call(_write("/v1/transactions", key, transaction), timeout)
+        return await self._write("/v1/transactions", key, transaction, timeout)
 
     async def reverse(self, key: str, reversal: api.NewReversal, *,
                       timeout: float | None = None) -> Outcome[api.Transaction]:
-        return await self._call(_write("/v1/reversals", key, reversal), timeout)
+        return await self._write("/v1/reversals", key, reversal, timeout)
 
     async def refund(self, key: str, refund: api.NewRefund, *, timeout: float | None = None) -> Outcome[api.Refund]:
-        return await self._call(_write("/v1/refunds", key, refund), timeout)
+        return await self._write("/v1/refunds", key, refund, timeout)
 
     async def place_hold(self, key: str, hold: api.NewHold, *, timeout: float | None = None) -> Outcome[api.Hold]:
-        return await self._call(_write("/v1/holds", key, hold), timeout)
+        return await self._write("/v1/holds", key, hold, timeout)
 
     async def capture_hold(self, key: str, hold: str, capture: api.Capture, *,
                            timeout: float | None = None) -> Outcome[api.Payment]:
-        return await self._call(_write(f"/v1/holds/{_escaped(hold)}/capture", key, capture), timeout)
+        return await self._write(f"/v1/holds/{_escaped(hold)}/capture", key, capture, timeout)
 
     async def void_hold(self, key: str, hold: str, *, timeout: float | None = None) -> Outcome[api.Hold]:
-        return await self._call(_write(f"/v1/holds/{_escaped(hold)}/void", key, {}), timeout)
+        return await self._write(f"/v1/holds/{_escaped(hold)}/void", key, {}, timeout)
 
     async def set_status(self, key: str, account: str, status: api.AccountStatus, *,
                          timeout: float | None = None) -> Outcome[api.AccountUpdate]:
         """Blocks an account's debits, or allows them again. It binds every request that begins after its outcome."""
-        return await self._call(_write(f"/v1/accounts/{_escaped(account)}/updates", key, {"status": status}), timeout)
+        return await self._write(f"/v1/accounts/{_escaped(account)}/updates", key, {"status": status}, timeout)
 
     async def report(self, notification: api.ProcessorNotification, *,
                      timeout: float | None = None) -> Outcome[api.Receipt]:
@@ -135,7 +134,8 @@ class Ledger:
         signing_key, body = self._signing_key, _to_json(notification)
         key = notification.get("payment_key")
         target = key_target(key) if key else id_target(notification.get("payment") or "")
-        return await self._call(Request(lambda: _signed(signing_key, body), target, _read_receipt), timeout)
+        return await self._dispatcher.call(lambda: _signed(signing_key, body), target, _read_receipt,
+                                           self._seconds(timeout))
 
     async def account(self, account: str, *, timeout: float | None = None) -> api.Account | None:
         path = f"/v1/accounts/{_escaped(account)}"
@@ -227,7 +227,7 @@ class Ledger:
         fields = "&".join(f"{name}={_escaped(value.isoformat() if isinstance(value, datetime) else str(value))}"
                           for name, value in query.items() if value is not None)
         line = _to_json({"method": "GET", "path": f"{path}?{fields}" if fields else path})
-        outcome = await self._call(Request(line, ANYWHERE, _having(field)), timeout, self._page_dispatcher)
+        outcome = await self._page_dispatcher.call(line, ANYWHERE, _having(field), self._seconds(timeout))
         if isinstance(outcome, Applied):
             return outcome.value
         raise LedgerError(outcome.problem, not outcome.problem.is_rejection)
@@ -235,26 +235,23 @@ class Ledger:
     async def _look_up(self, _kind: Callable[..., T], path: str, target: int, not_found: str,
                        timeout: float | None, read: Callable[[Json], object] | None = None) -> T | None:
         line = _to_json({"method": "GET", "path": path})
-        outcome = await self._call(Request(line, target, read or _read_document), timeout)
+        outcome = await self._dispatcher.call(line, target, read or _read_document, self._seconds(timeout))
         if isinstance(outcome, Applied):
             return cast(T, outcome.value)
         if outcome.problem.status == 404 and outcome.problem.code == not_found:
             return None
         raise LedgerError(outcome.problem, not outcome.problem.is_rejection)
 
-    async def _call(self, request: Request, timeout: float | None, via: Dispatcher | None = None) -> Outcome[Any]:
-        if len(request.text()) > _MOST_LINE_BYTES:
-            return Unknown(Problem(413, "too_large", f"a call is at most {_MOST_LINE_BYTES} bytes"))
-        timeout = self._timeout if timeout is None else _positive("timeout", timeout)
-        return await (via or self._dispatcher).call(request, timeout)
+    def _write(self, path: str, key: str, body: object, timeout: float | None,
+               minimal: bool = False) -> Awaitable[Outcome[Any]]:
+        """A path needs no escaping in JSON."""
+        line = f'{{"path":"{path}","key":{_to_json(_text("a key", key))},"body":{_to_json(body)}'
+        if minimal:
+            return self._dispatcher.call(line + _MINIMAL_END, key, _read_id, self._seconds(timeout))
+        return self._dispatcher.call(line + "}", key, _read_document, self._seconds(timeout))
 
-
-def _write(path: str, key: str, body: object, minimal: bool = False) -> Request:
-    fields = {"path": path, "key": _text("a key", key), "body": body}
-    if minimal:
-        fields["headers"] = {"prefer": "return=minimal"}
-    line = _to_json(fields)
-    return Request(line, key_target(key), _read_id if minimal else _read_document)
+    def _seconds(self, timeout: float | None) -> float:
+        return self._timeout if timeout is None else _positive("timeout", timeout)
 
 
 def _signed(signing_key: bytes, body: str) -> str:

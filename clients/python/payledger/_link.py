@@ -76,7 +76,8 @@ class Link:
 
     def add(self, call: Call) -> None:
         self._unsent.append(call)
-        self._flush_soon()
+        if not self._flushing:
+            self._flush_soon()
 
     def tick(self) -> None:
         self._ticks += 1

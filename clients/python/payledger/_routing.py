@@ -1,6 +1,7 @@
 """Where a call goes first in the ledger, as one number: a slot, or after the slots a shard. A wrong one costs a hop."""
 
 import re
+from functools import lru_cache
 from hashlib import sha256
 from typing import Any, NamedTuple
 
@@ -14,6 +15,7 @@ class SlotRange(NamedTuple):
     shard: int
 
 
+@lru_cache(maxsize=1 << 14)
 def account_target(account: str) -> int:
     hashed = 0
     for character in account.removeprefix("owed:"):

@@ -11,10 +11,11 @@ _ROUTES = f'{{"id":{_ROUTES_ID},"method":"GET","path":"/v1/routes"}}\n'
 
 
 class Attempt:
+    # Another node has taken over, so only a verdict on this attempt still counts.
+    superseded = False
+
     def __init__(self, call: Call) -> None:
         self.call = call
-        # Another node has taken over, so only a verdict on this attempt still counts.
-        self.superseded = False
 
 
 class StreamOwner(Protocol):
@@ -54,7 +55,8 @@ class Stream:
         for call in calls:
             self._last_id += 1
             self.attempts[self._last_id] = Attempt(call)
-            lines.append(f'{{"id":{self._last_id},{call.request.text()[1:]}\n')
+            line = call.line if isinstance(call.line, str) else call.line()
+            lines.append(f'{{"id":{self._last_id},{line[1:]}\n')
         self.connection.write("".join(lines), last=not self.lasting)
 
     def tick(self, attempt_ticks: int) -> None:
@@ -71,7 +73,8 @@ class Stream:
         if not isinstance(number, int):
             return
         if attempt := self.attempts.pop(number, None):
-            self._reached = max(self._reached, number)
+            if number > self._reached:
+                self._reached = number
             self._quiet_ticks = 0
             self._owner.answered(attempt, line)
         elif number == _ROUTES_ID:
