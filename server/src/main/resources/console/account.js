@@ -30,7 +30,8 @@ async function statement({ id, currency }, { from, to, order = 'desc' }) {
   const toRow = line => {
     const after = newestFirst ? balance : balance + BigInt(line.amount);
     balance = newestFirst ? after - BigInt(line.amount) : after;
-    return [time(line.time), words(line.type), idLink(line.payment ?? line.transaction),
+    return [time(line.time), words(line.type === 'notification' && line.fact ? line.fact.type : line.type),
+      [idLink(line.payment ?? line.transaction), line.reference && el('p', { class: 'muted wraps' }, line.reference)],
       money(line.amount, currency, { signed: true }), money(after, currency)];
   };
   return [

@@ -13,6 +13,13 @@ const search = document.querySelector('#search');
 const PAGES_BY_PREFIX = { pay: paymentPage, hold: holdPage, trf: transactionPage, txn: transactionPage };
 let current = new AbortController();
 
+/** What a key has made. An update names its account, and a refund its transaction. */
+async function keyPage(key) {
+  const { body } = await get('/v1/keys', { key });
+  const id = body.transaction ?? body.id;
+  return id && (body.kind ? accountPage(id) : PAGES_BY_PREFIX[id.split('_')[0]](id));
+}
+
 async function findPage(query) {
   const prefix = /^(pay|hold|trf|txn)_[0-9a-f]{32,48}$/.exec(query)?.[1];
   const unlessAbsent = error => { if (error.status !== 404 && error.status !== 400) throw error; };
@@ -25,8 +32,8 @@ async function findPage(query) {
     throw error.status < 429 ? new Error(`The request with that key was refused: ${error.message}`) : error;
   });
   if (account) return [payment && muted(['This is also the key of payment ', idLink(payment.id), '.']), account];
-  const found = payment ? paymentPage(payment.id) : await searchPage(query);
-  if (!found) throw new Error(`No account, id, payment key, reference or charge matches “${query}”.`);
+  const found = payment ? paymentPage(payment.id) : await searchPage(query) ?? await keyPage(query).catch(unlessAbsent);
+  if (!found) throw new Error(`No account, id, key, reference or charge matches “${query}”.`);
   return found;
 }
 

@@ -20,7 +20,7 @@ import org.payledger.tools.csv.SpreadsheetCsv.Column;
 final class AccountFile implements AutoCloseable {
     private static final String ID = "id|account|account_id";
     private static final String KIND = "kind|type";
-    private static final Pattern KINDS = Pattern.compile("(?i)customer|merchant");
+    private static final Pattern KINDS = Pattern.compile("(?i)customer|merchant|internal");
     private static final Pattern VALID_ID = Pattern.compile("(?!\\.\\.?$)[A-Za-z0-9_.-]{1,128}");
     private static final Pattern HAS_CENTS = Pattern.compile(".*[.,](\\d{1,2}|\\d{4,})\\D*|.*\\p{Sc}.*");
     private static final Pattern THREE_DIGITS_LAST = Pattern.compile(".*[.,]\\d{3}\\D*");
@@ -90,7 +90,8 @@ final class AccountFile implements AutoCloseable {
         NewAccount.Kind type = switch (csv.text(kind).toLowerCase(Locale.ROOT)) {
             case "customer" -> NewAccount.Kind.CUSTOMER;
             case "merchant" -> NewAccount.Kind.MERCHANT;
-            default -> throw csv.problem("the kind \"" + csv.text(kind) + "\" is neither customer nor merchant");
+            case "internal" -> NewAccount.Kind.INTERNAL;
+            default -> throw csv.problem("the kind \"" + csv.text(kind) + "\" is not customer, merchant or internal");
         };
         String code = csv.text(currency).toUpperCase(Locale.ROOT);
         int decimals;

@@ -12,6 +12,7 @@ import org.payledger.client.LedgerClient;
 import org.payledger.client.model.Account;
 import org.payledger.client.model.Payment;
 import org.payledger.client.model.SubAccount;
+import org.payledger.client.model.Transaction;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Money;
@@ -32,8 +33,11 @@ public final class ShowCommand implements Runnable {
     @Parameters(arity = "0..1", paramLabel = "ID")
     private @Nullable String id;
 
-    @Option(names = "--key", paramLabel = "KEY", description = "Find a payment by its idempotency key instead.")
+    @Option(names = "--key", paramLabel = "KEY", description = "Find what an idempotency key has made instead.")
     private @Nullable String key;
+
+    @Option(names = "--reference", paramLabel = "TEXT", description = "List the transactions of any kind that have this reference.")
+    private @Nullable String reference;
 
     @Option(names = "--timeline", description = "For a payment: list its transactions.")
     private boolean timeline;
@@ -53,6 +57,10 @@ public final class ShowCommand implements Runnable {
 
     @Override
     public void run() {
+        if (reference != null) {
+            showReferring(reference);
+            return;
+        }
         String name = id == null ? key : key == null ? id : null;
         if (name == null) throw new CommandFailure("give either an id or --key", CommandLine.ExitCode.USAGE);
         Matcher shape = LEDGER_ID.matcher(name);
@@ -65,20 +73,44 @@ public final class ShowCommand implements Runnable {
         }
         LedgerClient client = cluster.client();
         Views views = new Views(output);
-        Optional<Runnable> shown = switch (kind) {
-            case "pay" -> (key != null ? client.paymentByKey(name) : client.payment(name))
-                    .map(payment -> () -> showPayment(client, views, payment));
-            case "trf" -> client.findTransfer(name).map(transfer -> () -> views.transfer(transfer));
-            case "hold" -> client.hold(name).map(hold -> () -> views.hold(hold));
-            case "txn" -> client.transaction(name).map(transaction -> () -> views.transaction(transaction));
-            default -> Optional.empty();
-        };
+        Optional<Runnable> shown = key != null ? byKey(client, views, name) : byId(client, views, kind, name);
         // An account's name may look like an id.
         if (shown.isEmpty() && key == null && !timeline) {
             shown = (asOf == null ? client.account(name) : client.account(name, asOf))
                     .map(account -> () -> showAccount(client, views, account));
         }
-        found(shown, KINDS.getOrDefault(kind, kind), name).run();
+        found(shown, key != null && !timeline ? "request" : KINDS.getOrDefault(kind, kind), name).run();
+    }
+
+    private Optional<Runnable> byId(LedgerClient client, Views views, String kind, String name) {
+        return switch (kind) {
+            case "pay" -> client.payment(name).map(payment -> () -> showPayment(client, views, payment));
+            case "trf" -> client.findTransfer(name).map(transfer -> () -> views.transfer(transfer));
+            case "hold" -> client.hold(name).map(hold -> () -> views.hold(hold));
+            case "txn" -> client.transaction(name).map(transaction -> () -> views.transaction(transaction));
+            default -> Optional.empty();
+        };
+    }
+
+    private Optional<Runnable> byKey(LedgerClient client, Views views, String name) {
+        Optional<Runnable> payment = client.paymentByKey(name).map(found -> () -> showPayment(client, views, found));
+        if (payment.isPresent() || timeline) return payment;
+        return client.firstAnswer(name).flatMap(answer -> {
+            // An update names its account, and a refund its transaction.
+            String made = answer.body().path(answer.body().has("transaction") ? "transaction" : "id").asString("");
+            return answer.body().has("kind")
+                    ? client.account(made).map(account -> () -> views.account(account))
+                    : byId(client, views, made.split("_", 2)[0], made);
+        });
+    }
+
+    private void showReferring(String text) {
+        if (id != null || key != null || timeline || subAccounts || asOf != null) {
+            throw new CommandFailure("give --reference alone", CommandLine.ExitCode.USAGE);
+        }
+        List<Transaction> found = cluster.client().transactionsWithReference(text).stream().toList();
+        if (found.isEmpty()) throw new CommandFailure("found no transaction for " + text);
+        output.table(List.of("time", "type", "id"), found.stream().map(one -> List.of(one.time(), one.type(), one.id())).toList(), found);
     }
 
     private void showPayment(LedgerClient client, Views views, Payment payment) {

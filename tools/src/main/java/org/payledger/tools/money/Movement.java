@@ -6,7 +6,7 @@ import picocli.CommandLine.Parameters;
 
 /** The arguments that say who pays whom, and how much. */
 final class Movement {
-    @Parameters(index = "0", paramLabel = "FROM", description = "The account that pays. With --processor it is only named, and may be - for none.")
+    @Parameters(index = "0", paramLabel = "FROM", description = "The account that pays. A card's customer is only named, and may be - for none.")
     String from;
 
     @Parameters(index = "1", paramLabel = "TO", description = "The account that is paid.")

@@ -275,17 +275,23 @@ record CommandsTest(TestCluster cluster) {
     }
 
     @Test
+    void aFileOfAccountsMayHoldInternalOnes(@TempDir Path folder) throws IOException {
+        run("account import " + Files.writeString(folder.resolve("own.csv"), "id,kind,currency\ncsv-bank,Internal,MXN\n"));
+        assertThat(json("show csv-bank").get("kind").asString()).isEqualTo("internal");
+    }
+
+    @Test
     void aStatementAsCsvNamesEachFactAndKeepsUsersTextFromBeingAFormula() {
         run("account create csv-buyer customer MXN --opening-balance 900");
         run("account create csv-shop merchant MXN");
-        String id = json("pay csv-buyer csv-shop 900 MXN").get("id").asString();
+        String id = json("pay csv-buyer csv-shop 900 MXN --reference +1").get("id").asString();
         cluster.client().build().report(new Notification("evt", "refund.succeeded", id, null, "=1,2", null, 300L))
                 .join()
                 .orThrow();
         List<String> lines = run("statement csv-shop --format csv").lines().toList();
         assertThat(lines).hasSize(3).first()
                 .isEqualTo("time,transaction,type,payment,fact,fact_id,reference,currency,amount,balance");
-        assertThat(lines.get(1)).contains("Z," + id + ",payment,").endsWith(",MXN,900,900");
+        assertThat(lines.get(1)).contains("Z," + id + ",payment,").endsWith(",'+1,MXN,900,900");
         assertThat(lines.get(2)).endsWith(",notification," + id + ",refund.succeeded,\"'=1,2\",,MXN,-300,600");
         assertThat(run("statement csv-shop --format csv --newest-first").lines())
                 .containsExactly(lines.get(0), lines.get(2), lines.get(1));
