@@ -15,7 +15,7 @@ from ._routing import SLOTS
 
 # A node takes 128 KiB, id included. It cannot say which call a longer line was.
 _MOST_LINE_BYTES = 127 * 1024
-# Calls that may go to any node go to the least busy in runs of this length.
+# Calls that may go to any node go to the least busy in runs, which its load lengthens up to this.
 _CALLS_IN_RUN = 32
 # One process cannot fill packets for more nodes.
 _MOST_NODES_IN_USE = 8
@@ -150,7 +150,8 @@ class Dispatcher:
             return min(self._links.current, key=lambda link: (
                 link.url in call.rejected_by, link.rest_until > monotonic(), not link.is_well,
                 link is call.failed_on, self._random.random()))
-        self._rest_of_run = [min(fit, key=lambda link: link.load)] * _CALLS_IN_RUN
+        idlest = min(fit, key=lambda link: link.load)
+        self._rest_of_run = [idlest] * min(_CALLS_IN_RUN, 1 + idlest.load // 4)
         return self._rest_of_run.pop()
 
     def _review(self) -> None:

@@ -16,7 +16,7 @@ from . import documents as api
 from ._call import Json
 from ._connection import Endpoint
 from ._dispatcher import Dispatcher
-from ._outcome import Applied, LedgerError, Outcome, Problem, Unknown
+from ._outcome import Applied, LedgerError, Outcome
 from ._pages import Pages
 from ._routing import ANYWHERE, account_target, id_target, key_target
 
