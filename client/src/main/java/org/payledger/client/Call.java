@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Problem;
+import tools.jackson.databind.JsonNode;
 
 /**
  * One request, from its first attempt to its outcome. It decides when to try again, and when to stop. Its outcome is
@@ -250,5 +251,10 @@ final class Call<T> {
             end();
             return super.cancel(mayInterrupt);
         }
+    }
+
+    /** Whether the body of a yes is the ledger's. */
+    boolean canRead(JsonNode body) {
+        return shape.read(body) != null;
     }
 }

@@ -216,7 +216,7 @@ final class Dispatcher {
         }
 
         void attempt() {
-            Request request = Request.of("GET", path, bearer, new byte[0], answer -> answer.has("id"), true);
+            Request request = Request.of("GET", path, bearer, new byte[0], call::canRead, true);
             transport.attempt(request, call.unsettledAttempts(), call.rejectedBy()).thenAcceptAsync(reply -> {
                 endRead();
                 sendWaitingReads();

@@ -17,7 +17,7 @@ record Reply(URI node, int status, JsonNode body, boolean replayed, boolean copi
     private static final Set<String> RECORDED = Set.of("insufficient_funds", "account_not_found", "payment_not_found",
             "hold_not_found", "transaction_not_found", "currency_mismatch", "wrong_account_kind",
             "idempotency_key_expired", "hold_ended", "capture_exceeds_hold", "refund_exceeds_payment", "refund_exists",
-            "too_many_refunds", "not_reversible", "already_reversed", "account_blocked", "account_not_empty",
+            "too_many_refunds", "not_reversible", "already_reversed", "account_blocked",
             "account_exists", "id_lost");
 
     /** Keeps an answer only if it is the ledger's. A gateway's says nothing of the outcome, whatever its status. */

@@ -19,6 +19,7 @@ import org.payledger.ledger.gateway.accounts.Balance;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.gateway.history.Range;
 import org.payledger.ledger.gateway.janitor.Evictor;
+import org.payledger.ledger.gateway.notices.ChargeStore;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Digest;
@@ -30,6 +31,7 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Split;
+import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Era;
 import org.payledger.ledger.protocol.Query;
@@ -117,6 +119,28 @@ final class EvictionTest extends CardScript {
                 first -> assertThat(first.replayed()).isFalse());
         confirm(paid);
         assertThat(balance(shop)).isEqualTo(70);
+    }
+
+    @Test
+    void aChargesFileLeavesWithItsPaymentAndIsNeverTakenForLost() {
+        TransactionId paid = applied(payment(ann, shop, 100, 0)).id();
+        ChargeStore charges = gateway.charges();
+        world.await(charges.save(paid, "/ch_1", 0, new byte[]{7}, List.of(Notice.of(Fact.SUCCEEDED))));
+        ageAndEvict(40 * DAY);
+
+        archive.isDown = true;
+        assertThatThrownBy(() -> world.await(charges.file(paid, "/ch_1"))).isInstanceOf(Unavailable.class);
+        assertThat(world.await(charges.indexRow(0, "/ch_new")).row().version()).isZero();
+        archive.isDown = false;
+        assertThat(world.await(charges.file(paid, "/ch_1")).orElseThrow().row().value()).containsExactly(7);
+        List<Notice> refund = List.of(Notice.of(new Fact(Fact.Type.REFUND_SUCCEEDED, "re", 30)));
+        assertThat(world.await(charges.save(paid, "/ch_1", 0, new byte[]{8}, refund)))
+                .isEqualTo(ChargeStore.Saving.OVERTAKEN);
+        assertThat(balance(shop)).isEqualTo(100);
+        assertThat(world.await(charges.save(paid, "/ch_1", 1, new byte[]{8}, refund)))
+                .isEqualTo(ChargeStore.Saving.APPLIED);
+        assertThat(balance(shop)).isEqualTo(70);
+        assertThat(world.await(charges.file(paid, "/ch_1")).orElseThrow().row().value()).containsExactly(8);
     }
 
     @Test

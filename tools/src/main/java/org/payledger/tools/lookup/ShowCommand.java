@@ -110,7 +110,8 @@ public final class ShowCommand implements Runnable {
         }
         List<Transaction> found = cluster.client().transactionsWithReference(text).stream().toList();
         if (found.isEmpty()) throw new CommandFailure("found no transaction for " + text);
-        output.table(List.of("time", "type", "id"), found.stream().map(one -> List.of(one.time(), one.type(), one.id())).toList(), found);
+        output.table(List.of("time", "type", "id"),
+                found.stream().map(one -> List.of(one.time(), one.type(), one.id())).toList(), found);
     }
 
     private void showPayment(LedgerClient client, Views views, Payment payment) {

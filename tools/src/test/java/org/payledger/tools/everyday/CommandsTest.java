@@ -276,7 +276,8 @@ record CommandsTest(TestCluster cluster) {
 
     @Test
     void aFileOfAccountsMayHoldInternalOnes(@TempDir Path folder) throws IOException {
-        run("account import " + Files.writeString(folder.resolve("own.csv"), "id,kind,currency\ncsv-bank,Internal,MXN\n"));
+        run("account import "
+                + Files.writeString(folder.resolve("own.csv"), "id,kind,currency\ncsv-bank,Internal,MXN\n"));
         assertThat(json("show csv-bank").get("kind").asString()).isEqualTo("internal");
     }
 

@@ -119,15 +119,22 @@ class ConsoleTest {
     @Test
     void theConsoleAndShowFindAPayoutARefundAHoldAndABlockByTheirKeys() {
         client.createAccount(NewAccount.merchant("keyed-shop", "HUF")).join().orThrow();
-        String paid = client.payForId("keyed-sale", NewPayment.byCard("acme", List.of(new Split("keyed-shop", 900, 0)), "HUF"))
+        String paid = client
+                .payForId("keyed-sale", NewPayment.byCard("acme", List.of(new Split("keyed-shop", 900, 0)), "HUF"))
                 .join().orThrow();
         client.report(new Notification("evt", "dispute.lost", paid, null, null, "dp", 100L)).join().orThrow();
         Map<String, String> made = Map.of(
-                "keyed-payout", client.transfer("keyed-payout", new NewTransfer("keyed-shop", "funding:HUF", 5, "HUF").withReference("night 1")).join().orThrow().id(),
+                "keyed-payout",
+                client.transfer("keyed-payout",
+                        new NewTransfer("keyed-shop", "funding:HUF", 5, "HUF").withReference("night 1")).join()
+                        .orThrow().id(),
                 "keyed-refund", client.refund("keyed-refund", new NewRefund(paid, 7)).join().orThrow().transaction(),
-                "keyed-hold", cluster.run("hold", "place", "-", "keyed-shop", "5", "HUF", "--processor", "acme", "--key", "keyed-hold")
+                "keyed-hold",
+                cluster.run("hold", "place", "-", "keyed-shop", "5", "HUF", "--processor", "acme", "--key",
+                        "keyed-hold")
                         .replaceFirst("(?s).*(hold_\\w+).*", "$1"),
-                "keyed-block", client.setStatus("keyed-block", "keyed-shop", Account.Status.DEBITS_BLOCKED).join().orThrow().id());
+                "keyed-block",
+                client.setStatus("keyed-block", "keyed-shop", Account.Status.DEBITS_BLOCKED).join().orThrow().id());
         made.forEach((key, id) -> {
             search(key);
             await("//h1[.='" + id + "']");
