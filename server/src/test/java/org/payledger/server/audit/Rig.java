@@ -32,6 +32,7 @@ import org.payledger.net.Lane;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
 import org.payledger.server.api.MemoryLedger;
+import org.payledger.server.objects.DirectoryStore;
 import org.payledger.server.volumes.VolumeFiles;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.FileCheck;
@@ -183,7 +184,7 @@ final class Rig implements AutoCloseable {
 
         @Override
         public VolumeFiles filesOf(Volume volume) {
-            throw new UnsupportedOperationException();
+return volumesOf(volume.shard());
         }
 
         @Override
@@ -333,9 +334,16 @@ final class Rig implements AutoCloseable {
         return desks.get(node);
     }
 
-    Verification.Report verify() {
-        Verification verification = new Verification(nodes.getFirst(), nodes.getFirst().peers, System.nanoTime(),
-                false);
+    VolumeFiles volumesOf(int shard) {
+return new VolumeFiles(new DirectoryStore(home), MemoryLedger.RULES.ledgerId(), shard);
+}
+
+Verification.Report verify() {
+return verify(false);
+}
+
+Verification.Report verify(boolean history) {
+        Verification verification = new Verification(nodes.getFirst(), nodes.getFirst().peers, System.nanoTime(), history);
         verification.run();
         return verification.report();
     }

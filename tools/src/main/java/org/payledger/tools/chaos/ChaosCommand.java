@@ -112,7 +112,7 @@ public final class ChaosCommand implements Callable<Integer> {
                 var bed = new Testbed(root, nodes, shards,
                         port != null ? port : LocalCluster.freePorts(Testbed.ports(nodes)))) {
             if (!defaultSettings) bed.hurry();
-            if (evict) bed.evictAtOnce();
+            if (evict) Testbed.evictAtOnce(bed.cluster());
             bed.healFrom(list.url());
             bed.start(chosen);
             boolean passed = run(root.resolve("cluster.json"), bed.clientUrls(), list, directory, (trial, clients) -> {
@@ -136,7 +136,8 @@ public final class ChaosCommand implements Callable<Integer> {
         var people = new Population(customers, Math.ceilDiv(customers, 25));
         try (var health = new Health(settings, clusterFile);
                 var clients = new Clients(settings, cluster.webhookSecret(), people, rate, seed, recorder)) {
-            return new Trial(clients, recorder, health, spec.commandLine().getOut()).run(ordeal, races, list,
+            if (evict) health.expectEviction();
+return new Trial(clients, recorder, health, spec.commandLine().getOut()).run(ordeal, races, list,
                     Duration.ofSeconds(warmUp), directory, against != null
                             ? null
                             : new ArchiveTrial(ArchiveFaults.locationIn(cluster.directory()),

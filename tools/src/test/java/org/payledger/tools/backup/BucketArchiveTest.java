@@ -1,6 +1,7 @@
 package org.payledger.tools.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -9,10 +10,12 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,9 +27,12 @@ import org.payledger.client.Outcome;
 import org.payledger.client.model.ApiKey;
 import org.payledger.client.model.NewAccount;
 import org.payledger.client.model.NewPayment;
+import org.payledger.client.model.NewRefund;
 import org.payledger.client.model.Payment;
+import org.payledger.client.model.Refund;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.objects.ObjectStore;
+import org.payledger.tools.chaos.fault.Testbed;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.TestCluster;
 import tools.jackson.databind.JsonNode;
@@ -56,9 +62,7 @@ class BucketArchiveTest {
             LocalCluster.create(root.resolve("old"), 3, 2, 0).close();
             try (TestCluster old = start("old")) {
                 LedgerClient ledger = old.client().build();
-                ledger.createAccount(NewAccount.merchant("shop", "USD")).join().orThrow();
-                for (int i = 0; i < CUSTOMERS; i++)
-                    ledger.createAccount(NewAccount.customer("c" + i, "USD", 1_000_000)).join().orThrow();
+                openAccounts(ledger);
                 assertThat(TestCluster
                         .command("cluster", "archive", "s3://no-such-bucket", "--dir", old.nodes().root().toString())
                         .err())
@@ -95,7 +99,43 @@ class BucketArchiveTest {
         }
     }
 
-    private void paymentsGoOnWhileTheServerHangs(TestCluster cluster, LedgerClient ledger, S3Server s3)
+    @Test
+void whileTheServerHangsOnlyRequestsForOldHistoryAreRefused() throws Exception {
+try (var s3 = new S3Server(root.resolve("s3"))) {
+environment = s3.environment();
+try (LocalCluster made = LocalCluster.create(root.resolve("old"), 3, 1, 0)) {
+Testbed.evictAtOnce(made);
+}
+try (TestCluster cluster = start("old")) {
+LedgerClient ledger = cluster.client().build();
+openAccounts(ledger);
+cluster.run("cluster", "archive", ARCHIVE);
+pay(ledger);
+Payment old = paid.getLast();
+cluster.awaitStatus(status -> !Instant.parse(status.at("/archive/evicted_until").stringValue(Instant.EPOCH.toString())).isBefore(old.created()));
+
+s3.setPaused(true);
+List<CompletableFuture<Outcome<Refund>>> refunds = paid.stream().map(each -> ledger.refund("refund-" + each.id(), new NewRefund(each.id(), 100))).toList();
+LedgerClient hasty = cluster.client().attemptTimeout(Duration.ofSeconds(8)).timeout(Duration.ofSeconds(8)).build();
+assertThatThrownBy(() -> hasty.payment(old.id())).hasMessageContaining("the archive does not answer");
+pay(ledger);
+assertThat(refunds).noneMatch(CompletableFuture::isDone);
+
+s3.setPaused(false);
+refunds.forEach(refund -> refund.join().orThrow());
+assertThat(ledger.account("shop").orElseThrow().balance()).isEqualTo(97 * (paid.size() - refunds.size()));
+cluster.run("verify", "--history");
+}
+}
+}
+
+private static void openAccounts(LedgerClient ledger) {
+ledger.createAccount(NewAccount.merchant("shop", "USD")).join().orThrow();
+                for (int i = 0; i < CUSTOMERS; i++)
+                    ledger.createAccount(NewAccount.customer("c" + i, "USD", 1_000_000)).join().orThrow();
+}
+
+private void paymentsGoOnWhileTheServerHangs(TestCluster cluster, LedgerClient ledger, S3Server s3)
             throws Exception {
         s3.setPaused(true);
         pay(ledger);

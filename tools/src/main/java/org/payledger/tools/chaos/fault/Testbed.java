@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.payledger.ledger.model.LedgerRules;
 import org.payledger.server.shipping.Archiving;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cluster.ClusterCommand;
@@ -74,13 +75,15 @@ public final class Testbed implements AutoCloseable {
     }
 
     /** Has history leave the nodes after a second, so that ordinary requests and their retries meet it in the archive. */
-    public void evictAtOnce() throws IOException {
-        for (int node : nodes()) {
+    public static void evictAtOnce(LocalCluster cluster) throws IOException {
+for (int node : cluster.nodes()) {
             Files.writeString(cluster.directory(node).jvmOptions(), "-D" + Archiving.EVICT_AFTER_MILLIS + "=1000\n",
                     StandardOpenOption.APPEND);
             Path file = cluster.directory(node).firstMap();
             JsonNode map = JSON.readTree(file);
-            if (map.path("archive").isObject()) map.withObjectProperty("archive").put("hot_days", 0);
+            // A payment stays until it has been seen not to be overdue.
+map.withObjectProperty("rules").put("pending_micros", LedgerRules.FOR_EVER);
+if (map.path("archive").isObject()) map.withObjectProperty("archive").put("hot_days", 0);
             JSON.writeValue(file, map);
         }
     }

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.payledger.tools.chaos.check.Findings;
+import org.payledger.tools.chaos.check.Promise;
 import org.payledger.tools.chaos.history.Views;
 import org.payledger.tools.load.LoadClient;
 import org.payledger.tools.load.LoadSettings;
@@ -28,6 +29,7 @@ public final class Health implements AutoCloseable {
     private final EventLoopGroup loops = LoadClient.newLoops(1);
     private final LoadClient client;
     private final int nodes;
+private boolean expectsEviction;
     private final Path clusterFile;
 
     public Health(LoadSettings settings, Path clusterFile) {
@@ -78,7 +80,8 @@ public final class Health implements AutoCloseable {
         boolean hasEvicted = IntStream.range(0, nodes).mapToObj(node -> get(node, "/v1/status"))
                 .anyMatch(answer -> answer.status() == 200
                         && Views.JSON.readTree(answer.body()).at("/archive/evicted_until").isString());
-        for (boolean history : hasEvicted ? List.of(false, true) : List.of(false)) {
+        if (expectsEviction) findings.expect(Promise.ARCHIVE, hasEvicted, () -> "no history has left the nodes");
+for (boolean history : hasEvicted ? List.of(false, true) : List.of(false)) {
             int exitCode = new CommandLine(new VerifyCommand()).setOut(out).setErr(out)
                     .execute("--cluster=" + clusterFile, "--history=" + history);
             findings.expect(AUDIT, exitCode == 0, text::toString);
@@ -87,7 +90,12 @@ public final class Health implements AutoCloseable {
         findings.expect(AUDIT, found.isEmpty(), found::toString);
     }
 
-    private List<String> auditFindings() {
+    /** Has {@link #audit} fail unless some history has left the nodes. */
+public void expectEviction() {
+expectsEviction = true;
+}
+
+private List<String> auditFindings() {
         return IntStream.range(0, nodes).mapToObj(node -> get(node, "/v1/status"))
                 .filter(answer -> answer.status() == 200)
                 .flatMap(answer -> Views.JSON.readTree(answer.body()).at("/audit/findings").valueStream())

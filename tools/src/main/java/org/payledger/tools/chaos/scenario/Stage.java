@@ -61,6 +61,7 @@ public final class Stage implements AutoCloseable {
 
     private final Path directory;
     private final Testbed bed;
+private boolean evicts;
     private final Commands commands;
     private final Recorder recorder = new Recorder();
     private final Findings findings = new Findings();
@@ -116,7 +117,8 @@ public final class Stage implements AutoCloseable {
 
     private void open(Scenario scenario) throws IOException, InterruptedException, TimeoutException {
         bed.hurry();
-        if (scenario.evicts()) bed.evictAtOnce();
+        evicts = scenario.evicts();
+if (evicts) Testbed.evictAtOnce(bed.cluster());
         bed.start(true, scenario.needsMachines());
         awaitHealth();
         insist(bed.nodes(), new OpenAccount(SHOP, "merchant", "USD", 0, 0));
@@ -140,7 +142,8 @@ public final class Stage implements AutoCloseable {
         try (var clients = new Clients(settings(bed.cluster().urls()), bed.cluster().webhookSecret(),
                 new Population(0, 0), 1, 0, recorder)) {
             List<List<Transaction>> feed = clients.readBack(PATIENCE);
-            health.audit(findings);
+            if (evicts) health.expectEviction();
+health.audit(findings);
             return feed;
         }
     }

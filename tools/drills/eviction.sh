@@ -1,0 +1,84 @@
+#!/usr/bin/env bash
+# Measures what stays on a node whose history leaves for the archive. It runs the standard mix with keys that last 30 s,
+# refunds the oldest payments, and then times verify, a new replica and a restore.
+# Usage: eviction.sh [RATE [SECONDS [NODES [BENCH OPTION...]]]], from the root of the checkout.
+set -euo pipefail
+
+rate=${1:-25000} seconds=${2:-120} nodes=${3:-3}
+dir=${DIR:-$PWD/.payledger-eviction}
+port=${PORT:-7400}
+mkdir "$dir"
+declare -A pids
+trap 'kill "${pids[@]}" 2>/dev/null || true; wait; rm -rf "$dir"' EXIT
+hosts=()
+for ((node = 0; node < nodes; node++)); do hosts+=("127.0.0.1:$((port + 2 * node))"); done
+
+start() {
+  ./payledger node --dir "$dir/$1/node-$2" >>"$dir/$1-$2.log" 2>&1 &
+  pids[$2]=$!
+}
+stop() {
+  for node in "$@"; do kill "${pids[$node]}"; done
+  for node in "$@"; do wait "${pids[$node]}" || true; done
+}
+await_health() { until ./payledger status --dir "$dir/$1" --timeout 2 &>/dev/null; do sleep 0.2; done; }
+metric() { curl -s "http://${hosts[$1]}/metrics" | awk -v name="$2" '$0 ~ "^" name { sum += $NF } END { printf "%.0f", sum }'; }
+sample() {
+  local paid=0
+  for ((node = 0; node < nodes; node++)); do paid=$((paid + $(metric $node 'payledger_payments_total.*applied'))); done
+  echo "$SECONDS s: $paid payments, $(metric 0 payledger_replica_disk_bytes) B of store," \
+    "$(metric 0 payledger_replica_index_bytes) B of indexes, $(awk '/VmRSS/ { print $2 }' "/proc/${pids[0]}/status") kB resident"
+}
+timed() {
+  local began
+  began=$(date +%s%3N)
+  "${@:2}" >"$dir/timed.log" 2>&1 || { cat "$dir/timed.log" >&2 && exit 1; }
+  echo "$1: $(($(date +%s%3N) - began)) ms"
+}
+
+./payledger init --dir "$dir/old" --shards 2 --archive "$dir/archive" --hot-days 0 "${hosts[@]}" >/dev/null
+grep -rl retention_micros "$dir/old" | xargs sed -i -E 's/("(window|retention|pending)_micros" *: *)[0-9]+/\110000000/g'
+for ((node = 0; node < nodes; node++)); do start old $node; done
+await_health old
+./payledger bench --dir "$dir/old" --batch 200 --customers 200000 --rate "$rate" --warm-up 0 --seconds "$seconds" "${@:4}" \
+  >"$dir/bench.log" 2>&1 &
+pids[bench]=$!
+until (($(metric 0 'payledger_payments_total.*applied') > 0)); do sleep 0.2; done
+first=$(date -u +%FT%T.%6NZ)
+while kill -0 "${pids[bench]}" 2>/dev/null; do
+  sleep 30
+  sample
+  # The archive shares this disk, and would keep its log for a month.
+  find "$dir"/archive/cluster-* -path '*/log/*' -mmin +1 -delete 2>/dev/null || true
+done
+wait "${pids[bench]}" || { tail -20 "$dir/bench.log" >&2 && exit 1; }
+tail -12 "$dir/bench.log"
+
+sleep 45
+sample
+echo "$(du -sb "$dir"/archive/ledger-* | cut -f1) B of volumes"
+key=$(grep -oE 'plk_[0-9a-f]+' "$dir/old/cluster.json" | head -1)
+call() { curl -sS --fail-with-body -H "Authorization: Bearer $key" "http://${hosts[0]}/v1/$1" "${@:2}"; }
+for payment in $(call 'feed/0?limit=200&from='"$first" | grep -oE 'pay_[0-9a-f]+' | sort -u | head -20); do
+  call "payments/$payment" -o /dev/null -w 'look-up %{time_total} s, '
+  call refunds -H "Idempotency-Key: old-$payment" --json '{"payment": "'"$payment"'", "amount": 1, "allow_owed": true}' \
+    -o /dev/null -w 'refund %{time_total} s\n'
+done
+timed verify ./payledger verify --dir "$dir/old"
+timed 'verify --history' ./payledger verify --history --dir "$dir/old"
+if ((nodes > 1)); then
+  stop 1
+  rm -rf "$dir/old/node-1/data"
+  start old 1
+  timed 'a node on an empty disk' await_health old
+fi
+
+# Most of a backup's volumes are there from the one before.
+mkdir "$dir/backups"
+cp -al "$dir"/archive/ledger-* "$dir/backups"
+timed backup ./payledger backup --dir "$dir/old" --to "$dir/backups"
+stop $(seq 0 $((nodes - 1)))
+rm -rf "$dir/old"
+timed restore ./payledger restore --from "$dir/backups" --archive "$dir/backups" --dir "$dir/new" "${hosts[@]}"
+for ((node = 0; node < nodes; node++)); do start new $node; done
+timed 'its start' await_health new
