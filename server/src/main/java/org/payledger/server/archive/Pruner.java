@@ -132,7 +132,8 @@ public final class Pruner {
     private void pruneLog(String folder, long firstNeeded, List<RestorePoint.Route> pins) throws IOException {
         for (Listed chunk : store.list(folder, "", Chunk.nameOf(firstNeeded))) {
             String name = DirectoryStore.withoutDraft(chunk.name());
-            if (!Chunk.isName(name)) continue;
+            // A young chunk precedes every checkpoint only if its own is missing. The next leader still has to go on from it.
+if (!Chunk.isName(name) || chunk.modifiedMillis() >= nowMillis - window.toMillis()) continue;
             long first = Long.parseLong(name);
             if (pins.stream().noneMatch(pin -> pin.checkpoint().chunk() <= first && first <= pin.lastChunk()))
                 store.delete(folder + chunk.name());
