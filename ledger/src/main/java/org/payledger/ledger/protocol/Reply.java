@@ -348,11 +348,12 @@ public sealed interface Reply {
      * Nothing was done or recorded, since the call needs a transaction that has left the nodes.
      *
      * @param positions that one's, and then those that a query is likely to need next
-     * @param volumes that hold them, the first one's first, and some that come just before
+     * @param volumes that hold them, the first one's first, and those into which the walks may lead
+     * @param walks that go on from some of them, and that the gateway can follow without asking at each step
      */
     @Tag(250)
     @Since(6)
-    record Archived(List<Long> positions, List<Volume> volumes) implements Reply {}
+    record Archived(List<Long> positions, List<Volume> volumes, List<Walk> walks) implements Reply {}
 
     /**
      * @param frozen the era that is on its way to the archive

@@ -205,7 +205,7 @@ final class EvictionTest extends CardScript {
         applied(refund(paid, "first", 10, null, null));
         ageAndEvict(40 * DAY);
         Volume volume = new Catalogue(world.store(0)).volumeOf(paid.position());
-        Subject old = archive.read(volume, List.of(paid.position())).join().getFirst();
+        Subject old = archive.read(List.of(volume), at -> List.of(at.apply(paid.position()))).join().getFirst();
         List<Subject.Row> rows = Objects.requireNonNull(old.rows());
 
         assertThat(world.send(0, new Command.Thaw(new Digest(9, 9), old.position(), 0, List.of(), old.record())))
@@ -253,7 +253,7 @@ final class EvictionTest extends CardScript {
         ageAndEvict(40 * DAY);
 
         assertThat(statement(shop, new Range(null, null, newestFirst), 1000)).hasSize(1000);
-        assertThat(archive.reads).isLessThanOrEqualTo(32);
+        assertThat(archive.reads).as("about one walk for each mark").isBetween(30, 40);
     }
 
     private void ageAndEvict(long micros) {

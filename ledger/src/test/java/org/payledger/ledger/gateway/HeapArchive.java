@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.gateway.calls.VolumePort;
 import org.payledger.ledger.model.Digest;
@@ -21,7 +23,7 @@ import org.payledger.ledger.simulation.World;
 /** Volumes on the heap, made from a world's stores. */
 final class HeapArchive implements VolumePort {
     boolean isDown;
-    /** How often a gateway has had to wait for it. */
+    /** How often a gateway has asked it. */
     int reads;
 
     private final World world;
@@ -41,11 +43,12 @@ final class HeapArchive implements VolumePort {
     }
 
     @Override
-    public CompletableFuture<List<Subject>> read(Volume volume, List<Long> positions) {
+    public CompletableFuture<List<Subject>> read(List<Volume> sources, Function<LongFunction<Subject>, List<Subject>> wanted) {
         reads++;
         if (isDown) return CompletableFuture.failedFuture(Unavailable.ofArchive("it is down"));
-        List<Subject> all = Objects.requireNonNull(volumes.get(volume.digest()));
-        return completedFuture(
-                positions.stream().map(position -> all.get((int) (position - volume.era().first()))).toList());
+        return completedFuture(wanted.apply(position -> {
+Volume volume = sources.stream().filter(any -> any.era().covers(position)).findFirst().orElseThrow();
+return Objects.requireNonNull(volumes.get(volume.digest())).get((int) (position - volume.era().first()));
+}));
     }
 }

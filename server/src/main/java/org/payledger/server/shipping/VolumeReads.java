@@ -1,17 +1,15 @@
 package org.payledger.server.shipping;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import org.payledger.ledger.gateway.calls.Futures;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.gateway.calls.VolumePort;
 import org.payledger.ledger.protocol.Subject;
@@ -29,27 +27,31 @@ final class VolumeReads implements VolumePort {
     private static final int MOST_WAITING = 16_384;
     /** Once so many workers are overdue, nothing more is asked of the archive until one returns. */
     private static final int MOST_OVERDUE = 16;
-    /** Positions within so many of each other most likely share a block or two, and so a worker. */
-    private static final int NEAR_POSITIONS = 512;
+    
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final class Read extends CompletableFuture<List<Subject>> {
-        final Volume volume;
-        final List<Long> positions;
-        boolean begun;
+        final List<Volume> sources;
+final Function<LongFunction<Subject>, List<Subject>> reads;
+boolean begun;
+private @Nullable VolumeReader reader;
 
-        Read(Volume volume, List<Long> positions) {
-            this.volume = volume;
-            this.positions = positions;
-        }
+Read(List<Volume> sources, Function<LongFunction<Subject>, List<Subject>> reads) {
+this.sources = sources;
+this.reads = reads;
+}
 
-        List<Subject> run() throws IOException {
-            VolumeReader reader = volumes.reader(volume);
-            List<Subject> found = new ArrayList<>();
-            for (long position : positions)
-                found.add(reader.read(position));
-            return found;
-        }
+List<Subject> run() {
+return reads.apply(position -> {
+if (reader == null || !reader.era().covers(position))
+reader = volumes.reader(sources.stream().filter(volume -> volume.era().covers(position)).findFirst().orElseThrow());
+try {
+return reader.read(position);
+} catch (IOException e) {
+throw new UncheckedIOException(e);
+}
+});
+}
     }
 
     private final Loop loop;
@@ -64,21 +66,11 @@ final class VolumeReads implements VolumePort {
     }
 
     @Override
-    public CompletableFuture<List<Subject>> read(Volume volume, List<Long> positions) {
+    public CompletableFuture<List<Subject>> read(List<Volume> sources, Function<LongFunction<Subject>, List<Subject>> reads) {
         if (overdue >= MOST_OVERDUE) return CompletableFuture.failedFuture(silence());
         if (waiting.size() >= MOST_WAITING)
             return CompletableFuture.failedFuture(new Unavailable("too many requests wait for the archive", true));
-        Map<Long, List<Long>> near = positions.stream().sorted()
-                .collect(Collectors.groupingBy(position -> position / NEAR_POSITIONS, TreeMap::new,
-                        Collectors.toList()));
-        return Futures.all(List.copyOf(near.values()), some -> enqueue(new Read(volume, some))).thenApply(lists -> {
-            Map<Long, Subject> found = lists.stream().flatMap(List::stream)
-                    .collect(Collectors.toMap(Subject::position, each -> each));
-            return positions.stream().map(position -> Objects.requireNonNull(found.get(position))).toList();
-        });
-    }
-
-    private CompletableFuture<List<Subject>> enqueue(Read read) {
+        var read = new Read(sources, reads);
         Loop.Timer timer = loop.schedule(TIMEOUT_NANOS, () -> {
             if (read.begun) overdue++;
             read.completeExceptionally(silence());
@@ -97,7 +89,7 @@ final class VolumeReads implements VolumePort {
             loop.offload(Loop.Workers.URGENT, read::run).whenComplete((found, failure) -> {
                 workers--;
                 if (read.isDone()) overdue--;
-                if (failure instanceof BadObject bad) volumes.met(bad, loop.nanoTime());
+                if (failure != null && failure.getCause() instanceof BadObject bad) volumes.met(bad, loop.nanoTime());
                 if (failure == null) read.complete(found);
                 else
                     read.completeExceptionally(

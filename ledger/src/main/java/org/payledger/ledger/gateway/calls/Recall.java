@@ -2,6 +2,7 @@ package org.payledger.ledger.gateway.calls;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -11,6 +12,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.payledger.codec.Encoder;
@@ -20,6 +23,7 @@ import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Subject;
 import org.payledger.ledger.protocol.Volume;
+import org.payledger.ledger.protocol.Walk;
 
 /**
  * Sees one call through that a shard has answered with {@link Reply.Archived}. A command's transaction is thawed, through the
@@ -32,8 +36,9 @@ final class Recall {
     /** A transaction's rows come along unasked up to this size. Beyond a page, even a query has them thawed. */
     private static final int FEW_ROW_BYTES = 256;
     private static final int MOST_AT_ONCE = 2048;
-    private static final int SHORT_STEP = 64;
-    private static final int WALKED_POSITIONS = 256;
+    /** Positions within so many of each other most likely share a block or two, and are read in turn. */
+private static final int NEAR_POSITIONS = 512;
+private static final int MOST_WALK_BYTES = 64 << 10;
     private static final int READ_AHEAD_GROWTH = 8;
 
     private final Calls calls;
@@ -76,10 +81,7 @@ final class Recall {
     private List<Long> wanted(Reply.Archived lack) {
         long needed = lack.positions().getFirst();
         if (broughtBytes >= FORESEEN_BYTES) return List.of(needed);
-        boolean mayWalk = brought.isEmpty() && Frames.QUERIES.decode(call).asOf() != 0;
-        Stream<Long> likely = Stream.concat(ahead(needed),
-                lack.positions().stream().flatMap(position -> behind(position, mayWalk && position == needed)));
-        return Stream.concat(lack.positions().stream(), likely).distinct()
+        return Stream.concat(lack.positions().stream(), ahead(needed)).distinct()
                 .filter(position -> position == needed || !brought.containsKey(position)).limit(MOST_AT_ONCE).toList();
     }
 
@@ -89,25 +91,32 @@ final class Recall {
         return LongStream.rangeClosed(position, position + READ_AHEAD_GROWTH * inOrder).boxed();
     }
 
-    /** One that walks back through a busy account gets what lies just before, which is mostly in the same block. */
-    private Stream<Long> behind(long position, boolean isFirstOfAWalk) {
-        Long from = brought.higherKey(position);
-        boolean isNear = from != null && from - position <= SHORT_STEP;
-        long length = isNear || isFirstOfAWalk ? WALKED_POSITIONS : 0;
-        return LongStream.range(position - length, position).boxed();
-    }
-
     /** The first is the one that is needed. The others are only guesses, and are left out if they cannot be read. */
-    private CompletableFuture<List<Subject>> fetch(Reply.Archived lack, List<Long> positions) {
-        CompletableFuture<List<Subject>> needed = archive.read(lack.volumes().getFirst(), positions.subList(0, 1));
-        return Futures.all(lack.volumes(), volume -> {
-            List<Long> likely = positions.stream().skip(1).filter(volume.era()::covers).toList();
-            return likely.isEmpty()
-                    ? completedFuture(List.<Subject>of())
-                    : archive.read(volume, likely).exceptionally(_ -> List.of());
-        }).thenCombine(needed,
-                (lists, first) -> Stream.concat(first.stream(), lists.stream().flatMap(List::stream)).toList());
-    }
+private CompletableFuture<List<Subject>> fetch(Reply.Archived lack, List<Long> positions) {
+CompletableFuture<List<Subject>> needed = archive.read(lack.volumes(), at -> List.of(at.apply(positions.getFirst())));
+List<Walk> walks = broughtBytes >= FORESEEN_BYTES ? List.of() : lack.walks();
+Set<Long> walked = walks.stream().map(Walk::from).collect(Collectors.toSet());
+List<Function<LongFunction<Subject>, List<Subject>>> guesses = new ArrayList<>();
+walks.forEach(walk -> guesses.add(at -> follow(walk, lack, at)));
+positions.stream().skip(1).filter(position -> !walked.contains(position) && reaches(lack, position)).sorted()
+.collect(Collectors.groupingBy(position -> position / NEAR_POSITIONS, TreeMap::new, Collectors.toList()))
+.values().forEach(near -> guesses.add(at -> near.stream().map(at::apply).toList()));
+return Futures.all(guesses, guess -> archive.read(lack.volumes(), guess).exceptionally(_ -> List.of()))
+.thenCombine(needed, (lists, first) -> Stream.concat(first.stream(), lists.stream().flatMap(List::stream)).toList());
+}
+
+private static List<Subject> follow(Walk walk, Reply.Archived lack, LongFunction<Subject> at) {
+List<Subject> found = new ArrayList<>();
+for (long position = walk.from(), bytes = 0; reaches(lack, position) && found.size() < Walk.MOST_STEPS && bytes < MOST_WALK_BYTES; position = walk.next(found.getLast())) {
+found.add(new Subject(position, at.apply(position).record(), null));
+bytes += found.getLast().record().length;
+}
+return found;
+}
+
+private static boolean reaches(Reply.Archived lack, long position) {
+return lack.volumes().stream().anyMatch(volume -> volume.era().covers(position));
+}
 
     private CompletableFuture<Boolean> bring(Reply.Archived lack, List<Subject> found) {
         Subject needed = found.getFirst();
@@ -116,18 +125,20 @@ final class Recall {
         if (before != null && before.rows() != null) throw Unavailable.outdated();
         if (before != null && needed.rowBytes() > Frames.FULL_PAGE_BYTES) return thaw(lack, needed);
         if (broughtBytes > MOST_BYTES) throw Unavailable.ofArchive("it needs too much of that at once");
-        sources.addAll(lack.volumes());
+        
         add(needed, before != null);
         for (int i = 1; i < found.size() && broughtBytes < FORESEEN_BYTES; i++)
             add(found.get(i), false);
-        return completedFuture(true);
+        lack.volumes().stream().filter(volume -> !brought.subMap(volume.era().first(), volume.era().last() + 1).isEmpty()).forEach(sources::add);
+return completedFuture(true);
     }
 
     private void add(Subject whole, boolean withRows) {
         Subject subject = withRows || whole.rowBytes() <= FEW_ROW_BYTES
                 ? whole
                 : new Subject(whole.position(), whole.record(), null);
-        brought.put(subject.position(), subject);
+        if (!withRows && brought.containsKey(subject.position())) return;
+brought.put(subject.position(), subject);
         broughtBytes += subject.record().length + subject.rowBytes();
     }
 

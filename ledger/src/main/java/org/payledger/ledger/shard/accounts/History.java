@@ -12,6 +12,7 @@ import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.Walk;
 import org.payledger.ledger.shard.journal.Journal;
 import org.payledger.ledger.shard.journal.TransactionPage;
 import org.payledger.ledger.shard.state.Effort;
@@ -26,7 +27,7 @@ import org.payledger.ledger.store.Table;
  * it. So any moment is one seek and a short walk away, and most entries cost no index row.
  */
 public final class History {
-    private static final int ENTRIES_PER_MARK = 32;
+    private static final int ENTRIES_PER_MARK = Walk.MOST_STEPS;
     private static final long LAST_POSITION = (1L << 48) - 1;
 
     private record Mark(long time, long position, Exact balance) {}
@@ -115,7 +116,7 @@ public final class History {
         long position = marksAfter(account, time, beforePosition, 1).getFirst().position;
         try {
             while (position > 0 && !page.full() && !journal.isEvictedBefore(position, query.after())) {
-                Recorded next = journal.read(position);
+                Recorded next = step(account.id(), position, 0, query.after());
                 if (next.time() <= query.after()) break;
                 if (next.time() < time || (next.time() == time && position < beforePosition)) page.add(next);
                 position = before(account.id(), next);
@@ -124,8 +125,7 @@ public final class History {
             List<Mark> behind = marksBefore(account, query.after(), time, query.limit() / ENTRIES_PER_MARK + 1);
             throw evicted.foreseeing(behind.reversed().stream(), mark -> {
                 long at = mark.position;
-                for (int step = 0; step < ENTRIES_PER_MARK && at > 0; step++)
-                    at = before(account.id(), journal.read(at));
+                for (int left = ENTRIES_PER_MARK; left > 0 && at > 0; left--) at = before(account.id(), step(account.id(), at, 0, query.after()));
             });
         }
         return page.reply();
@@ -166,7 +166,7 @@ public final class History {
     private List<Recorded> walkBack(String account, long from, long above, long afterTime, long afterPosition) {
         List<Recorded> found = new ArrayList<>();
         for (long position = from; position > above && !journal.isEvictedBefore(position, afterTime);) {
-            Recorded recorded = journal.read(position);
+            Recorded recorded = step(account, position, above, afterTime);
             if (recorded.time() < afterTime || (recorded.time() == afterTime && position <= afterPosition)) break;
             found.add(recorded);
             position = before(account, recorded);
@@ -174,7 +174,16 @@ public final class History {
         return found.reversed();
     }
 
-    /** The position of the account's entry before one, or 0. */
+    /** Reads a record on the way of a {@link Walk}. */
+private Recorded step(String account, long position, long above, long afterTime) {
+try {
+return journal.read(position);
+} catch (Evicted evicted) {
+throw evicted.during(new Walk(account, position, above, afterTime));
+}
+}
+
+/** The position of the account's entry before one, or 0. */
     private static long before(String account, Recorded entry) {
         long back = entry.transaction().entryOf(account).back();
         return back == 0 ? 0 : entry.position() - back;

@@ -1,8 +1,9 @@
 package org.payledger.ledger.shard.state;
 
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -12,6 +13,7 @@ import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.protocol.Era;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Volume;
+import org.payledger.ledger.protocol.Walk;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -23,9 +25,8 @@ import org.payledger.ledger.store.Table;
 public final class Catalogue {
     private static final Codec<Stored> STORED = Codec.of(Stored.class);
     private static final Codec<Volume> VOLUME = Codec.of(Volume.class);
-    /** A reply also names the volumes just before the position that is needed, into which a walk back may lead. */
-    private static final int NEAR_POSITIONS = 256;
-    private static final int MOST_NEIGHBOURS = 8;
+    /** How many volumes a reply names for each walk. */
+private static final int VOLUMES_PER_WALK = 64;
 
     private record Stored(int volumes, long floor, long floorTime, @Nullable Era frozen) {}
 
@@ -83,18 +84,17 @@ public final class Catalogue {
 
     public Reply replyTo(Evicted evicted) {
         List<Long> positions = evicted.positions();
-        List<Volume> volumes = new ArrayList<>();
-        for (long position : positions) {
-            if (volumes.stream().noneMatch(volume -> volume.era().covers(position))) volumes.add(volumeOf(position));
-        }
-        Volume earliest = volumes.getFirst();
-        for (int left = MOST_NEIGHBOURS; left > 0
-                && earliest.era().first() > Math.max(1, positions.getFirst() - NEAR_POSITIONS); left--) {
-            earliest = volumeOf(earliest.era().first() - 1);
-            if (!volumes.contains(earliest)) volumes.add(earliest);
-        }
-        return new Reply.Archived(positions, volumes);
-    }
+        Map<Integer, Volume> named = new LinkedHashMap<>();
+positions.forEach(position -> named.computeIfAbsent(numberOf(position), this::volume));
+for (Walk walk : evicted.walks()) {
+int start = numberOf(walk.from());
+for (int number = start - 1; number >= Math.max(0, start - VOLUMES_PER_WALK); number--) {
+Era era = named.computeIfAbsent(number, this::volume).era();
+if (era.first() <= walk.above() || era.time() < walk.afterTime()) break;
+}
+}
+return new Reply.Archived(positions, List.copyOf(named.values()), evicted.walks());
+}
 
     public void freeze(Store store, Era era) {
         save(store, new Stored(state.volumes, state.floor, state.floorTime, era));

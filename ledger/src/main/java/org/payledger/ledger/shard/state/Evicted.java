@@ -1,18 +1,22 @@
 package org.payledger.ledger.shard.state;
 
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.payledger.ledger.protocol.Walk;
 
 /** Ends a read that needs a transaction which has left the nodes. That is neither absent nor lost. */
 public final class Evicted extends RuntimeException {
     private static final int MOST_POSITIONS = 256;
 
     private final Set<Long> positions = new LinkedHashSet<>();
+private final Map<Long, Walk> walks = new LinkedHashMap<>();
 
-    Evicted(long position) {
+Evicted(long position) {
         super(null, null, false, false);
         positions.add(position);
     }
@@ -24,12 +28,23 @@ public final class Evicted extends RuntimeException {
                 read.accept(each);
             } catch (Evicted more) {
                 positions.addAll(more.positions);
+walks.putAll(more.walks);
             }
         });
         return this;
     }
 
-    /** The one that was needed comes first. */
+    /** Says that the read was a step of a walk. */
+public Evicted during(Walk walk) {
+walks.put(walk.from(), walk);
+return this;
+}
+
+List<Walk> walks() {
+return List.copyOf(walks.values());
+}
+
+/** The one that was needed comes first. */
     public List<Long> positions() {
         return List.copyOf(positions);
     }
