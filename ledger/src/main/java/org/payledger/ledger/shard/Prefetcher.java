@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Codec;
 import org.payledger.codec.Decoder;
 import org.payledger.codec.Encoder;
 import org.payledger.ledger.protocol.Command;
@@ -109,13 +110,19 @@ public final class Prefetcher {
             Function<StoreReader, Shard> copies = shard.copies();
             Function<StoreReader, byte[]> answer = view -> copies.apply(view).read(frame);
             if (!mayLeave(frame)) return new Reading.Unfetched(view -> copies.apply(view).read(frame));
-            return wait.bulky ? new Reading.Bulky(answer) : new Reading.Cold(answer);
+            return wait.bulky ? new Reading.Bulky(answer, isAided(frame)) : new Reading.Cold(answer);
         } finally {
             guard.guarded = false;
         }
     }
 
-    /** Such an entry is rehearsed whole, which also finds where one of its commands leads another. */
+    private static boolean isAided(byte[] frame) {
+Decoder in = new Decoder(frame);
+Frames.open(in);
+return in.readByte() == Codec.tagOf(Query.Aided.class);
+}
+
+/** Such an entry is rehearsed whole, which also finds where one of its commands leads another. */
     private static boolean isSmall(List<Decoder> frames) {
         return frames.stream().mapToInt(Decoder::length).sum() <= SMALL_ENTRY_BYTES;
     }

@@ -14,6 +14,10 @@ public sealed interface Reading {
     /** Only the shard itself can answer it. Once these reads have fetched its rows, {@link Shard#read} will not wait. */
     record Unfetched(Consumer<StoreReader> reads) implements Reading {}
 
-    /** It reads too much for the shard's own thread. This gives the frame of replies. */
-    record Bulky(Function<StoreReader, byte[]> answer) implements Reading {}
+    /**
+ * It reads too much for the shard's own thread. This gives the frame of replies.
+ *
+ * @param isAided whether it brings archived history, and so needs little of the disk
+ */
+record Bulky(Function<StoreReader, byte[]> answer, boolean isAided) implements Reading {}
 }
