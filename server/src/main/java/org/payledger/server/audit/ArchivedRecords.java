@@ -25,7 +25,8 @@ final class ArchivedRecords {
     private final Site site;
     private final VolumeCache cache = new VolumeCache(CACHE_BYTES);
     private @Nullable VolumeReader inOrder;
-    private long reached;
+    private @Nullable VolumeReader behind;
+private long reached;
 
     ArchivedRecords(Site site) {
         this.site = site;
@@ -34,18 +35,21 @@ final class ArchivedRecords {
     void supply(HotReader view) {
         view.supply(position -> {
             try {
-                boolean goesOn = position == 1 || position == reached || position == reached + 1;
-                if (!goesOn) return open(view, position, false).read(position);
-                if (inOrder == null || !inOrder.era().covers(position)) inOrder = open(view, position, true);
-                reached = position;
-                return inOrder.read(position);
+                if (position < reached) {
+behind = covering(behind, view, position, false);
+return behind.read(position);
+}
+reached = position;
+inOrder = covering(inOrder, view, position, true);
+return inOrder.read(position);
             } catch (IOException e) {
                 throw new Unreadable(e);
             }
         });
     }
 
-    private VolumeReader open(HotReader view, long position, boolean whole) {
+    private VolumeReader covering(@Nullable VolumeReader last, HotReader view, long position, boolean whole) {
+if (last != null && last.era().covers(position)) return last;
         Volume volume = view.catalogue.volumeOf(position);
         return new VolumeReader(site.filesOf(volume), volume, cache, whole);
     }

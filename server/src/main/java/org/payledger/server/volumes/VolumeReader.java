@@ -33,7 +33,7 @@ public final class VolumeReader {
     private byte @Nullable [] heldBytes;
     private List<Subject> latest = List.of();
 
-    /** @param inOrder whether all of it will be read, so that a piece is fetched whole at its first position */
+    /** @param inOrder whether all of it will be read, so that each next piece is fetched whole */
     public VolumeReader(VolumeFiles files, Volume volume, VolumeCache cache, boolean inOrder) {
         this.files = files;
         this.volume = volume;
@@ -59,7 +59,7 @@ public final class VolumeReader {
         Piece piece = holding(root.pieces(), position);
         Head head = cache.get(piece.digest(), Head.class, (long) MEMORY_PER_HEAD_BYTE * piece.headBytes(),
                 () -> files.head(piece));
-        if (inOrder && position == piece.first() && (held == null || held.first() < position)) {
+        if (inOrder && (held == null || held.first() < piece.first())) {
             heldBytes = files.whole(piece);
             held = piece;
         }
