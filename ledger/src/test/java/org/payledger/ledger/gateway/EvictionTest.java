@@ -256,7 +256,16 @@ final class EvictionTest extends CardScript {
         assertThat(archive.reads).as("about one walk for each mark").isBetween(30, 40);
     }
 
-    private void ageAndEvict(long micros) {
+    @Test
+void thePagesOfAStatementShareWhatTheyBringFromTheArchive() {
+for (int i = 0; i < 60; i++) applied(payment(ann, shop, 10, 0));
+ageAndEvict(40 * DAY);
+
+assertThat(statement(shop, new Range(null, null, false), 1)).hasSize(60);
+assertThat(archive.reads).isLessThan(10);
+}
+
+private void ageAndEvict(long micros) {
         sweepAfter(micros);
         for (int shard = 0; shard < 4; shard++) {
             int number = shard;

@@ -16,6 +16,7 @@ import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.payledger.codec.Decoder;
 import org.payledger.codec.Encoder;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
@@ -44,7 +45,7 @@ private static final int MOST_WALK_BYTES = 64 << 10;
     private final Calls calls;
     private final VolumePort archive;
     private final int shard;
-    private final byte[] call;
+    private byte[] call;
     private final Function<byte[], CompletableFuture<Reply>> sender;
     private final NavigableMap<Long, Subject> brought = new TreeMap<>();
     private final Set<Volume> sources = new LinkedHashSet<>();
@@ -65,8 +66,13 @@ private static final int MOST_WALK_BYTES = 64 << 10;
     }
 
     CompletableFuture<Reply> query(Reply.Archived first) {
-        return until(first,
-                lack -> fetch(lack, wanted(lack)).thenCompose(found -> bring(lack, found)).thenApply(_ -> aided()));
+        if (Frames.QUERIES.decode(call) instanceof Query.Aided prepared) {
+call = prepared.query();
+sources.addAll(prepared.volumes());
+for (var in = new Decoder(prepared.subjects()); in.hasMore();) add(Subject.CODEC.read(in), true);
+}
+return until(first, lack -> fetch(lack, wanted(lack)).thenCompose(found -> bring(lack, found)).thenApply(_ -> Frames.QUERIES.encode(aided())))
+.whenComplete((_, failure) -> calls.recalls.note(shard, Frames.QUERIES.decode(call), failure == null ? aided() : null));
     }
 
     private CompletableFuture<Reply> until(Reply.Archived first,
@@ -142,10 +148,10 @@ brought.put(subject.position(), subject);
         broughtBytes += subject.record().length + subject.rowBytes();
     }
 
-    private byte[] aided() {
+    private Query.Aided aided() {
         var out = new Encoder(256);
         brought.values().forEach(subject -> Subject.CODEC.write(out, subject));
-        return Frames.QUERIES.encode(new Query.Aided(call, List.copyOf(sources), out.take()));
+        return new Query.Aided(call, List.copyOf(sources), out.take());
     }
 
     private CompletableFuture<Boolean> thaw(Reply.Archived lack, Subject subject) {
