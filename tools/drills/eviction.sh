@@ -38,7 +38,7 @@ timed() {
 
 ./payledger init --dir "$dir/old" --shards 2 --archive "$dir/archive" --hot-days 0 "${hosts[@]}" >/dev/null
 grep -rl retention_micros "$dir/old" | xargs sed -i -E 's/("(window|retention|pending)_micros" *: *)[0-9]+/\110000000/g'
-sed -i -E 's/^-Xm([sx]).*/-Xm\1512m/' "$dir"/old/node-*/jvm.options
+for options in "$dir"/old/node-*/jvm.options; do printf '%s\n' -Xms512m -Xmx512m >>"$options"; done
 for ((node = 0; node < nodes; node++)); do start old $node; done
 await_health old
 ./payledger bench --dir "$dir/old" --batch 200 --customers 200000 --rate "$rate" --warm-up 0 --seconds "$seconds" "${@:4}" \

@@ -117,12 +117,12 @@ public final class Prefetcher {
     }
 
     private static boolean isAided(byte[] frame) {
-Decoder in = new Decoder(frame);
-Frames.open(in);
-return in.readByte() == Codec.tagOf(Query.Aided.class);
-}
+        Decoder in = new Decoder(frame);
+        Frames.open(in);
+        return in.readByte() == Codec.tagOf(Query.Aided.class);
+    }
 
-/** Such an entry is rehearsed whole, which also finds where one of its commands leads another. */
+    /** Such an entry is rehearsed whole, which also finds where one of its commands leads another. */
     private static boolean isSmall(List<Decoder> frames) {
         return frames.stream().mapToInt(Decoder::length).sum() <= SMALL_ENTRY_BYTES;
     }

@@ -15,9 +15,9 @@ public sealed interface Reading {
     record Unfetched(Consumer<StoreReader> reads) implements Reading {}
 
     /**
- * It reads too much for the shard's own thread. This gives the frame of replies.
- *
- * @param isAided whether it brings archived history, and so needs little of the disk
- */
-record Bulky(Function<StoreReader, byte[]> answer, boolean isAided) implements Reading {}
+    * It reads too much for the shard's own thread. This gives the frame of replies.
+    *
+    * @param isAided whether it brings archived history, and so needs little of the disk
+    */
+    record Bulky(Function<StoreReader, byte[]> answer, boolean isAided) implements Reading {}
 }

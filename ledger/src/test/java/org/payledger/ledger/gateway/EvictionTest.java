@@ -257,15 +257,16 @@ final class EvictionTest extends CardScript {
     }
 
     @Test
-void thePagesOfAStatementShareWhatTheyBringFromTheArchive() {
-for (int i = 0; i < 60; i++) applied(payment(ann, shop, 10, 0));
-ageAndEvict(40 * DAY);
+    void thePagesOfAStatementShareWhatTheyBringFromTheArchive() {
+        for (int i = 0; i < 60; i++)
+            applied(payment(ann, shop, 10, 0));
+        ageAndEvict(40 * DAY);
 
-assertThat(statement(shop, new Range(null, null, false), 1)).hasSize(60);
-assertThat(archive.reads).isLessThan(10);
-}
+        assertThat(statement(shop, new Range(null, null, false), 1)).hasSize(60);
+        assertThat(archive.reads).isLessThan(10);
+    }
 
-private void ageAndEvict(long micros) {
+    private void ageAndEvict(long micros) {
         sweepAfter(micros);
         for (int shard = 0; shard < 4; shard++) {
             int number = shard;

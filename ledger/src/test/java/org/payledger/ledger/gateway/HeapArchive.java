@@ -43,12 +43,13 @@ final class HeapArchive implements VolumePort {
     }
 
     @Override
-    public CompletableFuture<List<Subject>> read(List<Volume> sources, Function<LongFunction<Subject>, List<Subject>> wanted) {
+    public CompletableFuture<List<Subject>> read(List<Volume> sources,
+            Function<LongFunction<Subject>, List<Subject>> wanted) {
         reads++;
         if (isDown) return CompletableFuture.failedFuture(Unavailable.ofArchive("it is down"));
         return completedFuture(wanted.apply(position -> {
-Volume volume = sources.stream().filter(any -> any.era().covers(position)).findFirst().orElseThrow();
-return Objects.requireNonNull(volumes.get(volume.digest())).get((int) (position - volume.era().first()));
-}));
+            Volume volume = sources.stream().filter(any -> any.era().covers(position)).findFirst().orElseThrow();
+            return Objects.requireNonNull(volumes.get(volume.digest())).get((int) (position - volume.era().first()));
+        }));
     }
 }

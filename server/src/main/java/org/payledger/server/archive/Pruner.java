@@ -133,7 +133,7 @@ public final class Pruner {
         for (Listed chunk : store.list(folder, "", Chunk.nameOf(firstNeeded))) {
             String name = DirectoryStore.withoutDraft(chunk.name());
             // A young chunk precedes every checkpoint only if its own is missing. The next leader still has to go on from it.
-if (!Chunk.isName(name) || chunk.modifiedMillis() >= nowMillis - window.toMillis()) continue;
+            if (!Chunk.isName(name) || chunk.modifiedMillis() >= nowMillis - window.toMillis()) continue;
             long first = Long.parseLong(name);
             if (pins.stream().noneMatch(pin -> pin.checkpoint().chunk() <= first && first <= pin.lastChunk()))
                 store.delete(folder + chunk.name());

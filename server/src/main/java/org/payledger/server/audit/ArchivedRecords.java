@@ -26,7 +26,7 @@ final class ArchivedRecords {
     private final VolumeCache cache = new VolumeCache(CACHE_BYTES);
     private @Nullable VolumeReader inOrder;
     private @Nullable VolumeReader behind;
-private long reached;
+    private long reached;
 
     ArchivedRecords(Site site) {
         this.site = site;
@@ -36,12 +36,12 @@ private long reached;
         view.supply(position -> {
             try {
                 if (position < reached) {
-behind = covering(behind, view, position, false);
-return behind.read(position);
-}
-reached = position;
-inOrder = covering(inOrder, view, position, true);
-return inOrder.read(position);
+                    behind = covering(behind, view, position, false);
+                    return behind.read(position);
+                }
+                reached = position;
+                inOrder = covering(inOrder, view, position, true);
+                return inOrder.read(position);
             } catch (IOException e) {
                 throw new Unreadable(e);
             }
@@ -49,7 +49,7 @@ return inOrder.read(position);
     }
 
     private VolumeReader covering(@Nullable VolumeReader last, HotReader view, long position, boolean whole) {
-if (last != null && last.era().covers(position)) return last;
+        if (last != null && last.era().covers(position)) return last;
         Volume volume = view.catalogue.volumeOf(position);
         return new VolumeReader(site.filesOf(volume), volume, cache, whole);
     }

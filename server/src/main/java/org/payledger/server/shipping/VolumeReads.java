@@ -27,31 +27,32 @@ final class VolumeReads implements VolumePort {
     private static final int MOST_WAITING = 16_384;
     /** Once so many workers are overdue, nothing more is asked of the archive until one returns. */
     private static final int MOST_OVERDUE = 16;
-    
+
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final class Read extends CompletableFuture<List<Subject>> {
         final List<Volume> sources;
-final Function<LongFunction<Subject>, List<Subject>> reads;
-boolean begun;
-private @Nullable VolumeReader reader;
+        final Function<LongFunction<Subject>, List<Subject>> reads;
+        boolean begun;
+        private @Nullable VolumeReader reader;
 
-Read(List<Volume> sources, Function<LongFunction<Subject>, List<Subject>> reads) {
-this.sources = sources;
-this.reads = reads;
-}
+        Read(List<Volume> sources, Function<LongFunction<Subject>, List<Subject>> reads) {
+            this.sources = sources;
+            this.reads = reads;
+        }
 
-List<Subject> run() {
-return reads.apply(position -> {
-if (reader == null || !reader.era().covers(position))
-reader = volumes.reader(sources.stream().filter(volume -> volume.era().covers(position)).findFirst().orElseThrow());
-try {
-return reader.read(position);
-} catch (IOException e) {
-throw new UncheckedIOException(e);
-}
-});
-}
+        List<Subject> run() {
+            return reads.apply(position -> {
+                if (reader == null || !reader.era().covers(position))
+                    reader = volumes.reader(
+                            sources.stream().filter(volume -> volume.era().covers(position)).findFirst().orElseThrow());
+                try {
+                    return reader.read(position);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+        }
     }
 
     private final Loop loop;
@@ -66,7 +67,8 @@ throw new UncheckedIOException(e);
     }
 
     @Override
-    public CompletableFuture<List<Subject>> read(List<Volume> sources, Function<LongFunction<Subject>, List<Subject>> reads) {
+    public CompletableFuture<List<Subject>> read(List<Volume> sources,
+            Function<LongFunction<Subject>, List<Subject>> reads) {
         if (overdue >= MOST_OVERDUE) return CompletableFuture.failedFuture(silence());
         if (waiting.size() >= MOST_WAITING)
             return CompletableFuture.failedFuture(new Unavailable("too many requests wait for the archive", true));

@@ -33,7 +33,8 @@ final class ClosingSumsTest extends DamageScript {
 
     @Test
     void theBooksAreRightWhereverAHoldEndsAroundTheEvictionOfItsEra() throws IOException {
-        List<Recorded> holds = Stream.generate(() -> submit(new Order.Hold("c1", "m", 50, "USD", 600, NONE))).limit(3).toList();
+        List<Recorded> holds = Stream.generate(() -> submit(new Order.Hold("c1", "m", 50, "USD", 600, NONE))).limit(3)
+                .toList();
         Turnover end = seal();
         submit(new Order.Capture(holds.get(0).id(), 40, 0, NONE));
         Era era = freeze(end);
@@ -44,7 +45,8 @@ final class ClosingSumsTest extends DamageScript {
 
         evict(freeze(seal()));
         assertClean();
-        assertThat(rig.verify(true)).returns(List.of(), Verification.Report::findings).returns(List.of(), Verification.Report::unchecked);
+        assertThat(rig.verify(true)).returns(List.of(), Verification.Report::findings).returns(List.of(),
+                Verification.Report::unchecked);
     }
 
     @Test
@@ -54,9 +56,11 @@ final class ClosingSumsTest extends DamageScript {
         change(0, HOME, store -> stale.add(Objects.requireNonNull(store.get(Table.ACCOUNTS, key))));
         submit(new Order.Payment("c1", "m", 100, 3, "USD", NONE));
         evict(freeze(seal()));
-        for (int node = 0; node < 3; node++) change(node, HOME, store -> store.put(Table.ACCOUNTS, key, stale.getFirst()));
+        for (int node = 0; node < 3; node++)
+            change(node, HOME, store -> store.put(Table.ACCOUNTS, key, stale.getFirst()));
 
-        assertThat(rig.verify().findings()).extracting(Finding::subject).containsOnly("an account of slot " + SlotMap.slotOf("c1"));
+        assertThat(rig.verify().findings()).extracting(Finding::subject)
+                .containsOnly("an account of slot " + SlotMap.slotOf("c1"));
         assertThat(rig.verify(true).findings()).extracting(Finding::subject).containsOnly("account c1");
     }
 
@@ -98,7 +102,8 @@ final class ClosingSumsTest extends DamageScript {
             FrozenSubjects.read(view, era.first(), era.last()).forEach(writer::add);
         }
         var evict = new Command.Evict(new Volume(HOME, era, "here", writer.finish()), sums.finish());
-        boolean evicted = rig.call(gateway -> new Evictor(gateway.calls, HOME).run(new Query.Evictable(0, true), _ -> completedFuture(evict)));
+        boolean evicted = rig.call(gateway -> new Evictor(gateway.calls, HOME).run(new Query.Evictable(0, true),
+                _ -> completedFuture(evict)));
         assertThat(evicted).isTrue();
     }
 

@@ -184,7 +184,7 @@ final class Rig implements AutoCloseable {
 
         @Override
         public VolumeFiles filesOf(Volume volume) {
-return volumesOf(volume.shard());
+            return volumesOf(volume.shard());
         }
 
         @Override
@@ -335,15 +335,16 @@ return volumesOf(volume.shard());
     }
 
     VolumeFiles volumesOf(int shard) {
-return new VolumeFiles(new DirectoryStore(home), MemoryLedger.RULES.ledgerId(), shard);
-}
+        return new VolumeFiles(new DirectoryStore(home), MemoryLedger.RULES.ledgerId(), shard);
+    }
 
-Verification.Report verify() {
-return verify(false);
-}
+    Verification.Report verify() {
+        return verify(false);
+    }
 
-Verification.Report verify(boolean history) {
-        Verification verification = new Verification(nodes.getFirst(), nodes.getFirst().peers, System.nanoTime(), history);
+    Verification.Report verify(boolean history) {
+        Verification verification = new Verification(nodes.getFirst(), nodes.getFirst().peers, System.nanoTime(),
+                history);
         verification.run();
         return verification.report();
     }

@@ -137,7 +137,7 @@ public final class ChaosCommand implements Callable<Integer> {
         try (var health = new Health(settings, clusterFile);
                 var clients = new Clients(settings, cluster.webhookSecret(), people, rate, seed, recorder)) {
             if (evict) health.expectEviction();
-return new Trial(clients, recorder, health, spec.commandLine().getOut()).run(ordeal, races, list,
+            return new Trial(clients, recorder, health, spec.commandLine().getOut()).run(ordeal, races, list,
                     Duration.ofSeconds(warmUp), directory, against != null
                             ? null
                             : new ArchiveTrial(ArchiveFaults.locationIn(cluster.directory()),

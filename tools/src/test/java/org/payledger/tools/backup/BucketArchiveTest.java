@@ -100,42 +100,47 @@ class BucketArchiveTest {
     }
 
     @Test
-void whileTheServerHangsOnlyRequestsForOldHistoryAreRefused() throws Exception {
-try (var s3 = new S3Server(root.resolve("s3"))) {
-environment = s3.environment();
-try (LocalCluster made = LocalCluster.create(root.resolve("old"), 3, 1, 0)) {
-Testbed.evictAtOnce(made);
-}
-try (TestCluster cluster = start("old")) {
-LedgerClient ledger = cluster.client().build();
-openAccounts(ledger);
-cluster.run("cluster", "archive", ARCHIVE);
-pay(ledger);
-Payment old = paid.getLast();
-cluster.awaitStatus(status -> !Instant.parse(status.at("/archive/evicted_until").stringValue(Instant.EPOCH.toString())).isBefore(old.created()));
+    void whileTheServerHangsOnlyRequestsForOldHistoryAreRefused() throws Exception {
+        try (var s3 = new S3Server(root.resolve("s3"))) {
+            environment = s3.environment();
+            try (LocalCluster made = LocalCluster.create(root.resolve("old"), 3, 1, 0)) {
+                Testbed.evictAtOnce(made);
+            }
+            try (TestCluster cluster = start("old")) {
+                LedgerClient ledger = cluster.client().build();
+                openAccounts(ledger);
+                cluster.run("cluster", "archive", ARCHIVE);
+                pay(ledger);
+                Payment old = paid.getLast();
+                cluster.awaitStatus(status -> !Instant
+                        .parse(status.at("/archive/evicted_until").stringValue(Instant.EPOCH.toString()))
+                        .isBefore(old.created()));
 
-s3.setPaused(true);
-List<CompletableFuture<Outcome<Refund>>> refunds = paid.stream().map(each -> ledger.refund("refund-" + each.id(), new NewRefund(each.id(), 100))).toList();
-LedgerClient hasty = cluster.client().attemptTimeout(Duration.ofSeconds(8)).timeout(Duration.ofSeconds(8)).build();
-assertThatThrownBy(() -> hasty.payment(old.id())).hasMessageContaining("the archive does not answer");
-pay(ledger);
-assertThat(refunds).noneMatch(CompletableFuture::isDone);
+                s3.setPaused(true);
+                List<CompletableFuture<Outcome<Refund>>> refunds = paid.stream()
+                        .map(each -> ledger.refund("refund-" + each.id(), new NewRefund(each.id(), 100))).toList();
+                LedgerClient hasty = cluster.client().attemptTimeout(Duration.ofSeconds(8))
+                        .timeout(Duration.ofSeconds(8)).build();
+                assertThatThrownBy(() -> hasty.payment(old.id())).hasMessageContaining("the archive does not answer");
+                pay(ledger);
+                assertThat(refunds).noneMatch(CompletableFuture::isDone);
 
-s3.setPaused(false);
-refunds.forEach(refund -> refund.join().orThrow());
-assertThat(ledger.account("shop").orElseThrow().balance()).isEqualTo(97 * (paid.size() - refunds.size()));
-cluster.run("verify", "--history");
-}
-}
-}
+                s3.setPaused(false);
+                refunds.forEach(refund -> refund.join().orThrow());
+                assertThat(ledger.account("shop").orElseThrow().balance())
+                        .isEqualTo(97 * (paid.size() - refunds.size()));
+                cluster.run("verify", "--history");
+            }
+        }
+    }
 
-private static void openAccounts(LedgerClient ledger) {
-ledger.createAccount(NewAccount.merchant("shop", "USD")).join().orThrow();
-                for (int i = 0; i < CUSTOMERS; i++)
-                    ledger.createAccount(NewAccount.customer("c" + i, "USD", 1_000_000)).join().orThrow();
-}
+    private static void openAccounts(LedgerClient ledger) {
+        ledger.createAccount(NewAccount.merchant("shop", "USD")).join().orThrow();
+        for (int i = 0; i < CUSTOMERS; i++)
+            ledger.createAccount(NewAccount.customer("c" + i, "USD", 1_000_000)).join().orThrow();
+    }
 
-private void paymentsGoOnWhileTheServerHangs(TestCluster cluster, LedgerClient ledger, S3Server s3)
+    private void paymentsGoOnWhileTheServerHangs(TestCluster cluster, LedgerClient ledger, S3Server s3)
             throws Exception {
         s3.setPaused(true);
         pay(ledger);

@@ -35,16 +35,16 @@ final class PruningTest {
         return times;
     }
 
-@Test
-void theLossOfACheckpointDoesNotMakeTheWindowsLogLookNeedless() {
-archive.depositAndShip();
-List<String> log = archive.store.namesWith("/log/");
-archive.store.namesWith("/checkpoints/").forEach(archive.store.objects::remove);
-archive.passDays(1, 1);
+    @Test
+    void theLossOfACheckpointDoesNotMakeTheWindowsLogLookNeedless() {
+        archive.depositAndShip();
+        List<String> log = archive.store.namesWith("/log/");
+        archive.store.namesWith("/checkpoints/").forEach(archive.store.objects::remove);
+        archive.passDays(1, 1);
 
-assertThat(archive.store.namesWith("/checkpoints/")).isNotEmpty();
-assertThat(archive.store.namesWith("/log/")).containsAll(log);
-}
+        assertThat(archive.store.namesWith("/checkpoints/")).isNotEmpty();
+        assertThat(archive.store.namesWith("/log/")).containsAll(log);
+    }
 
     @Test
     void theWindowStaysRestorableAndTheArchiveStopsGrowing() throws IOException {

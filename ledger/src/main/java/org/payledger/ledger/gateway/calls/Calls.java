@@ -152,7 +152,7 @@ public final class Calls {
 
     final RecentRecalls recalls = new RecentRecalls();
 
-private final ShardPort port;
+    private final ShardPort port;
     private final Supplier<SlotMap> map;
     private final Runnable flush = this::flush;
     private final List<Outbox> filled = new ArrayList<>();
@@ -247,9 +247,9 @@ private final ShardPort port;
     /** A query's time must not be beyond {@link #clock}, since a shard that is behind it is moved up to that. */
     public CompletableFuture<Reply> read(int shard, Query query) {
         Outbox outbox = outbox(shard, ShardPort.Access.READ);
-Query prepared = recalls.prepare(shard, query);
+        Query prepared = recalls.prepare(shard, query);
         CompletableFuture<Reply> reply = outbox.add(Frames.QUERIES, prepared, new FutureReply());
-if (prepared.bulky()) outbox.send();
+        if (prepared.bulky()) outbox.send();
         return query.asOf() == 0
                 ? reply
                 : reply.thenCompose(first -> first instanceof Reply.Behind

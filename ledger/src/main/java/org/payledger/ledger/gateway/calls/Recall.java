@@ -38,8 +38,8 @@ final class Recall {
     private static final int FEW_ROW_BYTES = 256;
     private static final int MOST_AT_ONCE = 2048;
     /** Positions within so many of each other most likely share a block or two, and are read in turn. */
-private static final int NEAR_POSITIONS = 512;
-private static final int MOST_WALK_BYTES = 64 << 10;
+    private static final int NEAR_POSITIONS = 512;
+    private static final int MOST_WALK_BYTES = 64 << 10;
     private static final int READ_AHEAD_GROWTH = 8;
 
     private final Calls calls;
@@ -67,12 +67,16 @@ private static final int MOST_WALK_BYTES = 64 << 10;
 
     CompletableFuture<Reply> query(Reply.Archived first) {
         if (Frames.QUERIES.decode(call) instanceof Query.Aided prepared) {
-call = prepared.query();
-sources.addAll(prepared.volumes());
-for (var in = new Decoder(prepared.subjects()); in.hasMore();) add(Subject.CODEC.read(in), true);
-}
-return until(first, lack -> fetch(lack, wanted(lack)).thenCompose(found -> bring(lack, found)).thenApply(_ -> Frames.QUERIES.encode(aided())))
-.whenComplete((_, failure) -> calls.recalls.note(shard, Frames.QUERIES.decode(call), failure == null ? aided() : null));
+            call = prepared.query();
+            sources.addAll(prepared.volumes());
+            for (var in = new Decoder(prepared.subjects()); in.hasMore();)
+                add(Subject.CODEC.read(in), true);
+        }
+        return until(first,
+                lack -> fetch(lack, wanted(lack)).thenCompose(found -> bring(lack, found))
+                        .thenApply(_ -> Frames.QUERIES.encode(aided())))
+                .whenComplete((_, failure) -> calls.recalls.note(shard, Frames.QUERIES.decode(call),
+                        failure == null ? aided() : null));
     }
 
     private CompletableFuture<Reply> until(Reply.Archived first,
@@ -98,31 +102,35 @@ return until(first, lack -> fetch(lack, wanted(lack)).thenCompose(found -> bring
     }
 
     /** The first is the one that is needed. The others are only guesses, and are left out if they cannot be read. */
-private CompletableFuture<List<Subject>> fetch(Reply.Archived lack, List<Long> positions) {
-CompletableFuture<List<Subject>> needed = archive.read(lack.volumes(), at -> List.of(at.apply(positions.getFirst())));
-List<Walk> walks = broughtBytes >= FORESEEN_BYTES ? List.of() : lack.walks();
-Set<Long> walked = walks.stream().map(Walk::from).collect(Collectors.toSet());
-List<Function<LongFunction<Subject>, List<Subject>>> guesses = new ArrayList<>();
-walks.forEach(walk -> guesses.add(at -> follow(walk, lack, at)));
-positions.stream().skip(1).filter(position -> !walked.contains(position) && reaches(lack, position)).sorted()
-.collect(Collectors.groupingBy(position -> position / NEAR_POSITIONS, TreeMap::new, Collectors.toList()))
-.values().forEach(near -> guesses.add(at -> near.stream().map(at::apply).toList()));
-return Futures.all(guesses, guess -> archive.read(lack.volumes(), guess).exceptionally(_ -> List.of()))
-.thenCombine(needed, (lists, first) -> Stream.concat(first.stream(), lists.stream().flatMap(List::stream)).toList());
-}
+    private CompletableFuture<List<Subject>> fetch(Reply.Archived lack, List<Long> positions) {
+        CompletableFuture<List<Subject>> needed = archive.read(lack.volumes(),
+                at -> List.of(at.apply(positions.getFirst())));
+        List<Walk> walks = broughtBytes >= FORESEEN_BYTES ? List.of() : lack.walks();
+        Set<Long> walked = walks.stream().map(Walk::from).collect(Collectors.toSet());
+        List<Function<LongFunction<Subject>, List<Subject>>> guesses = new ArrayList<>();
+        walks.forEach(walk -> guesses.add(at -> follow(walk, lack, at)));
+        positions.stream().skip(1).filter(position -> !walked.contains(position) && reaches(lack, position)).sorted()
+                .collect(
+                        Collectors.groupingBy(position -> position / NEAR_POSITIONS, TreeMap::new, Collectors.toList()))
+                .values().forEach(near -> guesses.add(at -> near.stream().map(at::apply).toList()));
+        return Futures.all(guesses, guess -> archive.read(lack.volumes(), guess).exceptionally(_ -> List.of()))
+                .thenCombine(needed,
+                        (lists, first) -> Stream.concat(first.stream(), lists.stream().flatMap(List::stream)).toList());
+    }
 
-private static List<Subject> follow(Walk walk, Reply.Archived lack, LongFunction<Subject> at) {
-List<Subject> found = new ArrayList<>();
-for (long position = walk.from(), bytes = 0; reaches(lack, position) && found.size() < Walk.MOST_STEPS && bytes < MOST_WALK_BYTES; position = walk.next(found.getLast())) {
-found.add(new Subject(position, at.apply(position).record(), null));
-bytes += found.getLast().record().length;
-}
-return found;
-}
+    private static List<Subject> follow(Walk walk, Reply.Archived lack, LongFunction<Subject> at) {
+        List<Subject> found = new ArrayList<>();
+        for (long position = walk.from(), bytes = 0; reaches(lack, position) && found.size() < Walk.MOST_STEPS
+                && bytes < MOST_WALK_BYTES; position = walk.next(found.getLast())) {
+            found.add(new Subject(position, at.apply(position).record(), null));
+            bytes += found.getLast().record().length;
+        }
+        return found;
+    }
 
-private static boolean reaches(Reply.Archived lack, long position) {
-return lack.volumes().stream().anyMatch(volume -> volume.era().covers(position));
-}
+    private static boolean reaches(Reply.Archived lack, long position) {
+        return lack.volumes().stream().anyMatch(volume -> volume.era().covers(position));
+    }
 
     private CompletableFuture<Boolean> bring(Reply.Archived lack, List<Subject> found) {
         Subject needed = found.getFirst();
@@ -131,12 +139,14 @@ return lack.volumes().stream().anyMatch(volume -> volume.era().covers(position))
         if (before != null && before.rows() != null) throw Unavailable.outdated();
         if (before != null && needed.rowBytes() > Frames.FULL_PAGE_BYTES) return thaw(lack, needed);
         if (broughtBytes > MOST_BYTES) throw Unavailable.ofArchive("it needs too much of that at once");
-        
+
         add(needed, before != null);
         for (int i = 1; i < found.size() && broughtBytes < FORESEEN_BYTES; i++)
             add(found.get(i), false);
-        lack.volumes().stream().filter(volume -> !brought.subMap(volume.era().first(), volume.era().last() + 1).isEmpty()).forEach(sources::add);
-return completedFuture(true);
+        lack.volumes().stream()
+                .filter(volume -> !brought.subMap(volume.era().first(), volume.era().last() + 1).isEmpty())
+                .forEach(sources::add);
+        return completedFuture(true);
     }
 
     private void add(Subject whole, boolean withRows) {
@@ -144,7 +154,7 @@ return completedFuture(true);
                 ? whole
                 : new Subject(whole.position(), whole.record(), null);
         if (!withRows && brought.containsKey(subject.position())) return;
-brought.put(subject.position(), subject);
+        brought.put(subject.position(), subject);
         broughtBytes += subject.record().length + subject.rowBytes();
     }
 

@@ -37,7 +37,8 @@ final class RecentRecalls {
         return switch (query) {
             case Query.Entries entries -> new Statement(shard, entries.account(), query.asOf(), false);
             case Query.EarlierEntries entries -> new Statement(shard, entries.account(), query.asOf(), false);
-            case Query.BalanceAt balance when balance.tracing() != null -> new Statement(shard, balance.account(), query.asOf(), true);
+            case Query.BalanceAt balance when balance.tracing() != null ->
+                new Statement(shard, balance.account(), query.asOf(), true);
             default -> null;
         };
     }

@@ -125,7 +125,8 @@ public final class History {
             List<Mark> behind = marksBefore(account, query.after(), time, query.limit() / ENTRIES_PER_MARK + 1);
             throw evicted.foreseeing(behind.reversed().stream(), mark -> {
                 long at = mark.position;
-                for (int left = ENTRIES_PER_MARK; left > 0 && at > 0; left--) at = before(account.id(), step(account.id(), at, 0, query.after()));
+                for (int left = ENTRIES_PER_MARK; left > 0 && at > 0; left--)
+                    at = before(account.id(), step(account.id(), at, 0, query.after()));
             });
         }
         return page.reply();
@@ -175,15 +176,15 @@ public final class History {
     }
 
     /** Reads a record on the way of a {@link Walk}. */
-private Recorded step(String account, long position, long above, long afterTime) {
-try {
-return journal.read(position);
-} catch (Evicted evicted) {
-throw evicted.during(new Walk(account, position, above, afterTime));
-}
-}
+    private Recorded step(String account, long position, long above, long afterTime) {
+        try {
+            return journal.read(position);
+        } catch (Evicted evicted) {
+            throw evicted.during(new Walk(account, position, above, afterTime));
+        }
+    }
 
-/** The position of the account's entry before one, or 0. */
+    /** The position of the account's entry before one, or 0. */
     private static long before(String account, Recorded entry) {
         long back = entry.transaction().entryOf(account).back();
         return back == 0 ? 0 : entry.position() - back;

@@ -26,7 +26,7 @@ public final class Catalogue {
     private static final Codec<Stored> STORED = Codec.of(Stored.class);
     private static final Codec<Volume> VOLUME = Codec.of(Volume.class);
     /** How many volumes a reply names for each walk. */
-private static final int VOLUMES_PER_WALK = 64;
+    private static final int VOLUMES_PER_WALK = 64;
 
     private record Stored(int volumes, long floor, long floorTime, @Nullable Era frozen) {}
 
@@ -85,16 +85,16 @@ private static final int VOLUMES_PER_WALK = 64;
     public Reply replyTo(Evicted evicted) {
         List<Long> positions = evicted.positions();
         Map<Integer, Volume> named = new LinkedHashMap<>();
-positions.forEach(position -> named.computeIfAbsent(numberOf(position), this::volume));
-for (Walk walk : evicted.walks()) {
-int start = numberOf(walk.from());
-for (int number = start - 1; number >= Math.max(0, start - VOLUMES_PER_WALK); number--) {
-Era era = named.computeIfAbsent(number, this::volume).era();
-if (era.first() <= walk.above() || era.time() < walk.afterTime()) break;
-}
-}
-return new Reply.Archived(positions, List.copyOf(named.values()), evicted.walks());
-}
+        positions.forEach(position -> named.computeIfAbsent(numberOf(position), this::volume));
+        for (Walk walk : evicted.walks()) {
+            int start = numberOf(walk.from());
+            for (int number = start - 1; number >= Math.max(0, start - VOLUMES_PER_WALK); number--) {
+                Era era = named.computeIfAbsent(number, this::volume).era();
+                if (era.first() <= walk.above() || era.time() < walk.afterTime()) break;
+            }
+        }
+        return new Reply.Archived(positions, List.copyOf(named.values()), evicted.walks());
+    }
 
     public void freeze(Store store, Era era) {
         save(store, new Stored(state.volumes, state.floor, state.floorTime, era));

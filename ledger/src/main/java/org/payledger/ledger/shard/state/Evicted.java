@@ -14,9 +14,9 @@ public final class Evicted extends RuntimeException {
     private static final int MOST_POSITIONS = 256;
 
     private final Set<Long> positions = new LinkedHashSet<>();
-private final Map<Long, Walk> walks = new LinkedHashMap<>();
+    private final Map<Long, Walk> walks = new LinkedHashMap<>();
 
-Evicted(long position) {
+    Evicted(long position) {
         super(null, null, false, false);
         positions.add(position);
     }
@@ -28,23 +28,23 @@ Evicted(long position) {
                 read.accept(each);
             } catch (Evicted more) {
                 positions.addAll(more.positions);
-walks.putAll(more.walks);
+                walks.putAll(more.walks);
             }
         });
         return this;
     }
 
     /** Says that the read was a step of a walk. */
-public Evicted during(Walk walk) {
-walks.put(walk.from(), walk);
-return this;
-}
+    public Evicted during(Walk walk) {
+        walks.put(walk.from(), walk);
+        return this;
+    }
 
-List<Walk> walks() {
-return List.copyOf(walks.values());
-}
+    List<Walk> walks() {
+        return List.copyOf(walks.values());
+    }
 
-/** The one that was needed comes first. */
+    /** The one that was needed comes first. */
     public List<Long> positions() {
         return List.copyOf(positions);
     }

@@ -120,7 +120,9 @@ public class HotReader implements StoreReader {
 
     @Override
     public final boolean prefetchRecord(long position) {
-        return position > catalogue.floor() || position < 1 ? rows.prefetchRecord(position) : rows.isResident(Table.THAWED);
+        return position > catalogue.floor() || position < 1
+                ? rows.prefetchRecord(position)
+                : rows.isResident(Table.THAWED);
     }
 
     @Override

@@ -57,24 +57,24 @@ final class Answerer {
 
     private static final int MAX_VIEWS = 256;
     private static final int COLD_WORKERS = 8;
-private static final int AIDED_WORKERS = 4;
+    private static final int AIDED_WORKERS = 4;
     private static final int COLD_FRAMES_PER_VIEW = 8;
 
     private final ShardState state;
     /** Apart, so that a look-up waits behind no long page. */
     private final ViewReads cold;
     private final ViewReads bulky;
-/** So old history holds up no recent page either. */
-private final ViewReads aided;
+    /** So old history holds up no recent page either. */
+    private final ViewReads aided;
     private final List<OnView> nextCold = new ArrayList<>();
     private final List<OnView> nextBulky = new ArrayList<>();
-private final List<OnView> nextAided = new ArrayList<>();
+    private final List<OnView> nextAided = new ArrayList<>();
 
     Answerer(Loop loop, ShardState state, int bulkyWorkers) {
         this.state = state;
         cold = new ViewReads(loop, COLD_WORKERS);
         bulky = new ViewReads(loop, bulkyWorkers);
-aided = new ViewReads(loop, AIDED_WORKERS);
+        aided = new ViewReads(loop, AIDED_WORKERS);
     }
 
     /** Call {@link #offload} before the state changes. */
@@ -87,7 +87,8 @@ aided = new ViewReads(loop, AIDED_WORKERS);
                 case Reading.Unfetched(var rows) -> task.putOff(rows);
                 case Reading.Cold(var answer) -> nextCold.add(new OnView(task, answer));
                 case Reading.Bulky _ when !task.mayBeBulky() -> task.putOff(null);
-                case Reading.Bulky(var answer, boolean isAided) -> (isAided ? nextAided : nextBulky).add(new OnView(task, answer));
+                case Reading.Bulky(var answer, boolean isAided) ->
+                    (isAided ? nextAided : nextBulky).add(new OnView(task, answer));
             }
         } catch (RuntimeException e) {
             task.failed(e);
@@ -114,8 +115,8 @@ aided = new ViewReads(loop, AIDED_WORKERS);
         }
         if (!nextBulky.isEmpty()) offload(bulky, nextBulky, state.get().store()::view);
         if (!nextAided.isEmpty()) offload(aided, nextAided, state.get().store()::view);
-nextAided.clear();
-nextCold.clear();
+        nextAided.clear();
+        nextCold.clear();
         nextBulky.clear();
     }
 

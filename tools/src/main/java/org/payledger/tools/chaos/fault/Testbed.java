@@ -76,14 +76,14 @@ public final class Testbed implements AutoCloseable {
 
     /** Has history leave the nodes after a second, so that ordinary requests and their retries meet it in the archive. */
     public static void evictAtOnce(LocalCluster cluster) throws IOException {
-for (int node : cluster.nodes()) {
+        for (int node : cluster.nodes()) {
             Files.writeString(cluster.directory(node).jvmOptions(), "-D" + Archiving.EVICT_AFTER_MILLIS + "=1000\n",
                     StandardOpenOption.APPEND);
             Path file = cluster.directory(node).firstMap();
             JsonNode map = JSON.readTree(file);
             // A payment stays until it has been seen not to be overdue.
-map.withObjectProperty("rules").put("pending_micros", LedgerRules.FOR_EVER);
-if (map.path("archive").isObject()) map.withObjectProperty("archive").put("hot_days", 0);
+            map.withObjectProperty("rules").put("pending_micros", LedgerRules.FOR_EVER);
+            if (map.path("archive").isObject()) map.withObjectProperty("archive").put("hot_days", 0);
             JSON.writeValue(file, map);
         }
     }

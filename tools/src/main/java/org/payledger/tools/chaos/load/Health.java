@@ -29,7 +29,7 @@ public final class Health implements AutoCloseable {
     private final EventLoopGroup loops = LoadClient.newLoops(1);
     private final LoadClient client;
     private final int nodes;
-private boolean expectsEviction;
+    private boolean expectsEviction;
     private final Path clusterFile;
 
     public Health(LoadSettings settings, Path clusterFile) {
@@ -81,7 +81,7 @@ private boolean expectsEviction;
                 .anyMatch(answer -> answer.status() == 200
                         && Views.JSON.readTree(answer.body()).at("/archive/evicted_until").isString());
         if (expectsEviction) findings.expect(Promise.ARCHIVE, hasEvicted, () -> "no history has left the nodes");
-for (boolean history : hasEvicted ? List.of(false, true) : List.of(false)) {
+        for (boolean history : hasEvicted ? List.of(false, true) : List.of(false)) {
             int exitCode = new CommandLine(new VerifyCommand()).setOut(out).setErr(out)
                     .execute("--cluster=" + clusterFile, "--history=" + history);
             findings.expect(AUDIT, exitCode == 0, text::toString);
@@ -91,11 +91,11 @@ for (boolean history : hasEvicted ? List.of(false, true) : List.of(false)) {
     }
 
     /** Has {@link #audit} fail unless some history has left the nodes. */
-public void expectEviction() {
-expectsEviction = true;
-}
+    public void expectEviction() {
+        expectsEviction = true;
+    }
 
-private List<String> auditFindings() {
+    private List<String> auditFindings() {
         return IntStream.range(0, nodes).mapToObj(node -> get(node, "/v1/status"))
                 .filter(answer -> answer.status() == 200)
                 .flatMap(answer -> Views.JSON.readTree(answer.body()).at("/audit/findings").valueStream())

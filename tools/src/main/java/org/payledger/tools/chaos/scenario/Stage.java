@@ -61,7 +61,7 @@ public final class Stage implements AutoCloseable {
 
     private final Path directory;
     private final Testbed bed;
-private boolean evicts;
+    private boolean evicts;
     private final Commands commands;
     private final Recorder recorder = new Recorder();
     private final Findings findings = new Findings();
@@ -118,7 +118,7 @@ private boolean evicts;
     private void open(Scenario scenario) throws IOException, InterruptedException, TimeoutException {
         bed.hurry();
         evicts = scenario.evicts();
-if (evicts) Testbed.evictAtOnce(bed.cluster());
+        if (evicts) Testbed.evictAtOnce(bed.cluster());
         bed.start(true, scenario.needsMachines());
         awaitHealth();
         insist(bed.nodes(), new OpenAccount(SHOP, "merchant", "USD", 0, 0));
@@ -143,7 +143,7 @@ if (evicts) Testbed.evictAtOnce(bed.cluster());
                 new Population(0, 0), 1, 0, recorder)) {
             List<List<Transaction>> feed = clients.readBack(PATIENCE);
             if (evicts) health.expectEviction();
-health.audit(findings);
+            health.audit(findings);
             return feed;
         }
     }
