@@ -1,5 +1,6 @@
 package org.payledger.ledger.protocol;
 
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Digest;
 
 /**
@@ -7,9 +8,14 @@ import org.payledger.ledger.model.Digest;
  *
  * @param location the archive's, as the cluster map had it
  * @param digest fixes all of its contents
+ * @param former the location that it was last copied from, which may still have it
  */
-public record Volume(int shard, Era era, String location, Digest digest) {
+public record Volume(int shard, Era era, String location, Digest digest, @Nullable String former) {
+public Volume(int shard, Era era, String location, Digest digest) {
+this(shard, era, location, digest, null);
+}
+
     public Volume at(String other) {
-        return new Volume(shard, era, other, digest);
+        return other.equals(location) ? this : new Volume(shard, era, other, digest, location);
     }
 }

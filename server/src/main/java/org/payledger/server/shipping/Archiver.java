@@ -88,7 +88,7 @@ public final class Archiver implements AutoCloseable {
         evictions = new Evictions(loop, maps, hosts, network, calls, volumes, archiving,
                 directory.data().resolve("volume.draft"));
         evicting = new Chore(loop, "archive old history", archiving.chunkEvery().dividedBy(ROUNDS_PER_CHUNK),
-                evictions::round);
+                () -> destination == null ? Chore.DONE : evictions.round(destination));
         hosts.keepLogsAfter(
                 shard -> maps.current().archive() == null ? Long.MAX_VALUE : shipped.getOrDefault(shard, 0L));
         network.serve(Service.ARCHIVE, (_, request, responder) -> {
@@ -217,7 +217,7 @@ public final class Archiver implements AutoCloseable {
 
     private List<String> historyProblems(String location) {
         return Stream.concat(
-                evictions.beside(location).stream()
+                evictions.beside(location, destination == null ? null : destination.identity()).stream()
                         .map(other -> "Some history is only in " + other
                                 + ". Keep that until it has been copied to the cluster's archive"),
                 Stream.of(evictions.problem(), volumes.problem(loop.nanoTime())).flatMap(Optional::stream)).toList();
@@ -244,7 +244,7 @@ public final class Archiver implements AutoCloseable {
                                 + shipper.checkpointProblem()));
         shown = new Shown(new ArchiveReport(current.settings.location(), current.identity(),
                 shippers.values().stream().map(Shipper::coverage).filter(Objects::nonNull).toList(),
-                evictions.evictedMicros(), evictions.beside(current.settings.location())), problems,
+                evictions.evictedMicros(), evictions.beside(current.settings.location(), current.identity())), problems,
                 lagNanos);
     }
 }

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.Origin;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ClusterArchive;
@@ -22,7 +23,7 @@ final class Destination {
 
     private final ClusterMap map;
     private final Loop loop;
-    private volatile @Nullable Long identity;
+    private volatile ClusterArchive.@Nullable Origin origin;
 
     Destination(ArchiveSettings settings, Location location, ObjectStore store, ClusterMap map, Loop loop) {
         this.settings = settings;
@@ -41,8 +42,15 @@ final class Destination {
     /** The one that was last seen. Any thread may ask. */
     @Nullable
     Long identity() {
-        return identity;
-    }
+        ClusterArchive.Origin seen = origin;
+return seen == null ? null : seen.identity();
+}
+
+/** For how long the archive with an identity has been there, or -1 if another was seen last. */
+long ageMicros(@Nullable Long identity) {
+ClusterArchive.Origin seen = origin;
+return seen == null || !Objects.equals(identity, seen.identity()) ? -1 : loop.wallMicros() - seen.begunMicros();
+}
 
     /**
      * Runs work that writes, once the archive has an origin. A thread of low priority could get no core for many seconds while
@@ -51,9 +59,9 @@ final class Destination {
     <T> CompletableFuture<T> write(Work<T> work) {
         var fresh = new ClusterArchive.Origin(loop.random().nextLong(), loop.wallMicros(), map.rules(), map.genesis());
         return loop.offload(Loop.Workers.URGENT, () -> {
-            long found = archive.begin(fresh).identity();
-            identity = found;
-            return work.run(found);
+            ClusterArchive.Origin found = archive.begin(fresh);
+origin = found;
+return work.run(found.identity());
         });
     }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,7 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Unavailable;
@@ -50,10 +51,16 @@ final class Evictions {
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
     /** After a failure it rests this many times as long as it had worked, so that it does not upload one volume over and over. */
     private static final int REST_FACTOR = 2;
+/** A new archive may be a wrong mount that is about to be put right, so nothing depends on it alone for so long. */
+private static final long PROBATION_MICROS = TimeUnit.DAYS.toMicros(1);
+private static final long COUNT_EVERY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-    private record Failure(String reason, long sinceNanos, long retryNanos) {}
+/** Which of a shard's volumes the archive with an identity lacked, though the catalogue has them there. */
+private record Count(@Nullable Long identity, long atNanos, List<Volume> lacking) {}
 
-    private record Listed(long untilMicros, Set<String> locations) {}
+private record Failure(String reason, long sinceNanos, long retryNanos) {}
+
+    
 
     private final Loop loop;
     private final Maps maps;
@@ -65,7 +72,8 @@ final class Evictions {
     private final @Nullable Duration evictAfter;
     private final Path scratch;
     private final Map<Integer, Failure> failures = new TreeMap<>();
-    private final Map<Integer, Listed> listed = new TreeMap<>();
+    private final Map<Integer, List<Volume>> listed = new TreeMap<>();
+private final Map<Integer, Count> counts = new TreeMap<>();
 
     Evictions(Loop loop, Maps maps, Hosts hosts, Network network, Calls calls, Volumes volumes, Archiving archiving,
             Path scratch) {
@@ -83,35 +91,44 @@ final class Evictions {
     /** Reads the catalogues, for what it reports. */
     void look() {
         listed.keySet().removeIf(shard -> hosts.get(shard) == null);
+List<Integer> led = hosts.all().stream().filter(ShardHost::leads).map(ShardHost::number).toList();
+failures.keySet().retainAll(led);
+counts.keySet().retainAll(led);
         for (ShardHost host : hosts.all()) {
-            if (!host.leads()) failures.remove(host.number());
+            
             catalogueOf(host).thenAccept(
-                    all -> listed.put(host.number(), new Listed(all.isEmpty() ? 0 : all.getLast().era().time(),
-                            all.stream().map(Volume::location).collect(Collectors.toSet()))));
+                    all -> listed.put(host.number(), all));
         }
     }
 
     /** Does what is due on each shard. It does not fail. */
-    CompletableFuture<?> round() {
+CompletableFuture<?> round(Destination archive) {
         CompletableFuture<Void> done = Chore.DONE;
         for (ShardHost host : hosts.all())
-            done = done.thenCompose(_ -> tend(host));
+            done = done.thenCompose(_ -> tend(host, archive));
         return done;
     }
 
     long evictedMicros() {
-        return listed.values().stream().mapToLong(Listed::untilMicros).max().orElse(0);
+        return listed.values().stream().flatMap(List::stream).mapToLong(volume -> volume.era().time()).max().orElse(0);
     }
 
-    /** The other locations where volumes lie. */
-    List<String> beside(String location) {
-        return listed.values().stream().flatMap(shard -> shard.locations.stream())
+    /** The other locations that have volumes which this one lacks, or may since it is no longer the archive that was counted. */
+List<String> beside(String location, @Nullable Long identity) {
+Stream<Volume> doubted = counts.entrySet().stream().flatMap(count -> (Objects.equals(count.getValue().identity, identity)
+? count.getValue().lacking : listed.getOrDefault(count.getKey(), List.of())).stream());
+return Stream.concat(listed.values().stream().flatMap(List::stream).map(Volume::location), doubted.flatMap(volume -> Stream.ofNullable(volume.former()))).distinct()
                 .filter(other -> !other.equals(location))
                 .map(other -> volumes.resolve(other).text()).distinct().sorted().toList();
     }
 
     /** A sentence for an operator. */
     Optional<String> problem() {
+for (Count count : counts.values()) {
+if (count.lacking.isEmpty()) continue;
+Volume first = count.lacking.getFirst();
+return Optional.of(volumes.resolve(first.location()) + " lacks " + count.lacking.size() + " volumes of the old history of shard " + first.shard() + ". Mount the right archive, or copy its `ledger-` folder back from a backup");
+}
         return failures.entrySet().stream()
                 .filter(each -> loop.nanoTime() - each.getValue().sinceNanos > PATIENCE_NANOS)
                 .map(each -> "The old history of shard " + each.getKey() + " cannot be put in the archive: "
@@ -119,14 +136,18 @@ final class Evictions {
                 .findFirst();
     }
 
-    private CompletableFuture<Void> tend(ShardHost host) {
-        ArchiveSettings settings = maps.current().archive();
+    private CompletableFuture<Void> tend(ShardHost host, Destination archive) {
+ArchiveSettings settings = archive.settings;
+Long identity = archive.identity();
         Failure last = failures.get(host.number());
         long began = loop.nanoTime();
-        if (settings == null || !host.leads() || !host.isTrusted() || (last != null && began - last.retryNanos < 0))
+        if (!settings.equals(maps.current().archive()) || !host.leads() || !host.isTrusted() || (last != null && began - last.retryNanos < 0))
             return Chore.DONE;
-        return catalogueOf(host).thenCompose(all -> relocate(all, settings.location()))
-                .thenCompose(_ -> evict(host, settings)).handle((_, failure) -> {
+        Count known = counts.get(host.number());
+boolean isWhole = known != null && known.lacking.isEmpty() && Objects.equals(known.identity, identity) && began - known.atNanos < COUNT_EVERY_NANOS;
+return catalogueOf(host).thenCompose(all -> (isWhole ? completedFuture(List.<Volume>of()) : count(host, all, settings.location(), identity))
+.thenCompose(lacking -> relocate(host, all, lacking, settings.location())))
+.thenCompose(_ -> evict(host, archive, identity)).handle((_, failure) -> {
                     failures.remove(host.number());
                     if (failure == null || !host.leads()) return null;
                     String reason = Destination.reasonOf(failure);
@@ -139,26 +160,47 @@ final class Evictions {
                 });
     }
 
-    /** Empty while the replica is behind. */
+    /** Completes with the volumes that a location should have, and lacks. */
+private CompletableFuture<List<Volume>> count(ShardHost host, List<Volume> all, String location, @Nullable Long identity) {
+List<Volume> due = all.stream().filter(volume -> volume.location().equals(location)).toList();
+CompletableFuture<Set<VolumeFiles.Name>> there = due.isEmpty() ? completedFuture(Set.of())
+: loop.offload(Loop.Workers.BACKGROUND, () -> new HashSet<>(volumes.at(location, host.number()).list()));
+return there.thenApply(names -> {
+List<Volume> lacking = due.stream().filter(volume -> !names.contains(VolumeFiles.Name.of(volume))).toList();
+counts.put(host.number(), new Count(identity, loop.nanoTime(), lacking));
+return lacking;
+});
+}
+
+/** An archive that has none of a shard's volumes is not the one that they went to, and may soon be swapped again. */
+private CompletableFuture<Void> requireSameArchive(ShardHost host, String location, @Nullable Long identity) {
+return catalogueOf(host).thenCompose(all -> count(host, all, location, identity).thenAccept(lacking -> {
+if (!all.isEmpty() && lacking.size() == all.size()) throw new Unavailable("it has none of the shard's earlier volumes", false);
+}));
+}
+
+/** It fails while the replica is behind. */
     private CompletableFuture<List<Volume>> catalogueOf(ShardHost host) {
         return host.locally((_, store) -> new Catalogue(store).volumes())
-                .handleAsync((all, _) -> all == null ? List.of() : all, loop);
+                .whenCompleteAsync((_, _) -> {}, loop);
     }
 
-    private CompletableFuture<Boolean> evict(ShardHost host, ArchiveSettings settings) {
+    private CompletableFuture<Boolean> evict(ShardHost host, Destination archive, @Nullable Long identity) {
+ArchiveSettings settings = archive.settings;
         Integer days = settings.daysOnNodes();
         if (days == null) return completedFuture(false);
         var due = new Query.Evictable(
                 TimeUnit.MICROSECONDS.convert(Objects.requireNonNullElse(evictAfter, Duration.ofDays(days))),
                 evictAfter == null);
-        return new Evictor(calls, host.number()).run(due, era -> {
+        long probation = Math.min(PROBATION_MICROS, due.outlastsKeys() ? maps.current().rules().windowMicros() : due.hotMicros());
+if (archive.ageMicros(identity) < probation) return completedFuture(false);
+return new Evictor(calls, host.number()).run(due, era -> {
             var writer = new VolumeWriter(volumes.at(settings.location(), host.number()), era, pieceBytes, scratch);
             var walk = new EraWalk(loop, host, maps.current().rules(), era);
             return walk.run(into(writer)).thenCompose(sums -> walk.onWorker(writer::finish).thenCompose(digest -> {
                 var volume = new Volume(host.number(), era, settings.location(), digest);
-                return readBacks.confirm(host, volume, sums).thenApply(_ -> {
-                    if (!settings.equals(maps.current().archive()))
-                        throw new Unavailable("the archive's settings have changed", false);
+                return readBacks.confirm(host, volume, sums).thenCompose(_ -> requireSameArchive(host, settings.location(), identity)).thenApply(_ -> {
+                    if (!settings.equals(maps.current().archive()) || archive.ageMicros(identity) < 0) throw new Unavailable("the archive has changed", false);
                     return new Command.Evict(volume, sums);
                 });
             }));
@@ -180,21 +222,23 @@ final class Evictions {
     }
 
     /** A damaged volume stays where it is, and does not hold the others back. */
-    private CompletableFuture<Void> relocate(List<Volume> all, String location) {
+    private CompletableFuture<Void> relocate(ShardHost host, List<Volume> all, List<Volume> lacking, String location) {
         List<CompletableFuture<Reply>> each = new ArrayList<>();
         for (Volume volume : all) {
-            if (volume.location().equals(location)) continue;
+            String source = lacking.contains(volume) ? volume.former() : volume.location();
+if (source == null || source.equals(location)) continue;
             CompletableFuture<?> turn = each.isEmpty() ? Chore.DONE : each.getLast().handle((_, _) -> true);
-            each.add(turn.thenCompose(_ -> loop.offload(Loop.Workers.BACKGROUND, () -> copy(volume, location)))
+            each.add(turn.thenCompose(_ -> loop.offload(Loop.Workers.BACKGROUND, () -> copy(volume, source, location)))
+.thenCompose(moved -> readBacks.confirmCopy(host, moved).thenApply(_ -> moved))
                     .thenCompose(moved -> calls.write(volume.shard(), new Command.Relocate(moved))));
         }
         return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new));
     }
 
-    private Volume copy(Volume volume, String location) throws IOException {
+    private Volume copy(Volume volume, String source, String location) throws IOException {
         VolumeFiles target = volumes.at(location, volume.shard());
         VolumeFiles.Name name = VolumeFiles.Name.of(volume);
-        List<BadObject> faults = target.copy(name, volumes.at(volume.location(), volume.shard()), scratch);
+        List<BadObject> faults = target.copy(name, volumes.at(source, volume.shard()), scratch);
         if (!faults.isEmpty()) throw faults.getFirst();
         target.verify(name);
         return volume.at(location);

@@ -26,11 +26,12 @@ import org.payledger.server.cluster.Maps;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.volumes.VolumeCache;
+import org.payledger.server.volumes.VolumeFiles;
 import org.payledger.server.volumes.VolumeReader;
 
 /** Has another replica read a volume back from the archive and compare it with its own rows. It belongs to the cluster's loop. */
 final class ReadBacks {
-    private static final Codec<Volume> VOLUME = Codec.of(Volume.class);
+    private static final Codec<Asked> ASKED = Codec.of(Asked.class);
     private static final Codec<Verdict> VERDICT = Codec.of(Verdict.class);
     private static final long CALL_MILLIS = 2_000;
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -39,7 +40,10 @@ final class ReadBacks {
     /** With neither the digest of the closing sums nor a problem, the replica is still reading. */
     private record Verdict(@Nullable Digest closingSums, @Nullable String problem) {}
 
-    private record Job(Volume volume, CompletableFuture<Verdict> verdict) {}
+    /** @param isCopy whether its rows have left the nodes, so that only its digests can be checked */
+private record Asked(Volume volume, boolean isCopy) {}
+
+private record Job(Asked asked, CompletableFuture<Verdict> verdict) {}
 
     private final Loop loop;
     private final Maps maps;
@@ -55,26 +59,35 @@ final class ReadBacks {
         this.network = network;
         this.volumes = volumes;
         network.serve(Service.VOLUMES, (_, request, responder) -> {
-            Volume volume = VOLUME.decode(request);
-            loop.enter(() -> responder.reply(VERDICT.encode(answer(volume))));
+            Asked asked = ASKED.decode(request);
+            loop.enter(() -> responder.reply(VERDICT.encode(answer(asked))));
         });
     }
 
     /** Fails unless some other replica finds the same rows and sums. Where shards have no other, this one reads the volume back. */
     CompletableFuture<Boolean> confirm(ShardHost host, Volume volume, byte[] closingSums) {
+return confirm(host, new Asked(volume, false), closingSums);
+}
+
+/** Likewise for a listed volume that has been copied to another location. */
+CompletableFuture<Boolean> confirmCopy(ShardHost host, Volume volume) {
+return confirm(host, new Asked(volume, true), new byte[0]);
+}
+
+private CompletableFuture<Boolean> confirm(ShardHost host, Asked asked, byte[] closingSums) {
         List<Integer> others = host.replica().status().members().stream().filter(node -> node != network.self())
                 .toList();
         CompletableFuture<Boolean> confirmed = CompletableFuture
                 .failedFuture(new IOException("no other replica can read its volume back"));
         for (int node : others.isEmpty() && maps.current().replicas() == 1 ? List.of(network.self()) : others) {
-            confirmed = confirmed.exceptionallyCompose(_ -> ask(node, volume, digestOf(closingSums)));
+            confirmed = confirmed.exceptionallyCompose(_ -> ask(node, asked, digestOf(closingSums)));
         }
         return confirmed;
     }
 
-    private CompletableFuture<Boolean> ask(int node, Volume volume, Digest closingSums) {
+    private CompletableFuture<Boolean> ask(int node, Asked asked, Digest closingSums) {
         return Futures.loop(true,
-                _ -> network.call(node, Service.VOLUMES, Lane.CONTROL, VOLUME.encode(volume), CALL_MILLIS)
+                _ -> network.call(node, Service.VOLUMES, Lane.CONTROL, ASKED.encode(asked), CALL_MILLIS)
                         .thenApply(VERDICT::decode).thenCompose(verdict -> {
                             if (closingSums.equals(verdict.closingSums)) return completedFuture(Optional.empty());
                             if (verdict.closingSums == null && verdict.problem == null)
@@ -86,12 +99,13 @@ final class ReadBacks {
     }
 
     /** Each verdict is given once, and a later question has the volume read again. */
-    private Verdict answer(Volume volume) {
+    private Verdict answer(Asked asked) {
+Volume volume = asked.volume;
         ShardHost host = hosts.get(volume.shard());
         if (host == null || !host.isTrusted()) return new Verdict(null, "it has no sound replica");
         Job job = jobs.get(volume.shard());
-        if (job == null || (job.verdict.isDone() && !job.volume.equals(volume))) {
-            jobs.put(volume.shard(), new Job(volume, compare(host, volume)));
+        if (job == null || (job.verdict.isDone() && !job.asked.equals(asked))) {
+            jobs.put(volume.shard(), new Job(asked, (asked.isCopy ? verify(volume) : compare(host, volume)).handle((sums, failure) -> failure == null ? new Verdict(digestOf(sums), null) : new Verdict(null, Destination.reasonOf(failure)))));
         } else if (job.verdict.isDone()) {
             jobs.remove(volume.shard());
             return job.verdict.join();
@@ -99,7 +113,14 @@ final class ReadBacks {
         return new Verdict(null, null);
     }
 
-    private CompletableFuture<Verdict> compare(ShardHost host, Volume volume) {
+    private CompletableFuture<byte[]> verify(Volume volume) {
+return loop.offload(Loop.Workers.BACKGROUND, () -> {
+volumes.at(volume.location(), volume.shard()).verify(VolumeFiles.Name.of(volume));
+return new byte[0];
+});
+}
+
+private CompletableFuture<byte[]> compare(ShardHost host, Volume volume) {
         var reader = new VolumeReader(volumes.at(volume.location(), volume.shard()), volume,
                 new VolumeCache(CACHE_BYTES), true);
         return new EraWalk(loop, host, maps.current().rules(), volume.era()).run(new EraWalk.Visitor() {
@@ -119,9 +140,7 @@ final class ReadBacks {
                                 "its replica differs at position " + subject.position() + ". Run `payledger verify`");
                 }
             }
-        }).handle((sums, failure) -> failure == null
-                ? new Verdict(digestOf(sums), null)
-                : new Verdict(null, Destination.reasonOf(failure)));
+});
     }
 
     private static Digest digestOf(byte[] closingSums) {

@@ -8,16 +8,18 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.RestorePlanner;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.objects.ObjectStore;
 import org.payledger.server.shipping.Archiving;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.Scheduler;
 
-/** The object store that a cluster's nodes reach, with its faults. Every location is the same store. */
+/** The object store that a cluster's nodes reach, with its faults. Every location is the same store, unless it is {@link #apart}. */
 final class Bucket {
     static final ArchiveSettings SETTINGS = new ArchiveSettings("s3://simulated", 1);
 
@@ -27,7 +29,9 @@ final class Bucket {
     final Map<Integer, Double> failing = new TreeMap<>();
     /** The nodes that, once they restart, find an empty store of their own in its place. */
     final Set<Integer> elsewhere = new TreeSet<>();
-    /** Added to the dates of new objects. */
+    /** For some locations, what each node finds there. */
+final Map<String, IntFunction<ObjectStore>> apart = new TreeMap<>();
+/** Added to the dates of new objects. */
     Duration dateShift = Duration.ZERO;
     Duration chunkEvery = Archiving.DEFAULT.chunkEvery();
     Duration checkpointEvery = Archiving.DEFAULT.checkpointEvery();
@@ -47,7 +51,7 @@ final class Bucket {
         SimulatedStore view = (elsewhere.contains(node) ? new SimulatedStore(() -> 0) : store).failing(
                 () -> luckOf(node),
                 write -> scheduler.after(Duration.ofMillis(random.nextInt(1 << random.nextInt(4, 14))), write));
-        return new Archiving(_ -> view, chunkEvery, checkpointEvery, chunkBytes, evictAfter);
+        return new Archiving(location -> apart.getOrDefault(location.text(), _ -> view).apply(node), chunkEvery, checkpointEvery, chunkBytes, evictAfter);
     }
 
     /** Surveys a cluster's archive, as {@code restore} does. Empty if that fails. */

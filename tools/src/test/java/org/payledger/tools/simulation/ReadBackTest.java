@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.shard.state.Catalogue;
+import org.payledger.server.archive.ArchiveSettings;
 
 final class ReadBackTest {
+private static final ArchiveSettings MOVED = new ArchiveSettings("s3://moved", 1);
+
     @Test
     void nothingLeavesTheNodesUntilAnotherReplicaHasReadItsVolumeBack() {
         try (var archive = new ArchiveScript(Plan.calm())) {
@@ -31,7 +35,70 @@ final class ReadBackTest {
         }
     }
 
-    private static List<Long> floorsOf(ArchiveScript archive) {
+    @Test
+void volumesMoveOnlyOnceAnotherReplicaFindsThemAndAgainIfTheNewArchiveIsSwapped() {
+try (var archive = evicting()) {
+List<String> earlier = archive.store.namesWith("ledger-");
+archive.bucket.apart.put(MOVED.location(), _ -> new SimulatedStore(() -> 0));
+archive.script.change(0, map -> map.withArchive(MOVED));
+archive.script.runFor(20);
+assertThat(archive.problems()).anyMatch(problem -> problem.startsWith("Some history is only in " + Bucket.SETTINGS.location()));
+
+var shared = new SimulatedStore(() -> 0);
+archive.bucket.apart.put(MOVED.location(), _ -> shared);
+archive.passDays(0, 0);
+assertThat(shared.namesWith("ledger-")).isNotEmpty().containsAll(earlier);
+
+shared.objects.clear();
+archive.script.runFor(20);
+assertThat(shared.namesWith("ledger-")).containsAll(earlier);
+assertThat(archive.problems()).isEmpty();
+}
+}
+
+@Test
+void nothingLeavesForAnArchiveThatHasNoneOfTheEarlierVolumes() {
+try (var archive = evicting()) {
+List<Long> floors = floorsOf(archive);
+var real = new TreeMap<>(archive.store.objects);
+archive.store.objects.clear();
+archive.deposit();
+archive.script.runFor(20);
+assertThat(floorsOf(archive)).isEqualTo(floors);
+assertThat(archive.problems()).anyMatch(problem -> problem.contains("volumes of the old history of shard 0"));
+
+archive.store.objects.clear();
+archive.store.objects.putAll(real);
+archive.script.runFor(20);
+assertThat(floorsOf(archive)).allMatch(floor -> floor > floors.getFirst());
+assertThat(archive.problems()).isEmpty();
+}
+}
+
+@Test
+void nothingLeavesForAnArchiveThatHasOnlyJustAppeared() {
+try (var archive = new ArchiveScript(Plan.calm())) {
+archive.deposit();
+archive.script.runFor(60);
+archive.store.objects.clear();
+archive.bucket.evictAfter = Duration.ofSeconds(30);
+archive.passDays(0, 0);
+assertThat(floorsOf(archive)).containsOnly(0L);
+
+archive.script.runFor(30);
+assertThat(floorsOf(archive)).doesNotContain(0L);
+}
+}
+
+private static ArchiveScript evicting() {
+var archive = new ArchiveScript(Plan.calm());
+archive.deposit();
+archive.bucket.evictAfter = Duration.ofSeconds(1);
+archive.passDays(0, 0);
+return archive;
+}
+
+private static List<Long> floorsOf(ArchiveScript archive) {
         List<CompletableFuture<Long>> floors = archive.cluster.running().stream().flatMap(node -> node.hosts().stream())
                 .map(host -> host.locally((_, rows) -> new Catalogue(rows).floor())).toList();
         archive.script.runFor(1);
