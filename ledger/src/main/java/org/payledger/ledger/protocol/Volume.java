@@ -11,9 +11,9 @@ import org.payledger.ledger.model.Digest;
  * @param former the location that it was last copied from, which may still have it
  */
 public record Volume(int shard, Era era, String location, Digest digest, @Nullable String former) {
-public Volume(int shard, Era era, String location, Digest digest) {
-this(shard, era, location, digest, null);
-}
+    public Volume(int shard, Era era, String location, Digest digest) {
+        this(shard, era, location, digest, null);
+    }
 
     public Volume at(String other) {
         return other.equals(location) ? this : new Volume(shard, era, other, digest, location);

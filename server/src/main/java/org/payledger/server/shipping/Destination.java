@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
-import org.payledger.consensus.Origin;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ClusterArchive;
@@ -43,14 +42,14 @@ final class Destination {
     @Nullable
     Long identity() {
         ClusterArchive.Origin seen = origin;
-return seen == null ? null : seen.identity();
-}
+        return seen == null ? null : seen.identity();
+    }
 
-/** For how long the archive with an identity has been there, or -1 if another was seen last. */
-long ageMicros(@Nullable Long identity) {
-ClusterArchive.Origin seen = origin;
-return seen == null || !Objects.equals(identity, seen.identity()) ? -1 : loop.wallMicros() - seen.begunMicros();
-}
+    /** For how long the archive with an identity has been there, or -1 if another was seen last. */
+    long ageMicros(@Nullable Long identity) {
+        ClusterArchive.Origin seen = origin;
+        return seen == null || !Objects.equals(identity, seen.identity()) ? -1 : loop.wallMicros() - seen.begunMicros();
+    }
 
     /**
      * Runs work that writes, once the archive has an origin. A thread of low priority could get no core for many seconds while
@@ -60,8 +59,8 @@ return seen == null || !Objects.equals(identity, seen.identity()) ? -1 : loop.wa
         var fresh = new ClusterArchive.Origin(loop.random().nextLong(), loop.wallMicros(), map.rules(), map.genesis());
         return loop.offload(Loop.Workers.URGENT, () -> {
             ClusterArchive.Origin found = archive.begin(fresh);
-origin = found;
-return work.run(found.identity());
+            origin = found;
+            return work.run(found.identity());
         });
     }
 

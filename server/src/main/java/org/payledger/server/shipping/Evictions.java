@@ -51,16 +51,14 @@ final class Evictions {
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
     /** After a failure it rests this many times as long as it had worked, so that it does not upload one volume over and over. */
     private static final int REST_FACTOR = 2;
-/** A new archive may be a wrong mount that is about to be put right, so nothing depends on it alone for so long. */
-private static final long PROBATION_MICROS = TimeUnit.DAYS.toMicros(1);
-private static final long COUNT_EVERY_NANOS = TimeUnit.MINUTES.toNanos(10);
+    /** A new archive may be a wrong mount that is about to be put right, so nothing depends on it alone for so long. */
+    private static final long PROBATION_MICROS = TimeUnit.DAYS.toMicros(1);
+    private static final long COUNT_EVERY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-/** Which of a shard's volumes the archive with an identity lacked, though the catalogue has them there. */
-private record Count(@Nullable Long identity, long atNanos, List<Volume> lacking) {}
+    /** Which of a shard's volumes the archive with an identity lacked, though the catalogue has them there. */
+    private record Count(@Nullable Long identity, long atNanos, List<Volume> lacking) {}
 
-private record Failure(String reason, long sinceNanos, long retryNanos) {}
-
-    
+    private record Failure(String reason, long sinceNanos, long retryNanos) {}
 
     private final Loop loop;
     private final Maps maps;
@@ -73,7 +71,7 @@ private record Failure(String reason, long sinceNanos, long retryNanos) {}
     private final Path scratch;
     private final Map<Integer, Failure> failures = new TreeMap<>();
     private final Map<Integer, List<Volume>> listed = new TreeMap<>();
-private final Map<Integer, Count> counts = new TreeMap<>();
+    private final Map<Integer, Count> counts = new TreeMap<>();
 
     Evictions(Loop loop, Maps maps, Hosts hosts, Network network, Calls calls, Volumes volumes, Archiving archiving,
             Path scratch) {
@@ -91,18 +89,18 @@ private final Map<Integer, Count> counts = new TreeMap<>();
     /** Reads the catalogues, for what it reports. */
     void look() {
         listed.keySet().removeIf(shard -> hosts.get(shard) == null);
-List<Integer> led = hosts.all().stream().filter(ShardHost::leads).map(ShardHost::number).toList();
-failures.keySet().retainAll(led);
-counts.keySet().retainAll(led);
+        List<Integer> led = hosts.all().stream().filter(ShardHost::leads).map(ShardHost::number).toList();
+        failures.keySet().retainAll(led);
+        counts.keySet().retainAll(led);
         for (ShardHost host : hosts.all()) {
-            
+
             catalogueOf(host).thenAccept(
                     all -> listed.put(host.number(), all));
         }
     }
 
     /** Does what is due on each shard. It does not fail. */
-CompletableFuture<?> round(Destination archive) {
+    CompletableFuture<?> round(Destination archive) {
         CompletableFuture<Void> done = Chore.DONE;
         for (ShardHost host : hosts.all())
             done = done.thenCompose(_ -> tend(host, archive));
@@ -114,21 +112,28 @@ CompletableFuture<?> round(Destination archive) {
     }
 
     /** The other locations that have volumes which this one lacks, or may since it is no longer the archive that was counted. */
-List<String> beside(String location, @Nullable Long identity) {
-Stream<Volume> doubted = counts.entrySet().stream().flatMap(count -> (Objects.equals(count.getValue().identity, identity)
-? count.getValue().lacking : listed.getOrDefault(count.getKey(), List.of())).stream());
-return Stream.concat(listed.values().stream().flatMap(List::stream).map(Volume::location), doubted.flatMap(volume -> Stream.ofNullable(volume.former()))).distinct()
+    List<String> beside(String location, @Nullable Long identity) {
+        Stream<Volume> doubted = counts.entrySet().stream()
+                .flatMap(count -> (Objects.equals(count.getValue().identity, identity)
+                        ? count.getValue().lacking
+                        : listed.getOrDefault(count.getKey(), List.of())).stream());
+        return Stream
+                .concat(listed.values().stream().flatMap(List::stream).map(Volume::location),
+                        doubted.flatMap(volume -> Stream.ofNullable(volume.former())))
+                .distinct()
                 .filter(other -> !other.equals(location))
                 .map(other -> volumes.resolve(other).text()).distinct().sorted().toList();
     }
 
     /** A sentence for an operator. */
     Optional<String> problem() {
-for (Count count : counts.values()) {
-if (count.lacking.isEmpty()) continue;
-Volume first = count.lacking.getFirst();
-return Optional.of(volumes.resolve(first.location()) + " lacks " + count.lacking.size() + " volumes of the old history of shard " + first.shard() + ". Mount the right archive, or copy its `ledger-` folder back from a backup");
-}
+        for (Count count : counts.values()) {
+            if (count.lacking.isEmpty()) continue;
+            Volume first = count.lacking.getFirst();
+            return Optional.of(volumes.resolve(first.location()) + " lacks " + count.lacking.size()
+                    + " volumes of the old history of shard " + first.shard()
+                    + ". Mount the right archive, or copy its `ledger-` folder back from a backup");
+        }
         return failures.entrySet().stream()
                 .filter(each -> loop.nanoTime() - each.getValue().sinceNanos > PATIENCE_NANOS)
                 .map(each -> "The old history of shard " + each.getKey() + " cannot be put in the archive: "
@@ -137,17 +142,20 @@ return Optional.of(volumes.resolve(first.location()) + " lacks " + count.lacking
     }
 
     private CompletableFuture<Void> tend(ShardHost host, Destination archive) {
-ArchiveSettings settings = archive.settings;
-Long identity = archive.identity();
+        ArchiveSettings settings = archive.settings;
+        Long identity = archive.identity();
         Failure last = failures.get(host.number());
         long began = loop.nanoTime();
-        if (!settings.equals(maps.current().archive()) || !host.leads() || !host.isTrusted() || (last != null && began - last.retryNanos < 0))
+        if (!settings.equals(maps.current().archive()) || !host.leads() || !host.isTrusted()
+                || (last != null && began - last.retryNanos < 0))
             return Chore.DONE;
         Count known = counts.get(host.number());
-boolean isWhole = known != null && known.lacking.isEmpty() && Objects.equals(known.identity, identity) && began - known.atNanos < COUNT_EVERY_NANOS;
-return catalogueOf(host).thenCompose(all -> (isWhole ? completedFuture(List.<Volume>of()) : count(host, all, settings.location(), identity))
-.thenCompose(lacking -> relocate(host, all, lacking, settings.location())))
-.thenCompose(_ -> evict(host, archive, identity)).handle((_, failure) -> {
+        boolean isWhole = known != null && known.lacking.isEmpty() && Objects.equals(known.identity, identity)
+                && began - known.atNanos < COUNT_EVERY_NANOS;
+        return catalogueOf(host).thenCompose(
+                all -> (isWhole ? completedFuture(List.<Volume>of()) : count(host, all, settings.location(), identity))
+                        .thenCompose(lacking -> relocate(host, all, lacking, settings.location())))
+                .thenCompose(_ -> evict(host, archive, identity)).handle((_, failure) -> {
                     failures.remove(host.number());
                     if (failure == null || !host.leads()) return null;
                     String reason = Destination.reasonOf(failure);
@@ -161,48 +169,55 @@ return catalogueOf(host).thenCompose(all -> (isWhole ? completedFuture(List.<Vol
     }
 
     /** Completes with the volumes that a location should have, and lacks. */
-private CompletableFuture<List<Volume>> count(ShardHost host, List<Volume> all, String location, @Nullable Long identity) {
-List<Volume> due = all.stream().filter(volume -> volume.location().equals(location)).toList();
-CompletableFuture<Set<VolumeFiles.Name>> there = due.isEmpty() ? completedFuture(Set.of())
-: loop.offload(Loop.Workers.BACKGROUND, () -> new HashSet<>(volumes.at(location, host.number()).list()));
-return there.thenApply(names -> {
-List<Volume> lacking = due.stream().filter(volume -> !names.contains(VolumeFiles.Name.of(volume))).toList();
-counts.put(host.number(), new Count(identity, loop.nanoTime(), lacking));
-return lacking;
-});
-}
+    private CompletableFuture<List<Volume>> count(ShardHost host, List<Volume> all, String location,
+            @Nullable Long identity) {
+        List<Volume> due = all.stream().filter(volume -> volume.location().equals(location)).toList();
+        CompletableFuture<Set<VolumeFiles.Name>> there = due.isEmpty()
+                ? completedFuture(Set.of())
+                : loop.offload(Loop.Workers.BACKGROUND,
+                        () -> new HashSet<>(volumes.at(location, host.number()).list()));
+        return there.thenApply(names -> {
+            List<Volume> lacking = due.stream().filter(volume -> !names.contains(VolumeFiles.Name.of(volume))).toList();
+            counts.put(host.number(), new Count(identity, loop.nanoTime(), lacking));
+            return lacking;
+        });
+    }
 
-/** An archive that has none of a shard's volumes is not the one that they went to, and may soon be swapped again. */
-private CompletableFuture<Void> requireSameArchive(ShardHost host, String location, @Nullable Long identity) {
-return catalogueOf(host).thenCompose(all -> count(host, all, location, identity).thenAccept(lacking -> {
-if (!all.isEmpty() && lacking.size() == all.size()) throw new Unavailable("it has none of the shard's earlier volumes", false);
-}));
-}
+    /** An archive that has none of a shard's volumes is not the one that they went to, and may soon be swapped again. */
+    private CompletableFuture<Void> requireSameArchive(ShardHost host, String location, @Nullable Long identity) {
+        return catalogueOf(host).thenCompose(all -> count(host, all, location, identity).thenAccept(lacking -> {
+            if (!all.isEmpty() && lacking.size() == all.size())
+                throw new Unavailable("it has none of the shard's earlier volumes", false);
+        }));
+    }
 
-/** It fails while the replica is behind. */
+    /** It fails while the replica is behind. */
     private CompletableFuture<List<Volume>> catalogueOf(ShardHost host) {
         return host.locally((_, store) -> new Catalogue(store).volumes())
                 .whenCompleteAsync((_, _) -> {}, loop);
     }
 
     private CompletableFuture<Boolean> evict(ShardHost host, Destination archive, @Nullable Long identity) {
-ArchiveSettings settings = archive.settings;
+        ArchiveSettings settings = archive.settings;
         Integer days = settings.daysOnNodes();
         if (days == null) return completedFuture(false);
         var due = new Query.Evictable(
                 TimeUnit.MICROSECONDS.convert(Objects.requireNonNullElse(evictAfter, Duration.ofDays(days))),
                 evictAfter == null);
-        long probation = Math.min(PROBATION_MICROS, due.outlastsKeys() ? maps.current().rules().windowMicros() : due.hotMicros());
-if (archive.ageMicros(identity) < probation) return completedFuture(false);
-return new Evictor(calls, host.number()).run(due, era -> {
+        long probation = Math.min(PROBATION_MICROS,
+                due.outlastsKeys() ? maps.current().rules().windowMicros() : due.hotMicros());
+        if (archive.ageMicros(identity) < probation) return completedFuture(false);
+        return new Evictor(calls, host.number()).run(due, era -> {
             var writer = new VolumeWriter(volumes.at(settings.location(), host.number()), era, pieceBytes, scratch);
             var walk = new EraWalk(loop, host, maps.current().rules(), era);
             return walk.run(into(writer)).thenCompose(sums -> walk.onWorker(writer::finish).thenCompose(digest -> {
                 var volume = new Volume(host.number(), era, settings.location(), digest);
-                return readBacks.confirm(host, volume, sums).thenCompose(_ -> requireSameArchive(host, settings.location(), identity)).thenApply(_ -> {
-                    if (!settings.equals(maps.current().archive()) || archive.ageMicros(identity) < 0) throw new Unavailable("the archive has changed", false);
-                    return new Command.Evict(volume, sums);
-                });
+                return readBacks.confirm(host, volume, sums)
+                        .thenCompose(_ -> requireSameArchive(host, settings.location(), identity)).thenApply(_ -> {
+                            if (!settings.equals(maps.current().archive()) || archive.ageMicros(identity) < 0)
+                                throw new Unavailable("the archive has changed", false);
+                            return new Command.Evict(volume, sums);
+                        });
             }));
         });
     }
@@ -226,10 +241,10 @@ return new Evictor(calls, host.number()).run(due, era -> {
         List<CompletableFuture<Reply>> each = new ArrayList<>();
         for (Volume volume : all) {
             String source = lacking.contains(volume) ? volume.former() : volume.location();
-if (source == null || source.equals(location)) continue;
+            if (source == null || source.equals(location)) continue;
             CompletableFuture<?> turn = each.isEmpty() ? Chore.DONE : each.getLast().handle((_, _) -> true);
             each.add(turn.thenCompose(_ -> loop.offload(Loop.Workers.BACKGROUND, () -> copy(volume, source, location)))
-.thenCompose(moved -> readBacks.confirmCopy(host, moved).thenApply(_ -> moved))
+                    .thenCompose(moved -> readBacks.confirmCopy(host, moved).thenApply(_ -> moved))
                     .thenCompose(moved -> calls.write(volume.shard(), new Command.Relocate(moved))));
         }
         return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new));

@@ -41,9 +41,9 @@ final class ReadBacks {
     private record Verdict(@Nullable Digest closingSums, @Nullable String problem) {}
 
     /** @param isCopy whether its rows have left the nodes, so that only its digests can be checked */
-private record Asked(Volume volume, boolean isCopy) {}
+    private record Asked(Volume volume, boolean isCopy) {}
 
-private record Job(Asked asked, CompletableFuture<Verdict> verdict) {}
+    private record Job(Asked asked, CompletableFuture<Verdict> verdict) {}
 
     private final Loop loop;
     private final Maps maps;
@@ -66,15 +66,15 @@ private record Job(Asked asked, CompletableFuture<Verdict> verdict) {}
 
     /** Fails unless some other replica finds the same rows and sums. Where shards have no other, this one reads the volume back. */
     CompletableFuture<Boolean> confirm(ShardHost host, Volume volume, byte[] closingSums) {
-return confirm(host, new Asked(volume, false), closingSums);
-}
+        return confirm(host, new Asked(volume, false), closingSums);
+    }
 
-/** Likewise for a listed volume that has been copied to another location. */
-CompletableFuture<Boolean> confirmCopy(ShardHost host, Volume volume) {
-return confirm(host, new Asked(volume, true), new byte[0]);
-}
+    /** Likewise for a listed volume that has been copied to another location. */
+    CompletableFuture<Boolean> confirmCopy(ShardHost host, Volume volume) {
+        return confirm(host, new Asked(volume, true), new byte[0]);
+    }
 
-private CompletableFuture<Boolean> confirm(ShardHost host, Asked asked, byte[] closingSums) {
+    private CompletableFuture<Boolean> confirm(ShardHost host, Asked asked, byte[] closingSums) {
         List<Integer> others = host.replica().status().members().stream().filter(node -> node != network.self())
                 .toList();
         CompletableFuture<Boolean> confirmed = CompletableFuture
@@ -100,12 +100,15 @@ private CompletableFuture<Boolean> confirm(ShardHost host, Asked asked, byte[] c
 
     /** Each verdict is given once, and a later question has the volume read again. */
     private Verdict answer(Asked asked) {
-Volume volume = asked.volume;
+        Volume volume = asked.volume;
         ShardHost host = hosts.get(volume.shard());
         if (host == null || !host.isTrusted()) return new Verdict(null, "it has no sound replica");
         Job job = jobs.get(volume.shard());
         if (job == null || (job.verdict.isDone() && !job.asked.equals(asked))) {
-            jobs.put(volume.shard(), new Job(asked, (asked.isCopy ? verify(volume) : compare(host, volume)).handle((sums, failure) -> failure == null ? new Verdict(digestOf(sums), null) : new Verdict(null, Destination.reasonOf(failure)))));
+            jobs.put(volume.shard(), new Job(asked,
+                    (asked.isCopy ? verify(volume) : compare(host, volume)).handle((sums, failure) -> failure == null
+                            ? new Verdict(digestOf(sums), null)
+                            : new Verdict(null, Destination.reasonOf(failure)))));
         } else if (job.verdict.isDone()) {
             jobs.remove(volume.shard());
             return job.verdict.join();
@@ -114,13 +117,13 @@ Volume volume = asked.volume;
     }
 
     private CompletableFuture<byte[]> verify(Volume volume) {
-return loop.offload(Loop.Workers.BACKGROUND, () -> {
-volumes.at(volume.location(), volume.shard()).verify(VolumeFiles.Name.of(volume));
-return new byte[0];
-});
-}
+        return loop.offload(Loop.Workers.BACKGROUND, () -> {
+            volumes.at(volume.location(), volume.shard()).verify(VolumeFiles.Name.of(volume));
+            return new byte[0];
+        });
+    }
 
-private CompletableFuture<byte[]> compare(ShardHost host, Volume volume) {
+    private CompletableFuture<byte[]> compare(ShardHost host, Volume volume) {
         var reader = new VolumeReader(volumes.at(volume.location(), volume.shard()), volume,
                 new VolumeCache(CACHE_BYTES), true);
         return new EraWalk(loop, host, maps.current().rules(), volume.era()).run(new EraWalk.Visitor() {
@@ -140,7 +143,7 @@ private CompletableFuture<byte[]> compare(ShardHost host, Volume volume) {
                                 "its replica differs at position " + subject.position() + ". Run `payledger verify`");
                 }
             }
-});
+        });
     }
 
     private static Digest digestOf(byte[] closingSums) {

@@ -30,8 +30,8 @@ final class Bucket {
     /** The nodes that, once they restart, find an empty store of their own in its place. */
     final Set<Integer> elsewhere = new TreeSet<>();
     /** For some locations, what each node finds there. */
-final Map<String, IntFunction<ObjectStore>> apart = new TreeMap<>();
-/** Added to the dates of new objects. */
+    final Map<String, IntFunction<ObjectStore>> apart = new TreeMap<>();
+    /** Added to the dates of new objects. */
     Duration dateShift = Duration.ZERO;
     Duration chunkEvery = Archiving.DEFAULT.chunkEvery();
     Duration checkpointEvery = Archiving.DEFAULT.checkpointEvery();
@@ -51,7 +51,8 @@ final Map<String, IntFunction<ObjectStore>> apart = new TreeMap<>();
         SimulatedStore view = (elsewhere.contains(node) ? new SimulatedStore(() -> 0) : store).failing(
                 () -> luckOf(node),
                 write -> scheduler.after(Duration.ofMillis(random.nextInt(1 << random.nextInt(4, 14))), write));
-        return new Archiving(location -> apart.getOrDefault(location.text(), _ -> view).apply(node), chunkEvery, checkpointEvery, chunkBytes, evictAfter);
+        return new Archiving(location -> apart.getOrDefault(location.text(), _ -> view).apply(node), chunkEvery,
+                checkpointEvery, chunkBytes, evictAfter);
     }
 
     /** Surveys a cluster's archive, as {@code restore} does. Empty if that fails. */

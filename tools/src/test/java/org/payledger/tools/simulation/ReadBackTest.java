@@ -11,7 +11,7 @@ import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.server.archive.ArchiveSettings;
 
 final class ReadBackTest {
-private static final ArchiveSettings MOVED = new ArchiveSettings("s3://moved", 1);
+    private static final ArchiveSettings MOVED = new ArchiveSettings("s3://moved", 1);
 
     @Test
     void nothingLeavesTheNodesUntilAnotherReplicaHasReadItsVolumeBack() {
@@ -36,69 +36,71 @@ private static final ArchiveSettings MOVED = new ArchiveSettings("s3://moved", 1
     }
 
     @Test
-void volumesMoveOnlyOnceAnotherReplicaFindsThemAndAgainIfTheNewArchiveIsSwapped() {
-try (var archive = evicting()) {
-List<String> earlier = archive.store.namesWith("ledger-");
-archive.bucket.apart.put(MOVED.location(), _ -> new SimulatedStore(() -> 0));
-archive.script.change(0, map -> map.withArchive(MOVED));
-archive.script.runFor(20);
-assertThat(archive.problems()).anyMatch(problem -> problem.startsWith("Some history is only in " + Bucket.SETTINGS.location()));
+    void volumesMoveOnlyOnceAnotherReplicaFindsThemAndAgainIfTheNewArchiveIsSwapped() {
+        try (var archive = evicting()) {
+            List<String> earlier = archive.store.namesWith("ledger-");
+            archive.bucket.apart.put(MOVED.location(), _ -> new SimulatedStore(() -> 0));
+            archive.script.change(0, map -> map.withArchive(MOVED));
+            archive.script.runFor(20);
+            assertThat(archive.problems())
+                    .anyMatch(problem -> problem.startsWith("Some history is only in " + Bucket.SETTINGS.location()));
 
-var shared = new SimulatedStore(() -> 0);
-archive.bucket.apart.put(MOVED.location(), _ -> shared);
-archive.passDays(0, 0);
-assertThat(shared.namesWith("ledger-")).isNotEmpty().containsAll(earlier);
+            var shared = new SimulatedStore(() -> 0);
+            archive.bucket.apart.put(MOVED.location(), _ -> shared);
+            archive.passDays(0, 0);
+            assertThat(shared.namesWith("ledger-")).isNotEmpty().containsAll(earlier);
 
-shared.objects.clear();
-archive.script.runFor(20);
-assertThat(shared.namesWith("ledger-")).containsAll(earlier);
-assertThat(archive.problems()).isEmpty();
-}
-}
+            shared.objects.clear();
+            archive.script.runFor(20);
+            assertThat(shared.namesWith("ledger-")).containsAll(earlier);
+            assertThat(archive.problems()).isEmpty();
+        }
+    }
 
-@Test
-void nothingLeavesForAnArchiveThatHasNoneOfTheEarlierVolumes() {
-try (var archive = evicting()) {
-List<Long> floors = floorsOf(archive);
-var real = new TreeMap<>(archive.store.objects);
-archive.store.objects.clear();
-archive.deposit();
-archive.script.runFor(20);
-assertThat(floorsOf(archive)).isEqualTo(floors);
-assertThat(archive.problems()).anyMatch(problem -> problem.contains("volumes of the old history of shard 0"));
+    @Test
+    void nothingLeavesForAnArchiveThatHasNoneOfTheEarlierVolumes() {
+        try (var archive = evicting()) {
+            List<Long> floors = floorsOf(archive);
+            var real = new TreeMap<>(archive.store.objects);
+            archive.store.objects.clear();
+            archive.deposit();
+            archive.script.runFor(20);
+            assertThat(floorsOf(archive)).isEqualTo(floors);
+            assertThat(archive.problems())
+                    .anyMatch(problem -> problem.contains("volumes of the old history of shard 0"));
 
-archive.store.objects.clear();
-archive.store.objects.putAll(real);
-archive.script.runFor(20);
-assertThat(floorsOf(archive)).allMatch(floor -> floor > floors.getFirst());
-assertThat(archive.problems()).isEmpty();
-}
-}
+            archive.store.objects.clear();
+            archive.store.objects.putAll(real);
+            archive.script.runFor(20);
+            assertThat(floorsOf(archive)).allMatch(floor -> floor > floors.getFirst());
+            assertThat(archive.problems()).isEmpty();
+        }
+    }
 
-@Test
-void nothingLeavesForAnArchiveThatHasOnlyJustAppeared() {
-try (var archive = new ArchiveScript(Plan.calm())) {
-archive.deposit();
-archive.script.runFor(60);
-archive.store.objects.clear();
-archive.bucket.evictAfter = Duration.ofSeconds(30);
-archive.passDays(0, 0);
-assertThat(floorsOf(archive)).containsOnly(0L);
+    @Test
+    void nothingLeavesForAnArchiveThatHasOnlyJustAppeared() {
+        try (var archive = new ArchiveScript(Plan.calm())) {
+            archive.deposit();
+            archive.script.runFor(60);
+            archive.store.objects.clear();
+            archive.bucket.evictAfter = Duration.ofSeconds(30);
+            archive.passDays(0, 0);
+            assertThat(floorsOf(archive)).containsOnly(0L);
 
-archive.script.runFor(30);
-assertThat(floorsOf(archive)).doesNotContain(0L);
-}
-}
+            archive.script.runFor(30);
+            assertThat(floorsOf(archive)).doesNotContain(0L);
+        }
+    }
 
-private static ArchiveScript evicting() {
-var archive = new ArchiveScript(Plan.calm());
-archive.deposit();
-archive.bucket.evictAfter = Duration.ofSeconds(1);
-archive.passDays(0, 0);
-return archive;
-}
+    private static ArchiveScript evicting() {
+        var archive = new ArchiveScript(Plan.calm());
+        archive.deposit();
+        archive.bucket.evictAfter = Duration.ofSeconds(1);
+        archive.passDays(0, 0);
+        return archive;
+    }
 
-private static List<Long> floorsOf(ArchiveScript archive) {
+    private static List<Long> floorsOf(ArchiveScript archive) {
         List<CompletableFuture<Long>> floors = archive.cluster.running().stream().flatMap(node -> node.hosts().stream())
                 .map(host -> host.locally((_, rows) -> new Catalogue(rows).floor())).toList();
         archive.script.runFor(1);

@@ -31,15 +31,15 @@ import org.payledger.ledger.protocol.Walk;
  * log. A query is asked again together with all that it has needed so far, and changes nothing. So no replica waits for the archive.
  */
 final class Recall {
-    /** Beyond this, a query brings only what it cannot do without. */
-    private static final int FORESEEN_BYTES = 1 << 20;
+    /** Beyond this, a query brings only what it cannot do without. A shard ends a page well before. */
+    private static final int FORESEEN_BYTES = 3 << 20;
     private static final int MOST_BYTES = 6 << 20;
     /** A transaction's rows come along unasked up to this size. Beyond a page, even a query has them thawed. */
     private static final int FEW_ROW_BYTES = 256;
     private static final int MOST_AT_ONCE = 2048;
     /** Positions within so many of each other most likely share a block or two, and are read in turn. */
     private static final int NEAR_POSITIONS = 512;
-    private static final int MOST_WALK_BYTES = 64 << 10;
+
     private static final int READ_AHEAD_GROWTH = 8;
 
     private final Calls calls;
@@ -121,7 +121,7 @@ final class Recall {
     private static List<Subject> follow(Walk walk, Reply.Archived lack, LongFunction<Subject> at) {
         List<Subject> found = new ArrayList<>();
         for (long position = walk.from(), bytes = 0; reaches(lack, position) && found.size() < Walk.MOST_STEPS
-                && bytes < MOST_WALK_BYTES; position = walk.next(found.getLast())) {
+                && bytes < FORESEEN_BYTES / lack.walks().size(); position = walk.next(found.getLast())) {
             found.add(new Subject(position, at.apply(position).record(), null));
             bytes += found.getLast().record().length;
         }

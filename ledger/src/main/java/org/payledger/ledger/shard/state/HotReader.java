@@ -28,6 +28,7 @@ public class HotReader implements StoreReader {
     private final StoreReader rows;
     private @Nullable LongFunction<@Nullable Subject> supplied;
     private long suppliedWork;
+    private long lastSupplied;
 
     public HotReader(StoreReader rows) {
         this.rows = rows;
@@ -96,7 +97,9 @@ public class HotReader implements StoreReader {
         byte[] thawed = rows.get(Table.THAWED, RowKeys.position(position));
         if (thawed != null) return thawed;
         byte[] record = suppliedAt(position).record();
-        suppliedWork += (long) WORK_PER_SUPPLIED_BYTE * Math.max(LEAST_SUPPLIED_BYTES, record.length);
+        if (position != lastSupplied)
+            suppliedWork += (long) WORK_PER_SUPPLIED_BYTE * Math.max(LEAST_SUPPLIED_BYTES, record.length);
+        lastSupplied = position;
         return record;
     }
 
@@ -120,7 +123,7 @@ public class HotReader implements StoreReader {
 
     @Override
     public final boolean prefetchRecord(long position) {
-        return position > catalogue.floor() || position < 1
+        return (position > catalogue.floor() || position < 1)
                 ? rows.prefetchRecord(position)
                 : rows.isResident(Table.THAWED);
     }
