@@ -14,13 +14,27 @@ import org.payledger.server.http.JsonText.Kind;
 public final class Fields {
     /** The names that an object may have, prepared for comparing. They are ASCII. */
     public static final class Names {
+        private static final int MOST_PLACED = 2 * Long.BYTES;
+        private static final int CELLS = 4 * MOST_PLACED;
+
         private final String[] texts;
         private final long[][] words;
+        /** By hash, one more than the index of each of the first names. */
+        private final byte[] cells = new byte[CELLS];
 
         public Names(String... texts) {
             this.texts = texts.clone();
             words = new long[texts.length][];
             Arrays.setAll(words, i -> Words.of(texts[i]));
+            for (int index = 0; index < Math.min(texts.length, MOST_PLACED); index++)
+                cells[cellOf(texts[index])] = (byte) (index + 1);
+        }
+
+        private int cellOf(String name) {
+            int cell = name.hashCode() & (CELLS - 1);
+            while (cells[cell] != 0 && !texts[cells[cell] - 1].equals(name))
+                cell = (cell + 1) & (CELLS - 1);
+            return cell;
         }
 
         /** Callers mostly send fields in the order of the docs, so the search starts at the likeliest. */
@@ -33,7 +47,7 @@ public final class Fields {
         }
     }
 
-    private static final String[] NONE_KNOWN = {};
+    private static final Names NONE_KNOWN = new Names();
     private static final byte[] EMPTY = {'{', '}'};
     private static final int ABSENT = -1;
     private static final String UNICODE_RULE = "must be valid Unicode";
@@ -42,7 +56,7 @@ public final class Fields {
     private final int object;
     private String parent = "";
     /** What {@link #only} found in a small object: for each of these names, a byte with its token's distance, or 0. */
-    private String[] known = NONE_KNOWN;
+    private Names known = NONE_KNOWN;
     private long places;
     private long laterPlaces;
 
@@ -91,8 +105,8 @@ public final class Fields {
             else
                 foundLater |= place;
         }
-        if (names.texts.length <= 2 * Long.BYTES && end - object <= 0xFF) {
-            known = names.texts;
+        if (names.texts.length <= Names.MOST_PLACED && end - object <= 0xFF) {
+            known = names;
             places = found;
             laterPlaces = foundLater;
         }
@@ -212,15 +226,12 @@ public final class Fields {
         return value;
     }
 
-    @SuppressWarnings({"ReferenceEquality", "StringEquality"}) // Literals are the same object. Any other is searched for.
     private int find(String wanted) {
-        for (int index = 0; index < known.length; index++) {
-            if (known[index] != wanted) continue;
-            int distance = (int) ((index < Long.BYTES ? places : laterPlaces) >>> (Byte.SIZE * (index % Long.BYTES)))
-                    & 0xFF;
-            return distance == 0 ? ABSENT : valueOf(object + distance);
-        }
-        return search(wanted);
+        int index = known.cells[known.cellOf(wanted)] - 1;
+        if (index < 0) return search(wanted);
+        int distance = (int) ((index < Long.BYTES ? places : laterPlaces) >>> (Byte.SIZE * (index % Long.BYTES)))
+                & 0xFF;
+        return distance == 0 ? ABSENT : valueOf(object + distance);
     }
 
     private int search(String wanted) {
