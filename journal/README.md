@@ -113,6 +113,7 @@ its test. Those that are still open say so.
 | [Histories that look the same](indistinguishable-histories.md) | Five wrong answers that no system can avoid, and the attempts to refute each |
 | [Loosened tests](loosened-tests.md) | Which excuses in the fault tests are gone, and why the others are sound |
 | [Removed fixes](removed-fixes.md) | Scripted tests find all 27 fixes to forced quorums when they are taken out, and the seeds 10 |
+| [A payment's life](life-of-a-payment.md) | Where a payment's median goes, why loops on one machine rest less, and replicas 80 ms apart |
 | [Pace by load](pace-by-load.md) | A loop's turns keep apart by how much it wants a core |
 | [Power loss](power-loss.md) | Why a request waited 155 s after every node lost power |
 | [What the fixes of 0.5.0 cost](cost-of-0.5.0.md) | A payment's CPU and latency beside 0.4.0 |

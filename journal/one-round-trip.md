@@ -48,7 +48,7 @@ We added the bench to the early commits of the prototype's [exhaustive model](be
 ## Results
 
 In the simulation, with replicas 80 ms apart and a write and a read of the same account every 3 ms, each takes 1.0 to 1.15 round trips at the leader (`RoundTripsTest`). A payment has one or two steps, and a
-round trip more for each whose leader is another node than the one that was called. Real machines that far apart were not measured.
+round trip more for each whose leader is another node than the one that was called. [Real processes](life-of-a-payment.md#replicas-80-ms-apart) bear that out.
 
 The mix ran through the client on three shards, on the benchmark machine, alternating with the commit before. **Its host took 5 to 14 of the 32 cores, and less with each run,** which favours the later of each pair.
 

@@ -29,6 +29,8 @@ So the power is five, with 12 ms for callers and 3 for replicas. That is about t
 
 A turn that makes no frame and no packet is not counted, or a replay would rest between its slices.
 
+Loops whose peers share their machine [now rest less](life-of-a-payment.md#choice).
+
 ## What is left
 
 - Pacing is worth a tenth at most. No rule came near a median of 3 ms at 25,000 a second, or 150,000 single requests. In a profile of a lone node, the system call that writes an answer took 28% of the CPU, reading and polling 11%, and parsing 4%.
