@@ -42,12 +42,31 @@ On six cores of a very busy machine, the client's mix gave these ranges in three
 | Three shards | 25-117 | 70-304 | 86-94 |
 
 **`up` therefore makes one shard where up to three nodes have under five cores each.** That costs such a machine some of its batched rate: half, in the
-prototype. On 32 cores it stays at three. Six took the most and had the slowest median, and one cold run of each cannot settle which holds more
-within 50 ms. With six, the limit was the callers' loops: five of fifteen had almost no work, and three were over 70% busy.
+prototype.
+
+### Warm, on 32 cores
+
+These runs came after [the store kept more in memory](busy-store.md), with 200,000 customers and 5,000 merchants. Each column is one run on a quiet host: 22 s of
+batches, and then the client's mix in steps of 9 s, of which the first only warmed up. Latencies are p50 and p99 in ms. The last column is [described below](#one-log-that-several-loops-apply).
+
+| | 3 shards | 6 shards | 6 shards, no audit | 6 lanes, no audit |
+|---|---|---|---|---|
+| Young generation | 3 GB | 512 MB | 3 GB | 3 GB |
+| Batched, 48,000 in flight | 555,000 | 810,000 | 847,000 | 576,000 |
+| There, the nodes' CPU for a payment, µs | 23.7 | 26.3 | 24.4 | 21.7 |
+| There, a leader's loop busy; the machine idle | 78%; 54% | 66%; 23% | 68%; 25% | 79%; 55% |
+| Client, 200,000 | 17, 42 | 19, 48 | 17, 41 | took 168,000 |
+| Client, 240,000 | 31, 95 | 28, 105 | 31, 192 | took 185,000 |
+| There, CPU for a payment, µs | 67 | 75 | 73 | 56 |
+| There, a leader's loop busy | 76% | 52% | 52% | 73% |
+
+**Three nodes with eleven cores each now get six shards,** one for each of their replicas' loops. Six hold the mix as well as three, leave their loops room, and take half as
+many batched payments again. They cost about a tenth more CPU, and the cold runs above gave them a median that is 0.5 to 1.2 ms longer. On a noisy host, single requests cost about 5% more with six,
+and no difference in p99 could be shown.
 
 ## One log that several loops apply
 
-This is designed and tried on one replica, and **not built**.
+This was tried on one replica and then on real nodes. **Several shards were faster, so it is not in the product.**
 
 A shard's state would be cut into **lanes** by slot, each with its own store, journal and loop, as a shard has now. They would share one log. An entry is
 applied in two phases with a barrier after each. First every lane claims its keys. Then every lane executes the payments of its payers, with the claims
@@ -71,9 +90,21 @@ to six is not explained. A real loop spends 7 µs on a payment of the mix and no
 The table of shards bounds the prize: one shard's 52 µs against 78-84, plus the second command, and a median of 4.1 ms against 6.2-6.7. With the generator's
 40 µs, 32 cores would then carry about 320,000 of the mix, where six shards took 257,000. It does nothing for batches, which several shards spread as well.
 
-It was left because a replica's checkpoint, digest, opinion, forced quorum and archive all assume one store for one log. The cheapest order seems to be:
-host several `Shard`s behind one `StateMachine` with the gateway still taking two steps, which saves the packets and fsyncs and changes no rule of the ledger;
-and only then pass claims between the phases.
+### On real nodes
+
+That estimate was wrong. The two patches in [`trials/lanes`](trials/lanes/2-lanes.patch) apply in order to 0e04db50. With `-Dlanes=6` on the nodes of a cluster of one shard, gateways
+see six shards, and send all their frames to the one log. The replica's loop and five more threads apply each entry in the two phases, so a payment is one step. They
+also write the replies and answer each round of reads side by side, and spin for 30 µs at a barrier before they sleep. Every lane flushes and checkpoints, and a follower confirms
+the sum of their digests. The trial has no audit, restart or forced quorum, only lane 0 has a janitor, and a lane waits for the disk itself.
+
+The table above has its one run. **Lanes took 0.68 of six shards' batched rate, and fell behind at 200,000 of the mix.** They cost 11% less CPU for a batched payment, and the disk
+was flushed 470 times a second against 2,170. But half the machine stood idle. One loop still checks, copies and sends every frame while the lanes wait, and all of them wait for the entry's fsync and for
+the slowest lane. Separate shards fill each other's waits. Longer spins, and a loop that only replicates while other threads run all the lanes, were not tried.
+
+Every final balance was right. But 5,497 first answers to batched payments were marked as replays, so that row failed its check. We did not trace that. The second phase
+does not remember frames that are sent again, which would explain it.
+
+Tagged keys show what one step is worth without a shared loop. Before the store's changes, six shards took 930,000 batched payments with them, and had a median of 12 ms at 200,000 of the mix, in one run.
 
 **A pipeline around one core** was judged from the profile, and not built. Of a replica's time on batches, naming and prefetching rows is 14%, decoding 6%,
 hashing about 5%, and writing the rows of keys 19%. The rest reads and changes accounts and keys in order. If those four left the loop at no cost, one
