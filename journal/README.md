@@ -73,6 +73,7 @@ its test. Those that are still open say so.
 | [A payment's totals](payment-totals.md) | A row for each refund and dispute, totals for each charge, and exceptions that follow the facts |
 | [Parked notices](parked-notices.md) | One shard decides about each |
 | [Stripe](stripe.md) | Follow the money that Stripe says it moved |
+| [Stripe's charges](charge-files.md) | Each one's file lies among its payment's rows, behind a small index |
 | [Stripe's objects](objects-describe-themselves.md) | Each is described only by itself, and events are told apart by id |
 | [Old keys leave memory](sealed-keys.md) | Indexes are paged, and one page of a summary answers for all sealed runs |
 | [Reused keys](reused-keys.md) | A key that has been used before names no payment, and what the search costs |

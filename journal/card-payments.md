@@ -46,6 +46,10 @@ The model judged 120 seeds of bare shards and 90 of whole nodes with card storie
 | A debit away from the home does not ask for the status | 0 | `BlockingTest` |
 | The refusal bound counts a failed card as a credit and a debit | 0 | `PendingMoneyTest` |
 
+Seeds from 3,000,000,000 and `chaos` also judge searches by reference and charge, trial balances, internal accounts and statements that go newest first. In those seeds, card payments wait for an upgrade to be
+finalized, and history leaves the nodes. 300 of them passed, and so did 150 more that all had an upgrade, and 400 with lost quorums. The model does not send the `payments` role, `GET /v1/keys`, `allow_negative`
+or charges in the ledger's own format, which have only scripted tests.
+
 `MarketplaceTest` ran once with `-Dmarketplace.sales=1000000`, on four cores of a busy machine, where the sales took 279 s. It had 150,139 carts, 99,738 captures, 19,896 refunds after payouts, 47,896 disputes' fees and 1,839 payouts.
 The processor did all its mischief, and a node was down for ten of the thirty days. The processor's account equalled its report, no merchant's confirmed money was ever negative, the trial balance closed, and the feed gave every balance.
 
@@ -65,9 +69,16 @@ Each figure is the last step's, of 8 s for the mix and 5 s for cards. Other work
 So the mix costs 3 to 6% more CPU, which **misses** the goal of 3%. In a profile on another machine, the trial balance's sums were about 1% of the samples. The rest was not found.
 
 We expected a card payment to be faster than a wallet's, since it takes one step, but it did not keep up. A wallet's payment and its success are read where they lie in the log, while a card's are decoded and take the general path.
-In the profile, applying entries rose from 26% of the samples to 40%, and half of that rise or more was the confirmation. Giving both the short form is the next step.
+In the profile, applying entries rose from 26% of the samples to 40%, and half of that rise or more was the confirmation.
 
-## What was left
+The general path was then made cheaper, which serves refunds and Stripe's notices too. A fact that moves no money no longer computes entries, legs are compared without a map, and a payment's totals are
+worked out once. These are three alternating runs of `bench --client --customers 100000 --flat-out --warm-up 30 --seconds 10` on 32 cores. The host was busy during the first two.
 
-A Stripe charge's events are still gathered in a file of the adapter's, which reports a summary to the payment. The plan was to move that state into the payment's rows first.
-The ledger's own notices needed only the summary's form, so they use it, and the files stay.
+| | Payments a second | CPU of all nodes for a payment, µs | p99, ms |
+|---|---|---|---|
+| `--cards`, before | 86,000, 76,300, 88,800 | 141, 155, 134 | 445, 277, 358 |
+| `--cards`, after | 95,400, 96,500, 110,500 | 130, 127, 118 | 306, 288, 269 |
+| The mix, after | 162,100, 239,200, 242,300 | 77, 66, 67 | 141, 97, 91 |
+
+A card payment still costs nearly twice a wallet's. We had blamed the client's stream, but in profiles on three cores the gap was in applying entries: 46 µs on three replicas, against 17.
+Short forms in the log and the journal would close it, at the price of a second path through the shard, the audit and the sums. They were not built.

@@ -27,7 +27,7 @@ Registers never move with slots, so the number of shards that hold files is fixe
 poor spread for a ledger that grows a hundredfold, but Stripe allows an account 100 requests a second. In return the
 ledger's state machine knows nothing of Stripe's quirks, and they can be mended without a new version of its rules.
 
-The earlier choice, in [healing.md](healing.md), was to store nothing and ask Stripe. It is what made 120 refunds cost
+Files have since [moved into their payments' rows](charge-files.md). The earlier choice, in [healing.md](healing.md), was to store nothing and ask Stripe. It is what made 120 refunds cost
 20,000 requests.
 
 ## Telling a release from a refund

@@ -53,6 +53,31 @@ Each step includes those above it. The three rounds alternated, with 1,000 calle
 Together they gain over a quarter, though no step's range clears that of the one before. The floor is 30 µs: that is the load itself, JSON both ways and one future, with no client and no network. Eight times
 `http.client` needs about 45 µs. The shared timer brought a bug, which a test caught: a retry that had been capped at the deadline now ran just before it, against `Retry-After`.
 
+### A second pass
+
+Python now hashes a key only where leaders are known, picks the least busy node once for a run of calls, parses a packet's answers as one array, and has fewer objects and coroutines for a call.
+They were timed only together. In three alternating runs its CPU for a payment fell from 49, 42 and 45 µs to 36, 28 and 28. Runs of a fixed 32 calls left nodes unused under a light load, which a test caught, so
+a run now grows with the load. Parsing answers as one array gained nothing in Node (16, 15 and 14 µs, against 13, 18 and 15), and was dropped.
+
+`clients.sh` then gave these, on two cores, with Debian's Python and runs of a fixed length.
+
+| Payments a second | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| Node, `fetch` | 1,673 | 1,585 | 1,404 |
+| Node, `node:http` | 7,973 | 7,083 | 5,720 |
+| Node, `Ledger` | 59,520 | 44,394 | 48,124 |
+| Python, `urllib` | 1,848 | 1,715 | 1,627 |
+| Python, `http.client` | 4,586 | 6,170 | 4,216 |
+| Python, `BlockingLedger` | 3,906 | 4,778 | 5,005 |
+| Python, `Ledger` | 21,580 | 22,063 | 23,581 |
+
+That is 28 to 36 times `fetch` and 12 to 14 times `urllib`. The goal is still **missed** against the leanest calls: 6.3 to 8.4 times `node:http`, and 3.6 to 5.6 times `http.client`.
+
+## Lists
+
+A list goes through all its pages by itself, since a page that is not the last may be empty, and a caller who read only the first could miss an order. Pages travel on streams of their own, because a
+node makes them wait for room, with every payment behind them. They use a second dispatcher, so the rules for retries are not written again.
+
 ## Checks
 
 We planted three bugs, and the scenarios caught each: a new key on every retry and `idempotency_key_reused` as a refusal, in both clients, and a balance that passes through a double in TypeScript.
