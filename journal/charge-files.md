@@ -23,10 +23,10 @@ An event still needs its charge's shard. `OpenFileTest.aRelabelledChargeConfirms
 ## The rules in 0.6.0
 
 - A charge's row in the table `CHARGES` holds its file until its payment is known. After that it holds that payment's id, in under 28 B. A file of 0.5.0 leaves its register at the charge's next event.
-- Setting that row decides the move. It keeps a copy of the file until the payment's rows have one, so a node may die at any step.
+- Setting that row decides the move. It [keeps for good](bugs/charge-file-forgets-what-waited.md) any file that it held, so a node may die at any step. Such a row has about 150 B.
 - One command saves the file and applies its notices. A notice that needs another shard's rights is then delivered by itself.
 - A file stays with its first payment, or with a card's hold, and is archived with it.
-- If a forced quorum loses the file, the index still gives the payment. The rest must come from events that are sent again or healed. Before, a file on another shard could repeat it.
+- If a forced quorum loses the file, the index still gives the payment, and all that came before the move. The rest must come from events that are sent again or healed. Before, a file on another shard could repeat it.
 - If a forced quorum takes the index back, and the charge's row gathers refunds again, the file stays in the index. The older one among the payment's rows lacks them.
 - The index does not move with slots, and stays on the nodes.
 

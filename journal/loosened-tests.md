@@ -381,3 +381,5 @@ Both seeds pass on that commit with only these changes.
 `SlowMachineTest.aClusterGrowsOntoNodesWhoseDisksAreFarSlower` demanded that a shard's members be listed as 3, 4, 5. That is the order in which they happened to join, so it now demands the same three in any order.
 
 The operator of a forced quorum without loss kept ordering a copy whose refusal asked for a later one, and so held the other back (seed 2000013675). It now leaves that copy out, as the runbook says, and the seed passes.
+
+`OpenFileTest` demanded a small index row of every charge whose file had moved. That was the cause of [a loss](bugs/charge-file-forgets-what-waited.md), so it now demands it only where the first event found its payment.

@@ -18,8 +18,8 @@ import org.payledger.server.stripe.ChargeFile.Stored;
  * One reading of a charge's file. Its calls block.
  *
  * <p>A file lies in the charge's row of the index until its payment is known. It then moves into the rows of that payment, its
- * <em>home</em>, and stays for as long as that exists. The index decides the move and keeps a copy until the home has one, so a node
- * may die at any step.
+ * <em>home</em>, and stays for as long as that exists. The index decides the move, and keeps what it held
+ * for good. So a node may die at any step, and a forced quorum that takes the home back loses no event from before the move.
  */
 final class OpenFile {
     private static final Codec<Stored> CODEC = Codec.of(Stored.class);
@@ -95,11 +95,6 @@ final class OpenFile {
                 .join();
         if (saving == Saving.OVERTAKEN) return saving;
         atHome = new Register(atHome.version() + 1, value);
-        if (home.seed().length > 0) {
-            placement = home.withoutSeed();
-            // It fails only if another node has done the same.
-            index.set(placement.encode());
-        }
         return saving;
     }
 

@@ -10,7 +10,8 @@ import org.payledger.ledger.model.TransactionId;
  * A row of the index of charges that says whose rows hold the charge's file. Any other row is a file itself.
  *
  * @param isHold whether the home is a card's hold, and not a payment
- * @param seed the file as the index last held it, until the home is known to have one. Otherwise empty
+ * @param seed the file as the index last held it, which counts while the home has none. It is empty if the
+ *        charge's first event found its payment
  */
 record Placement(int format, TransactionId home, boolean isHold, byte[] seed) {
     /** It follows those of {@link ChargeFile.Stored}. */
@@ -29,10 +30,6 @@ record Placement(int format, TransactionId home, boolean isHold, byte[] seed) {
 
     String payment(Ids ids) {
         return ids.format(isHold ? Ids.HOLD : Ids.PAYMENT, home);
-    }
-
-    Placement withoutSeed() {
-        return new Placement(format, home, isHold, new byte[0]);
     }
 
     byte[] encode() {

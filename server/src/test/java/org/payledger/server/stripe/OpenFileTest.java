@@ -26,7 +26,7 @@ class OpenFileTest extends StripeScript {
     }
 
     @Test
-    void aFileMovesToItsPaymentsRowsOnceTheChargeIsLabelledAndLeavesOnlyASmallIndexRow() throws IOException {
+    void aFileMovesToItsPaymentsRowsOnceTheChargeIsLabelled() throws IOException {
         restart(false, false);
         Sale sale = unlabelledWithARefund();
         assertThat(rows(Table.PAYMENT_PARTS, sale)).isEmpty();
@@ -107,15 +107,8 @@ class OpenFileTest extends StripeScript {
         List<Event> events = rig.account.take();
         rig.send(events);
         List<Event> relabelled = label(sale, "other");
-        Row row = rows(Table.CHARGES, sale).getFirst();
 
-        rig.close();
-        rig = new StripeRig(dir, false, false);
-        Stream.of("a", "b", "c", "other").forEach(key -> rig.pay(key, 10_000));
-        assertThat(rig.pay("k", 10_000)).isNotEqualTo(id);
-        synchronized (rig.ledger) {
-            rig.stores.get(row.shard).put(Table.CHARGES, row.key, row.value);
-        }
+        loseAllButTheIndex(sale);
         rig.send(relabelled);
         rig.send(events);
         expect("succeeded 10000", "contradiction");
@@ -143,11 +136,44 @@ class OpenFileTest extends StripeScript {
         expect("succeeded 7000");
     }
 
+    @Test
+    void aRefundThatHadWaitedIsAppliedAgainThoughThePaymentsShardHasLostTheMove() throws IOException {
+        restart(false, false);
+        Sale sale = unlabelledWithARefund();
+        List<Event> label = label(sale, "k");
+        rig.send(label);
+        expect("succeeded 7000");
+
+        loseAllButTheIndex(sale);
+        rig.send(label);
+        expect("succeeded 7000");
+    }
+
+    @Test
+    void aChargeWhoseFirstEventFindsItsPaymentLeavesOnlyASmallIndexRow() {
+        Sale sale = sale().pay();
+        sale.refund(3_000);
+        rig.push();
+        assertIsAtHome(sale);
+        assertThat(rows(Table.CHARGES, sale).getFirst().value).hasSizeLessThan(28);
+    }
+
+    /** The payment is then made again under its key, and gets another id. */
+    private void loseAllButTheIndex(Sale sale) throws IOException {
+        Row row = rows(Table.CHARGES, sale).getFirst();
+        rig.close();
+        rig = new StripeRig(dir, false, false);
+        Stream.of("a", "b", "c", "other").forEach(key -> rig.pay(key, 10_000));
+        assertThat(rig.pay("k", 10_000)).isNotEqualTo(id);
+        synchronized (rig.ledger) {
+            rig.stores.get(row.shard).put(Table.CHARGES, row.key, row.value);
+        }
+    }
+
     private void assertIsAtHome(Sale sale) {
         assertThat(rows(Table.REGISTERS, sale)).isEmpty();
         assertThat(rows(Table.PAYMENT_PARTS, sale)).hasSize(1);
-        assertThat(rows(Table.CHARGES, sale)).singleElement()
-                .satisfies(row -> assertThat(row.value).hasSizeLessThan(28));
+        assertThat(rows(Table.CHARGES, sale)).hasSize(1);
     }
 
     private Sale unlabelledWithARefund() {
