@@ -28,17 +28,55 @@ The gateway then logs a `Thaw` and sends the command again. A query is sent agai
 | The volume's format | Blocks of transactions with their rows, under a tree of digests | The store's runs have a file for each table, so a look-up would take three times the reads |
 | Closing sums for the audit | 19 B for each slot, as the audit's own sketch | A row for each sub-account must go through the log. The price is that only `verify --history` names a wrong account, and that the weights are no longer new in each pass |
 | Who writes the volume | The leader | The archivist matters only where replicas' files differ. Volumes are the same everywhere |
-| A change of location | Each volume's row has its own, and leaders copy them | Refusing the change has a race with an eviction, which would lose that volume |
+| A change of location | Each volume's row has its own. Leaders copy them, and another replica reads each back | Refusing the change has a race with an eviction, which would lose that volume |
 | A damaged volume that is written again | It is overwritten | A delete can take effect late, and remove the sound copy |
 
 The closing sums count the end of each hold that had ended when its era was frozen. A capture does not carry its hold's amount, so the audit would otherwise need every hold that was captured across the floor.
 
 ## Wrong guesses
 
-- **A shard's round trip was taken to be cheap beside a read of the archive.** A busy account's entries lie in one cached block, and a page still took a round trip for each of up to 64 steps.
-  Three of the first 400 seeds timed out on statements of one or two rows a page. The gateway now brings the 256 records before a walk's first step, and before each short one.
+- **A shard's round trip was taken to be cheap beside a read of the archive.** A page of a statement took one for each of up to 64 steps, and three of the first 400 seeds timed out on pages of a row or two.
+  Bringing the 256 records before each step cured those, but not `chaos`, whose pages still took 1.2 to 2.3 s and never ended. The shard now describes each walk and the gateway follows it, and the same run passed.
+  Seed 2000013141 has a slow disk, and a page took 150 ms there with no eviction and 290 ms with it. Walks and workers of their own for old pages did not make it pass. Bringing the last page's records along with the next did, narrowly.
+- **A copy that its own writer had read back was taken to be safe.** [It was not](bugs/moved-archive-loses-volumes.md).
+- The first run of `chaos --evict` evicted nothing, since payments were overdue only after a day. It now fails if nothing leaves. That run had three busy cores, waited 1.4 s for payments before any fault, and missed the limit of 3 s once. It was not repeated on those cores.
+- `verify --history` lost its place at the first thawed record, and then unpacked a block for each record. That took 65 s for 1.1 million payments.
 - The first seeds let the archive fail during the calm in which every request must be answered. Where requests need the archive, the calm now includes it.
 
 ## Checks
 
 The model knows no expiry of keys, so the fault tests set `payledger.evictAfterMillis`, which has history leave within seconds while its keys are retained. Retries, mendings and nearly all reads then meet the archive.
+
+- 600 seeds passed just before the fix of moves, 150 of them with losses, and 240 after it. History left in nine of ten.
+- `chaos --evict` with the archive's four faults kept every promise over 45,000 payments, as did `destroyed-shards-after-eviction`. Neither was run again after that fix.
+- Eight bugs were planted together, and eight tests failed. A floor that the store took too high was caught only by a test that was then added.
+
+## Measured
+
+`tools/drills/eviction.sh 0 SECONDS NODES --flat-out`, with a few thousand payments in flight. Keys lasted 30 s, there were 240,000 accounts, and the archive was a local directory. The nodes and the load shared three cores of a busy machine,
+which is why no run reached 100 million payments. Each column is one run, and none had Stripe's notifications.
+
+| | Three nodes | Three nodes | One node |
+|---|---|---|---|
+| Payments | 1.1 million | 13.0 million | 27.3 million |
+| A node's stores afterwards | 26 MB | 204 MB | 431 MB |
+| Volumes | 43 MB | 477 MB | 994 MB |
+| `verify` | 10.9 s | 15.7 s | 3.1 s |
+| `verify --history` | | | 29 s |
+| A node that starts on an empty disk | 13 s | 23 s | |
+| `restore` from a backup, with its volumes in place | 2.1 s | 3.0 s | 2.9 s |
+
+The one node had a heap of 512 MB. It was resident in 900 MB at 2 million payments, 961 MB at 14 million and 972 MB at 27 million. Under its full load the stores held up to 390 MB more than afterwards, and that margin grew during the run. We did not find out why.
+Sixty of the oldest payments were looked up in 5 ms and refunded in 13 ms, by the median. Nothing was timed against a distant bucket, nor was the cost to the main job.
+
+## What stays
+
+**The goal was 4 B a payment, and 15 B stay,** in place of 60. So the times above still grow with history.
+
+| Table | For each payment | Why it stays |
+|---|---|---|
+| Uses of keys, with their summary | 13.5 B | They move with slots, and guard notices by key. A summary of 3 B would have to be replicated and moved, and each hit confirmed in another shard's volume |
+| Marks | 1.5 B | They go by account, so a volume would need a second index |
+| References and charges | 20 B for a reference and 45 B for one of Stripe's charges, by estimate | A search, or a new charge, would have to rule out every volume |
+
+Thawed transactions stay too. A trial balance within old history reads 1 MiB a page and at most 64 pages, so it may get 503 among records of many kilobytes.

@@ -36,19 +36,19 @@ final class EvictedRowsTest {
     }
 
     @Test
-void aRunThatIsMostlyBelowTheFloorIsCutExactlyThere() {
-try (DurableStore store = Storage.create(256 << 20).open(directory.resolve("store"))) {
-writeEra(store);
-store.export(directory.resolve("flushed")).join();
-long before = store.usage().diskBytes();
-store.evict(ERA - 5000);
+    void aRunThatIsMostlyBelowTheFloorIsCutExactlyThere() {
+        try (DurableStore store = Storage.create(256 << 20).open(directory.resolve("store"))) {
+            writeEra(store);
+            store.export(directory.resolve("flushed")).join();
+            long before = store.usage().diskBytes();
+            store.evict(ERA - 5000);
 
-assertThat(store.usage().diskBytes()).isLessThan(before / 10);
-assertWhole(store, ERA - 5000);
-}
-}
+            assertThat(store.usage().diskBytes()).isLessThan(before / 10);
+            assertWhole(store, ERA - 5000);
+        }
+    }
 
-@Test
+    @Test
     void aCrashAfterAnEvictionLeavesTheLastCheckpointWhole() {
         Storage storage = Storage.create(8 << 20);
         try (DurableStore store = storage.open(directory.resolve("store"))) {
@@ -74,8 +74,8 @@ assertWhole(store, ERA - 5000);
     }
 
     private static void assertWhole(Store store, long floor) {
-// Its reader keeps the old runs until the next log entry.
-store.advance(1, 0, Long.MAX_VALUE);
+        // Its reader keeps the old runs until the next log entry.
+        store.advance(1, 0, Long.MAX_VALUE);
         assertThat(LongStream.rangeClosed(floor + 1, store.lastPosition()).filter(position -> {
             byte[] key = RowKeys.position(position);
             return !Arrays.equals(store.read(position), store.get(Table.STATES, key))
