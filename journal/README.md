@@ -109,6 +109,7 @@ its test. Those that are still open say so.
 | [Pacing](pacing.md) | Links take turns for a node's packets, and a client sends to followers |
 | [Large clusters of 0.4.0](large-clusters-of-0.4.0.md) | Its latencies, top rates and faults on 12 to 96 machines |
 | [A short path](short-path.md) | Shards by demand, a gateway for each, and relays; what only separate machines can answer |
+| [The peak on small machines](small-machines.md) | Pacing measured on 24 to 200 machines, against 0.5.0, and through a partition |
 | [Slow leaders](slow-leaders.md) | When a leader moves off a machine |
 | [Failures at the peak](hardships.md) | Early checkpoints, what does not speed up a cold start, and each hardship beside 0.5.0 |
 | [Seeking windows](seeking-windows.md) | Crashes aimed at rare moments of a disk, and what 800,000 seeds found |

@@ -84,8 +84,7 @@ That needs the commit index without the leader, which the prototype got by letti
 
 ## Questions that only separate machines can answer
 
-Run `tools/drills/machines.sh rehearse` first. Then each machine runs its own step of that script. Use four generators, a warm-up of 90 s, and 0.5.0 in the same sitting, for which `PAYLEDGER` names the launcher and `init` gets only `--no-tls`.
-The usual load is `--rate 6250 --flash-sale 1500 --warm-up 90 --seconds 60` on each generator, with `--customers 15000000` for 60 million accounts.
+[The runs on small machines](small-machines.md) answer most of these. They did not try four or five shards on 32 machines, or vary the 768 calls.
 
 | Question | Machines | `init` | It is answered by |
 |---|---|---|---|
