@@ -383,3 +383,8 @@ Both seeds pass on that commit with only these changes.
 The operator of a forced quorum without loss kept ordering a copy whose refusal asked for a later one, and so held the other back (seed 2000013675). It now leaves that copy out, as the runbook says, and the seed passes.
 
 `OpenFileTest` demanded a small index row of every charge whose file had moved. That was the cause of [a loss](bugs/charge-file-forgets-what-waited.md), so it now demands it only where the first event found its payment.
+
+## A busy node's answers
+
+`PacingTest.aBusyNodeIsNotFloodedByIdleNeighboursAndServesThemAll` allowed the busy node 1,050 writes, and since 7bd0576c allows 2,100, because [answers now count as half](small-machines.md#choice).
+Its calls are routed, since no others are paced. Its limits on the neighbours' writes and on every call's wait are unchanged. It is no fault test.
