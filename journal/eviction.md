@@ -48,7 +48,7 @@ The closing sums count the end of each hold that had ended when its era was froz
 The model knows no expiry of keys, so the fault tests set `payledger.evictAfterMillis`, which has history leave within seconds while its keys are retained. Retries, mendings and nearly all reads then meet the archive.
 
 - 600 seeds passed just before the fix of moves, 150 of them with losses, and 240 after it. History left in nine of ten.
-- `chaos --evict` with the archive's four faults kept every promise over 45,000 payments, as did `destroyed-shards-after-eviction`. Neither was run again after that fix.
+- `chaos --evict` with the archive's four faults kept every promise over 45,000 payments, as did `destroyed-shards-after-eviction`. Only the second was run again after that fix.
 - Eight bugs were planted together, and eight tests failed. A floor that the store took too high was caught only by a test that was then added.
 
 ## Measured

@@ -388,3 +388,7 @@ The operator of a forced quorum without loss kept ordering a copy whose refusal 
 
 `PacingTest.aBusyNodeIsNotFloodedByIdleNeighboursAndServesThemAll` allowed the busy node 1,050 writes, and since 7bd0576c allows 2,100, because [answers now count as half](small-machines.md#choice).
 Its calls are routed, since no others are paced. Its limits on the neighbours' writes and on every call's wait are unchanged. It is no fault test.
+
+The simulated operator left its request for the archive's copy on a node that had died, which then served it after the order and so voided that (losses seed 2000000105). It now withdraws the request, as `force-quorum` does.
+
+In seeds where history leaves the nodes, the archive went on failing during the calm in which every request must be answered. Those requests need it, so its faults now end with the others. Other seeds are unchanged.
