@@ -61,7 +61,12 @@ A lease that reserves the stop was left out. It would need shard 0, and a rule f
 
 ## The drill
 
-`tools/drills/churn.sh` is meant for 24 nodes, with one destroyed every two minutes for 20 minutes. **That run has not been made.** These had six nodes with 300 MB heaps and only the
+`tools/drills/churn.sh` runs 24 nodes, destroys one every two minutes for 20 minutes, and starts a new one each time with no other command.
+
+**It passed in its only run,** as `RATE=2000 HEAP=500m tools/drills/churn.sh`, with eight shards, on ten cores of a busy machine and without TLS. The build was from a few commits before d20be348. Ten nodes were replaced, and `status` was clean 19 to 30 s after each loss.
+Every answer and final balance was right, and so was `verify`. The p99 was 130 ms and the longest wait 771 ms. Every wait of a payment over 450 ms came in the first 36 s, while all 24 nodes were still compiling. Twelve nodes on five cores, at 500 a second with a loss each minute, had a longest wait of 296 ms.
+
+The earlier runs had six nodes with 300 MB heaps and only the
 first compiler, all on four cores of a busy machine, with 200 payments a second through the client and a loss every 45 s. The first three losses are all of shard 0's first nodes.
 
 | Run | Losses | `status` clean after | Longest wait | Result |
