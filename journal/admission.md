@@ -193,6 +193,8 @@ So at this rate a node can answer everything or serve 70%, but not both. Three n
 The 30 s partition's backlog is bound by capacity. At 25,000 a second of the mix it cleared in 35 and 40 s, against 42 and 42 for 0.5.0, and a third pair on a disturbed host did not finish. Those nodes carry 68,000 a second flat out,
 so they cannot do it in under 17 s.
 
+[Later runs](hardships.md#floods) found that the generator had caused part of the slow recovery from a flood.
+
 ## Pacing by bytes
 
 The scans' rest depended on their latency, and the feed and backups had none. Each lane of pages now has a rate of bytes while its loop serves writes, and pages of

@@ -7,7 +7,29 @@ Each goal is now a hardship of `tools/drills/hardship.sh`, on three one-core nod
 
 ## Results
 
-RESULTS
+The two releases took turns on a shared 32-core machine whose load average was 40 to 78. 0.6.0 was a development build from a few commits before dd823700, and made the load for both. Each figure is one run, and
+**most rows lack the three runs that would establish a gain.** A stand-in for `timeout` let both launchers make their archives of classes after 13 s, not 90.
+
+| Hardship | Measure | 0.5.0 | 0.6.0 | Goal |
+|---|---|---|---|---|
+| `second-paused` | First answer, s | None in 30, three times | 0.2, 0.2, 0.1 | 2: met |
+| `second-killed` | First answer, s | 9.5, 11.5 | 7.5, 9.3, 10.9 | 4: missed |
+| `slow-leader` | Worst second's p99, ms | 4,784 | 831 | 500: met from the third second |
+| | Named by `status` | No | Yes | Met |
+| `partition` | Clear, s | 25 | 21 | 15: missed |
+| `all-killed` | First answer, s | 26.0, 7.5 | 8.3, 6.1 | 5: missed |
+| | Clear, s | 84, 32 | 36, 32 | 20: missed |
+| `flood` | Served, of capacity | 108% of 92,000 | 77% of 109,000 | 70%: met |
+| | Unanswered | 751,000 | 63,000 | None: missed |
+| | Longest wait, s | 4.4 | 4.3 | 3: missed |
+| | Slow seconds afterwards | 2 | 2 | 3: met |
+
+Three more runs of `all-killed` are left out, since other clusters were found running on their cores. Their first answers took 28.5 and 25.3 s, and 29.9 with 0.5.0. The first run of 0.5.0 in the table may have met the same.
+Its second was probably killed just after a checkpoint. `second-rebooted` and `client-flood` were not run.
+
+Single runs on the quiet benchmark machine, with nearly the same code, gave 7.0 s for `second-killed` and 24 s for `partition`. There `slow-leader` had a p99 of 704, 1,622, 2,129 and 831 ms in its first four seconds, and at most 86 afterwards.
+
+The partition's backlog is bound by capacity. Clearing it in 15 s takes 75,000 payments a second of the mix, and 21 s is 61,000.
 
 ## Where a restart's time goes
 
@@ -32,7 +54,7 @@ A checkpoint came after 3 s of applying, which at this rate is up to 20 s of log
 | Every few seconds by the clock | Not built, for the first of those reasons |
 | **After 15 s times the share of the time spent applying, and at least 0.25 s of applying** | Chosen. A replica that applies for a sixth of the time checkpoints every 2.5 s, and from 45% the old rule comes first. These early checkpoints do not shorten the log |
 
-By itself that took the first answer from 14.2 s to 7.4, and on a disturbed host from 15.8 to 9.4. The capacity for single payments was 114,000 a second without it and 118,000 with it (one run each).
+By itself that took the first answer from 14.2 s to 7.4, and on a disturbed host from 15.8 to 9.4. The capacity for single payments was 114,000 a second without it and 118,000 with it (one run each). Its cost to the tail at moderate rates was not measured.
 
 ## What did not help
 
@@ -66,7 +88,16 @@ Holding code at the quick compiler's unprofiled level (`Tier3DelayOn=0`, with th
 
 ## Floods
 
-FLOODS
+Under five times their capacity, the nodes' answers and refusals both halved for a second every few seconds. The generator kept millions of waiting requests as objects, and its collections were the likely cause. It now keeps that backlog as a count, and still charges each wait from the due time.
+With that change alone, the slow seconds after a flood went from four to two, and the unanswered requests from 211,000-878,000 in four runs to 0 and 63,000. That is a better instrument, and not a better node: 0.5.0 also recovers in two.
+One more run, on cores that other work kept full, left 3.3 million unanswered.
+
+| Refusals get | Served | Refused a second | Unanswered | Longest wait, s |
+|---|---|---|---|---|
+| **A quarter of the time** | 76%, 77% | 285,000, 303,000 | 0, 63,000 | 4.3, 4.3 |
+| Three tenths, and a socket is not paused until its caller sends more | 66% | 369,000 | 0 | 3.05 |
+
+So a node can still serve 70% or answer everything in 3 s, but not both, and the quarter stays. Both together need a refusal that costs about a quarter less. Most of its cost is the kernel's work for the socket, and parsing the head.
 
 ## Wrong guesses
 

@@ -392,3 +392,6 @@ Its calls are routed, since no others are paced. Its limits on the neighbours' w
 The simulated operator left its request for the archive's copy on a node that had died, which then served it after the order and so voided that (losses seed 2000000105). It now withdraws the request, as `force-quorum` does.
 
 In seeds where history leaves the nodes, the archive went on failing during the calm in which every request must be answered. Those requests need it, so its faults now end with the others. Other seeds are unchanged.
+
+`chaos overload` now keeps a flood's backlog as a count once its connections are full (dd823700). Waits still count from the due time, and a payment that it cannot send for 3 s is still unanswered. But one that has joined a connection's queue gets 3 s more there, so it may
+count as a long wait where it counted as unanswered. `tools/drills/hardship.sh` now lets nodes make their archive of classes before it kills them, as any node that has run for 90 s has. Both apply to either release that is measured.
