@@ -160,3 +160,19 @@ moves and rivals, and their operator picks copies at random and repeats orders, 
 
 The journal has [the earlier runs](seeds-of-0.5.0.md) for 0.5.0, [a run of 806,000 seeds](seeking-windows.md) on 0.4.0, [the planted bugs](whole-node-simulation.md), and
 [which removed fixes the seeds find](removed-fixes.md).
+
+## The replicas' own seeds, and compared copies
+
+On feaf980d, the 50,000 seeds from 81000000 all passed in both simulations of the `consensus` module: `SimulationTest` with one, three and five replicas each, and `AdversaryTest` with three and five.
+
+Once the whole nodes [compared their copies](freeing-a-copy.md#in-the-simulation), 3,000 seeds of losses from 71100000 all passed on 0e04db50. These had failed on the way, or in runs with all faults.
+
+| Seeds | In | Cause |
+|---|---|---|
+| 71000010 and four more | The product | Our first fix of [an earlier survivor's map](bugs/earlier-survivor-spreads-its-map.md) kept such a survivor from rejoining |
+| 71000326 | The product | [An order was set aside unanswered](bugs/order-is-set-aside-unanswered.md) |
+| 71001499 | The product | A time that two lineages shared was restored from the abandoned one |
+| 61011209 | The product | [A restore forgot a new shard's forced quorum](bugs/restore-forgets-a-new-shards-forcing.md). Seed 61018853 showed the same symptom, and was not replayed |
+| 61012854 | The product | [The only confirming follower fell behind](bugs/confirming-follower-falls-behind-retries.md) |
+| 71000045 | A stated limit | Wrong clocks made an abandoned survivor's archive look like the later |
+| 61000444, 61010020, 2000013675 | [The nemesis and the operator](loosened-tests.md#two-faults-of-the-simulations-own) | Two disks forgot, and orders were given up or repeated against the runbook |
