@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.calls.Page;
 import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Cause;
@@ -15,6 +16,7 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PaymentView;
+import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
@@ -26,6 +28,8 @@ import org.payledger.server.routing.BackgroundGateway;
  * that name means no payment. Its calls block.
  */
 final class Naming {
+    private static final int PAGE_ROWS = 100;
+
     private final BackgroundGateway ledger;
     private final Ids ids;
     private final ChargeFile file;
@@ -46,6 +50,7 @@ final class Naming {
         if (first == null) return true;
         if (file.payment.isEmpty()) {
             file.payment = resolve(first, file.state.created());
+            if (file.payment.isEmpty() && first.byKey() && mayHaveOutlivedItsKey()) file.payment = boundPayment();
         } else if (name != null) {
             file.payment = present(file.payment);
         }
@@ -251,6 +256,30 @@ final class Naming {
                 || (made.recorded().time() - ledger.gateway().rules().windowMicros() <= chargeTime
                         && !ledger.call(gateway -> gateway.hasEndedUse(name.text())).join());
         return means ? ids.format(found.recorded()) : "";
+    }
+
+    /** Notices that wait under a key reach its payment unknown to the file. A search needs every shard, so young charges make none. */
+    private boolean mayHaveOutlivedItsKey() {
+        if (told == null || file.id.isEmpty() || !file.version6) return false;
+        long now = ledger.call(gateway -> CompletableFuture.completedFuture(gateway.calls.clock())).join();
+        return now - file.state.created() > ledger.gateway().rules().retentionMicros();
+    }
+
+    /** The id of the payment that this charge has collected, or else empty. */
+    private String boundPayment() {
+        String cursor = null;
+        do {
+            String from = cursor;
+            Page<Tracked> page = ledger
+                    .call(gateway -> gateway.searches().payments(SearchBy.CHARGE, file.id, from, PAGE_ROWS)).join()
+                    .page();
+            for (Tracked payment : page.data()) {
+                Charge bound = payment.view().charge();
+                if (bound != null && !bound.hasOwnFormat()) return ids.format(payment.recorded());
+            }
+            cursor = page.nextCursor();
+        } while (cursor != null);
+        return "";
     }
 
     private boolean hasThisCharge(Tracked payment) {

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stripe.model.Event;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.Table;
@@ -156,6 +159,25 @@ class OpenFileTest extends StripeScript {
         rig.push();
         assertIsAtHome(sale);
         assertThat(rows(Table.CHARGES, sale).getFirst().value).hasSizeLessThan(28);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aChargeThatCameBeforeItsPaymentKeepsItOnceTheKeyHasExpired(boolean reused) {
+        Sale sale = rig.sale("late", 1_000).pay();
+        assertThat(rig.push()).contains("202 parked");
+        rig.pay("late", 1_000);
+        rig.ledger.skip(Duration.ofDays(33));
+        if (reused) {
+            rig.node.keyed("/v1/payments", "late",
+                    "{'processor':'stripe','merchant':'k','amount':1000,'fee':0,'currency':'USD'}");
+        }
+
+        sale.refund(300);
+        assertThat(rig.push()).containsOnly("200 applied");
+        assertThat(rig.node.balance("late")).isEqualTo(700);
+        assertThat(rig.node.balance("k")).isEqualTo(reused ? 11_000 : 10_000);
+        assertThat(rig.exceptions()).isEmpty();
     }
 
     /** The payment is then made again under its key, and gets another id. */
