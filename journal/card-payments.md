@@ -50,6 +50,10 @@ Seeds from 3,000,000,000 and `chaos` also judge searches by reference and charge
 finalized, and history leaves the nodes. 300 of them passed, and so did 150 more that all had an upgrade, and 400 with lost quorums. The model does not send the `payments` role, `GET /v1/keys`, `allow_negative`
 or charges in the ledger's own format, which have only scripted tests.
 
+On three cores that other work shared, `chaos --rate 300 --races 60 --customers 2000 --warm-up 15 --faults kill,partition,add-shard,power-loss,cut-requests` **failed** twice, because adding a shard took over 120 s.
+No answer was wrong. With the second run's seed, 1938709306, it just finished in a third run. On three other cores and without these new reads, it took 66 s and every promise held.
+So either the shared cores or the searches slow a growth. They are sent at a fixed rate, and in the first run three in four timed out. The two causes were not told apart.
+
 `MarketplaceTest` ran once with `-Dmarketplace.sales=1000000`, on four cores of a busy machine, where the sales took 279 s. It had 150,139 carts, 99,738 captures, 19,896 refunds after payouts, 47,896 disputes' fees and 1,839 payouts.
 The processor did all its mischief, and a node was down for ten of the thirty days. The processor's account equalled its report, no merchant's confirmed money was ever negative, the trial balance closed, and the feed gave every balance.
 
