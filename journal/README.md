@@ -106,6 +106,7 @@ its test. Those that are still open say so.
 | [Cheap callers](cheap-callers.md) | What the benchmark, the client and the commands cost |
 | [Bulk reads and `verify`](bulk-reads.md) | Read the journal in order, and give whole pages beside payments |
 | [The path of the mix](path-of-the-mix.md) | A flat profile, nearly empty read frames, and streams that loaded the loops unevenly |
+| [What callers cost](callers-cost.md) | Small cuts to HTTP and the generator, fewer streams, and the mix against 0.5.0 |
 | [Pacing](pacing.md) | Links take turns for a node's packets, and a client sends to followers |
 | [Large clusters of 0.4.0](large-clusters-of-0.4.0.md) | Its latencies, top rates and faults on 12 to 96 machines |
 | [A short path](short-path.md) | Shards by demand, a gateway for each, and relays; what only separate machines can answer |
