@@ -51,6 +51,8 @@ The model knows no expiry of keys, so the fault tests set `payledger.evictAfterM
 - `chaos --evict` with the archive's four faults kept every promise over 45,000 payments, as did `destroyed-shards-after-eviction`. Only the second was run again after that fix.
 - Eight bugs were planted together, and eight tests failed. A floor that the store took too high was caught only by a test that was then added.
 
+On f3182404, after the fix of a move of the archive, 1,800 evicting seeds from 2000050000 passed with all faults, and 3,000 from 2000040000 with losses.
+
 ## Measured
 
 `tools/drills/eviction.sh 0 SECONDS NODES --flat-out`, with a few thousand payments in flight. Keys lasted 30 s, there were 240,000 accounts, and the archive was a local directory. The nodes and the load shared three cores of a busy machine,
