@@ -216,6 +216,50 @@ Two runs ended early through mistakes in the scripts, and are not counted. In a 
 
 Not checked: S3, pruning, damaged objects, fetching on the nodes, lost unsynced writes, wrong clocks, TLS, Stripe, streams and the clients, a key's expiry, and more than six nodes.
 
+## Old history, Stripe and the clients in 0.6.0
+
+A further tester who wrote none of the product made 20 runs under faults on real processes, and wrote seven scripted cases. It extended an earlier tester's load and checker.
+Nodes were killed, paused, cut off, given wrong clocks, and restarted on old, empty or damaged disks. The archive was stopped, damaged and moved. Most runs had history leave after 3 or 4 s, and two had it leave by the usual rules, with keys that last 45 s.
+
+**The table is of the last eight runs, at 807a2a51, in which no payment was lost or applied twice and no answer was wrong.** One had S3 and TLS. The fastest carried about 1,300 payments a second.
+
+| Promise | Checked | Broken |
+|---|---|---|
+| An acknowledged payment is applied once | 230,208 payments. The Java, TypeScript and Python clients sent 136,813, 16,627 and 16,886 of them | 0 |
+| A key keeps its answer, and refuses another body | 142,655 repeats; 927 keys with two bodies | 0 |
+| Transactions and snapshots sum to zero | 311,333 | 0 |
+| Nothing is overdrawn, and `insufficient_funds` is true | 122,299 instants; 10,218 refusals | 0 |
+| A read holds all that was acknowledged | 15,831 balances; 15,137 look-ups | 0 |
+| Notifications only move forward, to the formula's money | 15,574 checks | 0 |
+| Holds, refunds and reversals happen once | 7,380, 2,377 and 1,941 checks | 0 |
+| Past reads equal the feed, while 96,207 records leave the nodes | 1,314 past balances; 953 statements; 157 lists; 361 searches; 167 trial balances | 0 |
+| A payment ends with what Stripe booked, and is found by its charge | 3,602 charges; 19,593 deliveries | 0 |
+| A loaded 0.5.0 upgrades one node at a time | 1 upgrade, with a step back and 1,106 of those charges | 0 |
+| Old history outlives a move or a restore | 4 moves; 5 restores with 134,151 records; 10 runs of `verify --history` | 0 |
+| Every shard serves after `can-stop` says yes | 15 stops, each after a disk was emptied or damaged | 0 |
+
+Scripted cases also passed at that commit. Pruning spared the volumes, a backup and the window. With the archive away, requests that need no old history were answered, a shard was added and a replica was rebuilt. Old payments were then refunded after a forced quorum.
+As a control, five errors were planted in a record, one at a time, and the checker reported each.
+
+| Find | State |
+|---|---|
+| **Old history could be lost.** After a move to a directory that was not yet mounted, the volumes lay on the leader's own disk, and `cluster archive` reported success. Replicas that saw the same wrong directory also evicted into it | Mended in 8a8d1035. The first passes at 807a2a51, and the second at f3182404 |
+| A Stripe refund or dispute that had waited for its charge was dropped if a forced quorum lost that charge's event. Sending the lost events again left 9 and 10 of 300 payments wrong, at least two with no exception | Mended in 3950e90a. None was wrong in one further run |
+| A charge that named a key, and came just before its payment, lost its later refunds once that key had expired. They were listed as `unmatched`. 0.5.0 does this too | Mended in 05690774. The case and 1,243 charges under load pass |
+| With 10 KB of metadata on each evicted payment, a trial balance took from 9 s to over 20 s, on crowded cores | It took 1 to 2 s after 0840ea36 |
+| On such payments, a statement or a list with `limit=1000` takes from 13 s to over 20 s. A statement with the default limit takes 0.3 s | **Open**, as measured at f3182404 |
+
+Some alarms came from the scripts:
+
+- One upgrade sent `reference` before it was finalized, and took the 400 for a recorded answer. It is not counted.
+- The first run with TLS did not settle within 100 s. Its load dropped about 70,000 attempts on crowded cores, and the new handshakes probably swamped it. Later runs with TLS have longer timeouts and fewer connections, and all later runs keep fewer requests open. So that flood was neither explained nor repeated.
+- The checker did not know `reversed_by`. It now compares that with the reversals.
+- `verify` once could not check the keys of a restored cluster whose slots were moving. The script now waits for the move.
+- One of the last eight runs reported a node as stopped. That node still held its directory's lock, so the script had probably followed a stale process id.
+
+Five replicas were tried only at f3182404. Not checked: lost unsynced writes, high rates and overload, damaged objects and pruning on S3, fetching on the nodes, a forced quorum that loses an eviction, a key's reuse after its expiry,
+Stripe's healing, thin events and connected accounts, splits, `up_to`, reconciliation, the clients' lists and feeds, and more than six nodes.
+
 ## Results for 0.3.0
 
 Every run of the unaltered ledger is listed, and none broke a promise. No fault in the ledger was found; the one finding
