@@ -395,3 +395,22 @@ In seeds where history leaves the nodes, the archive went on failing during the 
 
 `chaos overload` now keeps a flood's backlog as a count once its connections are full (dd823700). Waits still count from the due time, and a payment that it cannot send for 3 s is still unanswered. But one that has joined a connection's queue gets 3 s more there, so it may
 count as a long wait where it counted as unanswered. `tools/drills/hardship.sh` now lets nodes make their archive of classes before it kills them, as any node that has run for 90 s has. Both apply to either release that is measured.
+
+## The changes from 6a49b070 to 41243a91
+
+A reviewer that wrote none of them, a model, read the changes to existing tests, checkers and the load generator. It ran none of them, and found none that hides a loss or a wrong answer. Those not listed add checks or follow a signature.
+
+| Change | Verdict |
+|---|---|
+| The generator sleeps between ticks, and collects less often | As strict. The mix and its checks are the same, and latency still runs from the due time until the loop sees the answer |
+| A flood's backlog is a count | Waits are as strict. Its cap is for all nodes together, so one node that hangs takes load off the others |
+| The operator repeats a round in which a node died | Slightly looser, since any running node's death counts. It ends at 20 rounds, and a stall still fails |
+| The operator heeds a refusal, and withdraws its request for a copy | Sound, since every shard must still get a leader. No seed now keeps ordering the outdated copy |
+| No copy is taken from an archive that may hold a rival with a later date | It avoids a real wait for an operator, which needs wrong clocks and two forced quorums |
+| A replica that gave up its files counts as forgetful | Sound. The promise covers a minority, and the mark ends once the cluster is well |
+| The archive's faults end with the others | Sound, and only in seeds that evict |
+| Replicas are compared above the floor | As strict where nothing is evicted |
+| The simulation compares copies | It tests more, but takes a random generator of its own, so earlier seeds may play differently. It runs a model of `RowComparison`, not that class |
+| `PacingTest` allows 2,100 writes | Twice as loose, in step with the product's budget. The limit on waits is the same |
+| `SlowMachineTest` takes members in any order, and `OpenFileTest` allows a larger row | Sound. Another test keeps the limit on the usual row |
+| `checks.txt` has three new digests | The rewritten checks accept the same values |

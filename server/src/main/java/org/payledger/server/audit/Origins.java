@@ -35,7 +35,8 @@ final class Origins {
         return nodes.stream().filter(node -> {
             Origin other = origins.get(node);
             // A copy that names itself does not know its source.
-            return own != null && own.node() != copy && other != null && other.node() != own.node();
+            return own != null && own.node() != copy && other != null && other.node() != own.node()
+                    && !(other.isCopy() && other.node() == node);
         }).findFirst();
     }
 
