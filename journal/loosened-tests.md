@@ -373,7 +373,7 @@ Seed 71000045 of the losses showed it, just before this change.
 
 ## Two faults of the simulation's own
 
-- The operator gave up after five orders, even if an aimed kill had voided each (seed 61010020 on 6a49b070). A round in which an ordered node died no longer counts. Five that are not so disturbed must still do.
+- The operator gave up after five orders, even if an aimed kill had voided each (seed 61010020 on 6a49b070). A round in which any running node died no longer counts. Five that are not so disturbed must still do.
 - The nemesis emptied a second disk while a replica that could not read its files had given them up (seed 61000444), which is the stated wait for an operator. Such a replica now counts as one of the minority that may forget.
 
 Both seeds pass on that commit with only these changes.
