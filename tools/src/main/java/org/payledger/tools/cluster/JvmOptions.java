@@ -4,7 +4,6 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Locale;
-import org.payledger.runtime.Loops;
 
 /** The contents of a node's {@code jvm.options}, and the number of shards that suits a machine. */
 public final class JvmOptions {
@@ -88,12 +87,11 @@ public final class JvmOptions {
 
     /**
      * One shard is the quickest and cheapest until its loop is full, and a small machine is full before that. Otherwise
-     * every node leads as many, and three nodes fill their replicas' loops. See {@code journal/few-logs.md}.
+     * every node leads as many. More shards take more batches, but slow every payment.
+     * See {@code journal/few-logs.md}.
      */
     static int shardsForSharedMachine(int nodes, int cores) {
         if (nodes <= 3 && cores < CORES_THAT_FILL_A_REPLICA * nodes) return 1;
-        int loops = Math.ceilDiv(cores, nodes);
-        int shares = nodes == 3 ? (loops - Loops.onlyForCallers(loops)) / nodes : cores / (MANY_CORES * nodes);
-        return nodes * Math.clamp(shares, 1, 4);
+        return nodes * Math.clamp(cores / (MANY_CORES * nodes), 1, 4);
     }
 }
