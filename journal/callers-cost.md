@@ -79,6 +79,8 @@ The first pair ran out of time before the single requests' final balances. Every
 
 ## What is left
 
+These runs had six shards. [Three](few-logs.md#three-shards-again) later proved quicker, above all when cold.
+
 - **A cold 0.6.0 is slower than a cold 0.5.0.** In the last two pairs its first step resent 198,000 and 242,000 calls, and 0.5.0's none. On six cores such resends
   were of reads that got 429, and came with or without the changes to streams. The compiler is the likely cause, and six shards may add to it. Neither was shown.
 - **From 200,000 to 260,000 neither the median nor the p99 rose** in the quiet run, which points to stalls and not to a lack of cores. Their source was not found.

@@ -60,9 +60,35 @@ batches, and then the client's mix in steps of 9 s, of which the first only warm
 | There, CPU for a payment, µs | 67 | 75 | 73 | 56 |
 | There, a leader's loop busy | 76% | 52% | 52% | 73% |
 
-**Three nodes with eleven cores each now get six shards,** one for each of their replicas' loops. Six hold the mix as well as three, leave their loops room, and take half as
+On those single runs, we gave three nodes with eleven cores each six shards (1b8282c7), one for each of their replicas' loops. Six seemed to hold the mix as well as three, left their loops room, and took half as
 many batched payments again. They cost about a tenth more CPU, and the cold runs above gave them a median that is 0.5 to 1.2 ms longer. On a noisy host, single requests cost about 5% more with six,
 and no difference in p99 could be shown.
+
+### Three shards again
+
+That was a wrong guess. Six shards (807a2a51) and three (a890d1f8) then took turns on the benchmark machine, with nothing else changed. Every answer and final balance was right.
+
+```sh
+payledger bench --client --rate 50000,130000,130000,130000,130000,25000,160000,200000,230000 --warm-up 1 --seconds 7 --customers 200000 --merchants 5000
+```
+
+| Offered | Shards | p50, ms | p99, ms | The nodes' CPU for a payment, µs |
+|---|---|---|---|---|
+| 50,000, cold | Six | 2,044 / 1,816 / 950 | 4,514 / 3,299 / 2,638 | 506 / 456 / 518 |
+| | Three | 672 / 175 / 34 | 2,566 / 1,235 / 628 | 371 / 389 / 422 |
+| The last 130,000 | Six | 77 / 17 / 11 | 221 / 51 / 45 | 101 / 113 / 115 |
+| | Three | 23 / 9.1 / 9.2 | 106 / 21 / 23 | 86 / 85 / 87 |
+| 25,000 | Six | 21 / 7.4 / 6.5 | 73 / 22 / 14 | 363 / 396 / 373 |
+| | Three | 6.9 / 5.9 / 5.8 | 19 / 16 / 13 | 275 / 262 / 264 |
+| 160,000 | Six | 94 / 29 / 12 | 340 / 96 / 97 | 84 / 91 / 101 |
+| | Three | 27 / 11 / 11 | 85 / 33 / 35 | 76 / 74 / 73 |
+| 200,000 | Six | 119 / 87 / 18 | 1,577 / 445 / 64 | 84 / 78 / 87 |
+| | Three | 45 / 15 / 14 | 247 / 42 / 42 | 67 / 68 / 68 |
+| 230,000 | Six | 76 / 116 / 20 | 538 / 474 / 72 | 77 / 65 / 77 |
+| | Three | 89 / 26 / 22 | 256 / 120 / 76 | 60 / 65 / 65 |
+
+The host grew quieter with every run, which favours three. Cores waited for it for 587, 248 and 3 s with six, and for 346, 22 and 1 s with three. In the quiet pair, three shards held 200,000 a second within 50 ms, and six held 130,000.
+Up to that rate the ranges of CPU do not overlap. **So `up` makes three shards on 32 cores,** and whoever sends only batches can give `--shards 6`.
 
 ## One log that several loops apply
 
