@@ -51,16 +51,17 @@ public final class Prefetcher {
     /** A copy of a shard never needs one. */
     private @Nullable ReadSet readSet;
 
-    Prefetcher(Shard shard, HotReader store, GuardedStore guard, Header header, OwnedSlots ownedSlots,
-            Journal journal, Moves moves, Debts debts, Holds holds, OverduePayments overdue, KeyReuse reuse) {
-        this.ownedSlots = ownedSlots;
+    Prefetcher(Shard shard, HotReader store, Components state) {
         this.shard = shard;
-        this.guard = guard;
-        this.header = header;
-        this.moves = moves;
-        this.debts = debts;
-        this.holds = holds;
-        this.reuse = reuse;
+        ownedSlots = state.ownedSlots;
+        guard = state.store;
+        header = state.header;
+        moves = state.moves;
+        debts = state.postings.debts;
+        holds = state.holds;
+        reuse = state.reuse;
+        Journal journal = state.journal;
+        OverduePayments overdue = state.overdue;
         owes = debts::anyIn;
         pending = notice -> journal.isPending(notice) && notice.position > header.overduePosition
                 && journal.expectNotice(notice.position);

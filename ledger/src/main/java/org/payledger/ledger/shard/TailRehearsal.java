@@ -77,7 +77,8 @@ public final class TailRehearsal {
         long before = copy.clock();
         SlotMap slotsBefore = copy.slots();
         List<Attempt> undecided = attemptsOf(entry).stream().filter(attempt -> decidedClaim(attempt) == 0).toList();
-        copy.book.watcher = (id, kind, currency, isHome) -> rows.add(new NewRow(number, id, kind, currency, isHome));
+        copy.state.book.watcher = (id, kind, currency, isHome) -> rows
+                .add(new NewRow(number, id, kind, currency, isHome));
         int forcedQuorums = copy.forcedQuorums();
         entry.begin.accept(copy);
         if (copy.forcedQuorums() > forcedQuorums) lastForcing = number;
@@ -97,8 +98,8 @@ public final class TailRehearsal {
     /** A deposed leader may be sent the second step of a claim that its successor made. */
     private boolean lacksItsClaim(Deed deed, SlotMap slotsBefore) {
         int slot = deed.key().slot();
-        Claim claim = copy.keys.claim(RowKeys.key(deed.key()));
-        boolean isOwnKey = copy.ownedSlots.owns(slot) || slotsBefore.shardOf(slot) == copy.ownedSlots.shard;
+        Claim claim = copy.state.keys.claim(RowKeys.key(deed.key()));
+        boolean isOwnKey = copy.state.ownedSlots.owns(slot) || slotsBefore.shardOf(slot) == copy.state.ownedSlots.shard;
         return isOwnKey && (claim == null || claim.time() != deed.time());
     }
 
@@ -129,10 +130,10 @@ public final class TailRehearsal {
 
     /** The time of the attempt's claim if that has a result here which will always decide its key, and otherwise 0. */
     private long decidedClaim(Attempt attempt) {
-        if (attempt.claimTime == 0) return RivalResults.decidedClaim(copy.keys, attempt.key);
-        KeyResult result = copy.keys.result(attempt.key, attempt.claimTime);
+        if (attempt.claimTime == 0) return RivalResults.decidedClaim(copy.state.keys, attempt.key);
+        KeyResult result = copy.state.keys.result(attempt.key, attempt.claimTime);
         boolean decides = result != null && (RivalResults.impliesItsClaim(result)
-                || RivalResults.decidedClaim(copy.keys, attempt.key) == attempt.claimTime);
+                || RivalResults.decidedClaim(copy.state.keys, attempt.key) == attempt.claimTime);
         return decides ? attempt.claimTime : 0;
     }
 }

@@ -3,21 +3,16 @@ package org.payledger.ledger.shard.moves;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.payledger.codec.Exact;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Consignment;
-import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Handover;
-import org.payledger.ledger.protocol.Home;
-import org.payledger.ledger.protocol.Link;
 import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
@@ -60,7 +55,7 @@ public final class Moves {
     private final Header header;
     private final OwnedSlots ownedSlots;
     private final AccountBook book;
-    private final Postings postings;
+    private final MovingHomes moving;
     private final KeyBook keys;
     private final KeyUses uses;
     private final EarlyNotices early;
@@ -86,7 +81,7 @@ public final class Moves {
         this.header = header;
         this.ownedSlots = ownedSlots;
         this.book = book;
-        this.postings = postings;
+        moving = new MovingHomes(header, ownedSlots, book, postings);
         this.keys = keys;
         this.uses = uses;
         this.early = early;
@@ -264,7 +259,7 @@ public final class Moves {
                 || log.isArriving(stray.slot(), settled)) {
             return Reply.ABSENT;
         }
-        demote(stray);
+        moving.demote(stray);
         return Reply.OK;
     }
 
@@ -296,7 +291,7 @@ public final class Moves {
         if (header.follows(RuleVersion.V0_4)) return packHomes(page);
         for (Rows.Row<AccountRow> row : page.rows()) {
             Account account = book.get(RowKeys.accountOf(row.key()));
-            if (account.isHome()) keep('h', row.key(), demote(account));
+            if (account.isHome()) keep('h', row.key(), moving.demote(account));
         }
         return page.next().length == 0 ? Reply.OK : new Reply.More(page.next());
     }
@@ -310,7 +305,7 @@ public final class Moves {
             Account account = book.get(RowKeys.accountOf(row.key()));
             byte[] former = RowKeys.concat(RowKeys.FORMER_HOMES, row.key());
             boolean isHome = account.isHome();
-            if (!((isHome ? demote(account) : packed.get(former)) instanceof Parcel.OfHome home)) continue;
+            if (!((isHome ? moving.demote(account) : packed.get(former)) instanceof Parcel.OfHome home)) continue;
             if (isHome) packed.put(former, home);
             homes.add(home);
             links += home.links().size();
@@ -342,7 +337,7 @@ public final class Moves {
                 case Parcel.OfParked(KeyHash key, Parked parked) -> early.unpack(key, parked);
                 case Parcel.OfNotices(KeyHash key, ParkedPage page) -> early.unpack(key, page);
                 case Parcel.OfUse use -> uses.add(use.slot(), use.keyHigh(), use.period());
-                case Parcel.OfHome home -> promote(home, move.source());
+                case Parcel.OfHome home -> moving.promote(home, move.source());
                 case Parcel.OfGaps gaps -> {
                     inherited.take(gaps.gaps());
                     passed.note(move, keys.horizon());
@@ -446,48 +441,6 @@ public final class Moves {
 
     private void keepNotices(byte[] key, Parcel parcel) {
         keep('p', key, parcel);
-    }
-
-    /** Turns a home into a part with no rights. Its counters start from its totals, so its rights stay what they were. */
-    private Parcel demote(Account account) {
-        Home home = account.home();
-        List<Link> links = new ArrayList<>(book.links(account));
-        Exact rights = account.rights();
-        Counters counters = new Counters(account.counters().era() + 1, account.counters().given(),
-                account.counters().received().add(Exact.valueOf(home.creditLimit())));
-        counters = rights.signum() >= 0 ? counters.give(rights) : counters.receive(rights.negate());
-        if (account.owes()) postings.debts.remove(account);
-        book.setLinks(account, List.of());
-        account.setCounters(counters);
-
-        boolean holding = account.sums().isUnsettled();
-        account.setRole(
-                new AccountRow.Away(holding ? AccountRow.Phase.OPEN : AccountRow.Phase.RETIRED, 0, header.clock));
-        links.add(new Link(ownedSlots.shard, 0, counters.mirrored(),
-                holding ? null : new Link.Frozen(account.sums(), account.lastTime)));
-        return new Parcel.OfHome(account.id(), account.kind, account.currency, home, links);
-    }
-
-    /** Dropping the link to this shard hands it whatever was on its way in either direction. */
-    private void promote(Parcel.OfHome parcel, int source) {
-        AccountRow.Role role = new AccountRow.AtHome(parcel.home(), 0, 0);
-        Account account = book.find(parcel.id());
-        if (account == null) {
-            account = book.create(parcel.id(), parcel.kind(), parcel.currency(), role);
-        } else if (account.isHome()) {
-            if (!header.follows(RuleVersion.V0_4)) return;
-            // After a forced quorum the source may pack it again, and differently.
-            if (account.owes()) postings.debts.remove(account);
-        }
-        account.setRole(role);
-        book.setLinks(account, parcel.links().stream().filter(link -> link.shard() != ownedSlots.shard).toList());
-        Exact lacking = account.rights().negate();
-        if (lacking.signum() > 0 && !account.kind.unlimited()) {
-            // A forced quorum has lost credits here. Mending finds that the source never gave these, and borrows them.
-            Link link = Objects.requireNonNull(book.link(account, source));
-            book.setLink(account, link.with(link.counters().receive(lacking)));
-        }
-        if (account.owes()) postings.debts.add(account);
     }
 
     private void keep(char kind, byte[] key, Parcel parcel) {

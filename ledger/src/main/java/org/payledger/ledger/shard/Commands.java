@@ -1,0 +1,182 @@
+package org.payledger.ledger.shard;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.payledger.codec.Decoder;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.Case;
+import org.payledger.ledger.model.Checks;
+import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.Evidence;
+import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.KeyedCommand;
+import org.payledger.ledger.protocol.Link;
+import org.payledger.ledger.protocol.Move;
+import org.payledger.ledger.protocol.Referral;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.SuccessNotice;
+import org.payledger.ledger.protocol.Volume;
+import org.payledger.ledger.shard.state.Evicted;
+import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.shard.state.RuleVersion;
+
+/** Hands each command to the component that applies it. */
+final class Commands {
+    private final Components state;
+    private final KeyedCommand keyedCommand = new KeyedCommand();
+    private final SuccessNotice success = new SuccessNotice();
+
+    Commands(Components state) {
+        this.state = state;
+    }
+
+    /** A command reads the transactions that it names before it changes anything, so one that lacks any can simply come again. */
+    Reply applyNext(Decoder in) {
+        long before = state.journal.lastPosition();
+        try {
+            Reply reply = applyInPlace(in);
+            // A mending can give an old transaction a new claim. Only a leader reads the record of a replay otherwise.
+            if (reply instanceof Reply.Located(long position, _) && position <= state.catalogue.floor())
+                state.journal.head(position);
+            return reply;
+        } catch (Evicted evicted) {
+            Checks.invariant(state.journal.lastPosition() == before, "no command is left half done", evicted);
+            state.journal.executing(KeyHash.NO_PREFIX);
+            return state.catalogue.replyTo(evicted);
+        }
+    }
+
+    private Reply applyInPlace(Decoder in) {
+        if (keyedCommand.read(in)) return apply(keyedCommand);
+        return success.read(in) ? state.payments.notify(success) : apply(Frames.COMMANDS.read(in));
+    }
+
+    private Reply apply(KeyedCommand command) {
+        return command.aided && !admit(command.evidence) ? state.fences.refusal() : state.keyed.apply(command);
+    }
+
+    private boolean admit(List<Evidence> evidence) {
+        if (state.fences.isOutdated(evidence)) return false;
+        state.spans.admit(evidence);
+        return true;
+    }
+
+    /** A slot in doubt may turn out to be another shard's, which would never hear of what was opened or given here. */
+    private Reply asUndoubtedHome(String account, Supplier<Reply> command) {
+        boolean waits = (state.header.follows(RuleVersion.V0_4) && state.lost.inDoubt()) || state.lost.holdsBack();
+        return waits ? state.lost.doubts() : state.mending.asHome(account, command);
+    }
+
+    private Reply apply(Command command) {
+        if (state.backfillWait.holdsBack(command)) return state.backfillWait.refusal();
+        return switch (command) {
+            case Command.ClaimKey _,Command.Execute _ -> apply(KeyedCommand.of(command));
+            case Command.Renew renew -> state.keyed.renew(renew);
+            case Command.Redirect redirect -> state.keyed.redirect(redirect);
+            case Command.Deliver(TransactionId payment, Notice notice, List<Evidence> evidence) ->
+                admit(evidence) ? state.payments.notify(payment, notice, evidence) : state.fences.refusal();
+            case Command.DeliverByKey deliver ->
+                admit(deliver.evidence()) ? state.keyedNotices.deliver(deliver) : state.fences.refusal();
+            case Command.CheckKey check -> state.keyedNotices.check(check);
+            case Command.ReviewParked review ->
+                admit(review.evidence()) ? state.early.review(review) : state.fences.refusal();
+            case Command.Park park -> state.early.receive(park);
+            case Command.ForgetParked forget -> state.early.forget(forget);
+            case Command.Notify(TransactionId payment, Fact fact, List<Evidence> evidence) ->
+                apply(new Command.Deliver(payment, Notice.of(fact), evidence));
+            case Command.NotifyKey(String key, long claimTime, Fact fact, List<Evidence> evidence) ->
+                apply(new Command.DeliverByKey(key, claimTime, Notice.of(fact), 0, evidence));
+            case Command.Create(AccountDefinition definition, List<Evidence> evidence) ->
+                admit(evidence)
+                        ? asUndoubtedHome(definition.id(), () -> state.orders.create(definition, evidence))
+                        : state.fences.refusal();
+            case Command.NotifyUnknown(String id, Fact fact) ->
+                state.cases.flag(new Command.Flag(Case.Kind.UNKNOWN_PAYMENT, id, Notice.of(fact).describe()));
+            case Command.Flag flag -> state.cases.flag(flag);
+            case Command.Withdraw withdraw -> state.cases.unflag(withdraw);
+            case Command.Refer(Referral referral) -> state.cases.accept(referral);
+            case Command.ForgetReferral(Referral referral) -> state.cases.forget(referral);
+            case Command.Unpark(KeyHash key, List<Fact> facts, boolean unmatched) -> {
+                state.oldParked.unpark(RowKeys.key(key), facts, unmatched);
+                yield Reply.OK;
+            }
+            case Command.Join(String account, int shard) ->
+                asUndoubtedHome(account, () -> state.spans.join(account, shard));
+            case Command.Invite(String id, int shard) -> asUndoubtedHome(id, () -> state.spans.invite(id, shard));
+            case Command.Open(Evidence.Opening opening) -> {
+                state.spans.admit(List.of(opening));
+                yield Reply.OK;
+            }
+            case Command.Gather gather -> state.spans.gather(gather);
+            case Command.Dated dated ->
+                state.fences.isOutdated(dated.since()) ? state.fences.refusal() : apply((Command) dated.command());
+            case Command.Ask ask -> state.fences.isOutdated(ask.evidence())
+                    ? state.fences.refusal()
+                    : asUndoubtedHome(ask.need().account(), () -> state.spans.ask(ask));
+            case Command.Repay repay -> state.fences.isOutdated(repay.evidence())
+                    ? state.fences.refusal()
+                    : state.mending.asHome(repay.account(), () -> state.spans.repay(repay));
+            case Command.Retire(String account, Link link) -> state.spans.retire(account, link);
+            case Command.SettleSubAccount(String id, Reply.Part part) ->
+                state.mending.asHome(id, () -> state.spans.freeze(id, part));
+            case Command.Rest(String account, long epoch) -> state.spans.rest(account, epoch);
+            case Command.Disown(String id, long settled) -> state.moves.disown(id, settled);
+            case Command.Remind remind -> state.mending.remind(remind);
+            case Command.Unopen unopen -> state.ownedSlots.asHome(unopen.account(), () -> state.mending.unopen(unopen));
+            case Command.Rejoin(String id, Reply.Standing part) ->
+                state.mending.asHome(id, () -> state.mending.rejoin(id, part));
+            case Command.Expire(String account) -> state.holds.expire(account);
+            case Command.ReportElapsedTime word -> state.holds.witness(word);
+            case Command.Tick _ -> {
+                state.holds.expireDue();
+                state.early.tick();
+                state.overdue.flagSlowCharges();
+                state.book.save();
+                yield new Reply.Status(state.status());
+            }
+            case Command.ForgetKeys(long before) -> state.horizons.forgetBefore(before);
+            case Command.KeepTurnover keep -> state.turnovers.keep(keep);
+            case Command.Freeze freeze -> state.eviction.freeze(freeze);
+            case Command.ThawWatched _ -> state.eviction.thawWatched();
+            case Command.Evict evict -> state.eviction.evict(evict);
+            case Command.Relocate(Volume volume) -> state.eviction.relocate(volume);
+            case Command.Thaw thaw -> state.eviction.thaw(thaw);
+            case Command.FlagOverdue flag -> state.overdue.flag(flag);
+            case Command.Remember remember -> state.moves.remember(remember.uses());
+            case Command.StepBackfill step -> state.backfill.step(step);
+            case Command.EndBackfill end -> state.backfillWait.end(end);
+            case Command.CloseCase(Digest digest, String note) -> state.cases.close(digest, note);
+            case Command.SetRegister set ->
+                state.charges.isInIndex(set.name()) ? state.charges.setIndexRow(set) : state.lost.setRegister(set);
+            case Command.FileCharge file -> state.charges.file(file);
+            case Command.Reclaim reclaim -> state.lost.reclaim(reclaim,
+                    (key, claim) -> state.moves.reclaim(reclaim.doubt(), key, claim));
+            case Command.Fence(Doubt doubt) -> {
+                state.backfill.allowFor(doubt);
+                yield state.fences.putUp(doubt);
+            }
+            case Command.Forced forced -> state.lost.record(forced);
+            case Command.NoteForcings note ->
+                state.fences.barsFrame() ? state.fences.refusal() : state.lost.milestones.note(note.forcings());
+            case Command.Pass pass -> state.fences.pass(pass);
+            case Command.Restate restate -> state.keyed.restate(restate);
+            case Command.Adopt adopt -> state.keyed.adopt(adopt);
+            case Command.ResumeMove resume -> state.moves.resume(resume);
+            case Command.BeginMove begin ->
+                state.lost.inDoubt() || state.lost.holdsBack() ? state.lost.doubts() : state.moves.begin(begin);
+            case Command.Pack(Move move, byte[] cursor) ->
+                state.moves.sending(move, () -> state.moves.pack(move, cursor));
+            case Command.Expect expect -> state.moves.receiving(expect.move(), () -> state.moves.expect(expect));
+            case Command.Unpack unpack -> state.moves.receiving(unpack.move(), () -> state.moves.unpack(unpack));
+            case Command.Accept accept -> state.moves.receiving(accept.move(), () -> state.moves.accept(accept));
+            case Command.Own(Move move) -> state.moves.receiving(move, () -> state.moves.own(move));
+            case Command.EndMove(Move move) -> state.moves.sending(move, () -> state.moves.end(move));
+        };
+    }
+}

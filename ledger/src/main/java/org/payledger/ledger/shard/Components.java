@@ -1,0 +1,135 @@
+package org.payledger.ledger.shard;
+
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.ShardStatus;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.shard.accounts.AccountBook;
+import org.payledger.ledger.shard.accounts.AccountReads;
+import org.payledger.ledger.shard.accounts.AccountRecovery;
+import org.payledger.ledger.shard.accounts.History;
+import org.payledger.ledger.shard.accounts.Holds;
+import org.payledger.ledger.shard.accounts.Postings;
+import org.payledger.ledger.shard.accounts.Recount;
+import org.payledger.ledger.shard.accounts.SubAccounts;
+import org.payledger.ledger.shard.accounts.Turnovers;
+import org.payledger.ledger.shard.cases.Cases;
+import org.payledger.ledger.shard.journal.Journal;
+import org.payledger.ledger.shard.keys.BackfillWait;
+import org.payledger.ledger.shard.keys.KeyBook;
+import org.payledger.ledger.shard.keys.KeyUses;
+import org.payledger.ledger.shard.keys.PassedClaims;
+import org.payledger.ledger.shard.moves.MoveLog;
+import org.payledger.ledger.shard.moves.Moves;
+import org.payledger.ledger.shard.orders.KeyedNotices;
+import org.payledger.ledger.shard.orders.KeyedOrders;
+import org.payledger.ledger.shard.orders.Orders;
+import org.payledger.ledger.shard.payments.Backfill;
+import org.payledger.ledger.shard.payments.ChargeRows;
+import org.payledger.ledger.shard.payments.EarlyNotices;
+import org.payledger.ledger.shard.payments.KeyReuse;
+import org.payledger.ledger.shard.payments.OldParkedFacts;
+import org.payledger.ledger.shard.payments.OldPayments;
+import org.payledger.ledger.shard.payments.OverduePayments;
+import org.payledger.ledger.shard.payments.ParkedNotices;
+import org.payledger.ledger.shard.payments.Payments;
+import org.payledger.ledger.shard.recovery.Fences;
+import org.payledger.ledger.shard.recovery.ImpliedClaims;
+import org.payledger.ledger.shard.recovery.LostClaims;
+import org.payledger.ledger.shard.state.Catalogue;
+import org.payledger.ledger.shard.state.GuardedStore;
+import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.HotStore;
+import org.payledger.ledger.shard.state.OwnedSlots;
+import org.payledger.ledger.shard.state.Registers;
+import org.payledger.ledger.shard.time.ClockJumps;
+import org.payledger.ledger.shard.time.Horizons;
+
+/** What a {@link Shard} is made of, wired together over one store. */
+final class Components {
+    final GuardedStore store;
+    final long keyLifeMicros;
+    final Header header;
+    final OwnedSlots ownedSlots;
+    final Journal journal;
+    final Recount recount;
+    final Turnovers turnovers;
+    final AccountBook book;
+    final Postings postings;
+    final SubAccounts spans;
+    final AccountRecovery mending;
+    final KeyBook keys;
+    final Horizons horizons;
+    final ClockJumps jumps;
+    final Holds holds;
+    final Cases cases;
+    final Payments payments;
+    final ChargeRows charges;
+    final OverduePayments overdue;
+    final OldParkedFacts oldParked;
+    final EarlyNotices early;
+    final KeyedNotices keyedNotices;
+    final Orders orders;
+    final MoveLog moveLog;
+    final Moves moves;
+    final Fences fences;
+    final LostClaims lost;
+    final ImpliedClaims implied;
+    final KeyedOrders keyed;
+    final AccountReads accounts;
+    final Catalogue catalogue;
+    final Eviction eviction;
+    final Backfill backfill;
+    final BackfillWait backfillWait;
+    final KeyReuse reuse;
+
+    Components(int number, LedgerRules rules, SlotMap genesis, HotStore rows) {
+        store = new GuardedStore(rows);
+        catalogue = rows.catalogue;
+        header = new Header(store, rules);
+        keyLifeMicros = rules.keyLifeMicros();
+        ownedSlots = new OwnedSlots(number, genesis, store, header);
+        journal = new Journal(number, store, rows, header);
+        recount = new Recount(rows, header);
+        book = new AccountBook(store, header, ownedSlots);
+        turnovers = new Turnovers(store, journal, book);
+        jumps = new ClockJumps(header, number < genesis.shards());
+        cases = new Cases(number, genesis, store, rules, header);
+        holds = new Holds(store, header, book, journal, jumps, cases);
+        History history = new History(store, journal);
+        postings = new Postings(store, header, ownedSlots, book, journal, history, holds);
+        spans = new SubAccounts(rules, header, ownedSlots, book, postings, holds);
+        mending = new AccountRecovery(header, ownedSlots, book, postings, spans);
+        keys = new KeyBook(store, rules, header, ownedSlots);
+        horizons = new Horizons(header, ownedSlots, number < genesis.shards());
+        fences = new Fences(store, header, keys);
+        lost = new LostClaims(store, header, ownedSlots, fences, new Registers(store));
+        implied = new ImpliedClaims(ownedSlots, journal, keys, fences);
+        overdue = new OverduePayments(store, rules, header, journal, cases);
+        payments = new Payments(store, header, journal, postings, cases, overdue,
+                new OldPayments(header, journal, postings, cases, overdue), holds.notices);
+        charges = new ChargeRows(store, header, journal, payments);
+        oldParked = new OldParkedFacts(store, header, cases);
+        KeyUses uses = new KeyUses(store, rules, header);
+        backfill = new Backfill(store, header, journal, keys, uses, payments);
+        backfillWait = new BackfillWait(store, header, lost, number >= genesis.shards());
+        reuse = new KeyReuse(store, rules, header, jumps, keys, uses);
+        early = new EarlyNotices(rules, header, ownedSlots, journal, keys, new ParkedNotices(store, header, oldParked),
+                oldParked, payments, cases, lost, reuse);
+        orders = new Orders(header, book, journal, postings, holds, payments, ownedSlots, lost);
+        moveLog = new MoveLog(store, header, ownedSlots);
+        PassedClaims passed = new PassedClaims(store, rules, header, uses);
+        moves = new Moves(store, header, ownedSlots, book, postings, keys, uses, early, lost, moveLog, passed);
+        keyed = new KeyedOrders(header, ownedSlots, journal, keys, orders, early, moves, lost, passed);
+        keyedNotices = new KeyedNotices(header, journal, keyed, payments, early, cases, oldParked, reuse);
+        accounts = new AccountReads(ownedSlots, book, history, holds, lost);
+        eviction = new Eviction(store, rows, rules, header, journal, turnovers, holds, overdue,
+                () -> lost.isSound() && backfill.recordsLeft() == null);
+    }
+
+    ShardStatus status() {
+        return new ShardStatus(header.clock, journal.lastPosition(), header.totals.list(),
+                header.openCases(),
+                header.parkedKeys, ownedSlots.shardsKnown(), backfill.recordsLeft(),
+                header.statedVersion());
+    }
+}
