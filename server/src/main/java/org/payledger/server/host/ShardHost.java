@@ -84,6 +84,7 @@ public final class ShardHost {
     private final ReplyVerifier polls;
     private final ReplyAttester opinions;
     private final MergeWatch merges;
+    private final Fitness fitness;
     private final Trials trials;
     private final SoundTime soundTime = new SoundTime(() -> replica().status());
     private volatile long cacheBytes = Long.MAX_VALUE;
@@ -91,7 +92,6 @@ public final class ShardHost {
     private volatile IntConsumer sightingAsker = _ -> {};
     private volatile LongSupplier logWantedAfter = () -> 0;
     private volatile long lagMicros;
-    private volatile boolean suspect;
 
     ShardHost(int number, Loop loop, ShardState state, EntryClock clock, IntSupplier clusterVersion,
             DistributionSummary entryBytes, DigestPeers peers, Survivor.Examiner examiner,
@@ -117,6 +117,7 @@ public final class ShardHost {
             return readAhead.propose(frames, callers);
         }, loop::nanoTime, cadence(), task -> loop.defer(Loop.Stage.PROPOSE, task));
         merges = new MergeWatch(replica);
+        fitness = new Fitness(replica, crossCheck, polls, merges, soundTime);
         trials = new Trials(loop, state, replica, batches::readsOf);
     }
 
@@ -137,40 +138,8 @@ public final class ShardHost {
         return replica.status().phase() == Phase.LEADING;
     }
 
-    /** Says whether the audit has a finding against this replica. It then leads only while no other is fit to. */
-    public void suspect(boolean hasFinding) {
-        suspect = hasFinding;
-    }
-
-    /** Whether nothing is known against this replica's state. */
-    public boolean isTrusted() {
-        return !isAtFault() && !crossCheck.inDispute();
-    }
-
-    /** Whether this replica should give up the lead. An open dispute is no reason, since the heir may be the one that is wrong. */
-    public boolean isAtFault() {
-        return suspect || polls.wasOutvoted() || replica.isDamaged() || merges.problem() != null;
-    }
-
-    /** What is wrong with this replica, as a sentence for an operator. */
-    public @Nullable String problem() {
-        ReplicaStatus status = replica.status();
-        if (status.problem() == null) return problemOfState();
-        // A leader's problem is only a notice, and must not hide why it refuses requests.
-        String further = status.phase() == Phase.LEADING ? problemOfState() : null;
-        return further == null ? status.problem() : further + "; " + status.problem();
-    }
-
-    private @Nullable String problemOfState() {
-        String problem = merges.problem();
-        if (problem == null && !crossCheck.inDispute()) problem = polls.problem();
-        if (problem == null && leads() && isUnsound() && !crossCheck.inDispute()) {
-            problem = "it refuses requests until it has been mended after a forced quorum, which needs every other shard";
-        }
-        return problem == null && crossCheck.inDispute()
-                ? "another replica has made something else of the log, and no majority has yet said which is right"
-                        + ". Start any replica that is down. To choose one, stop the shard's other nodes and force a quorum"
-                : problem;
+    public Fitness fitness() {
+        return fitness;
     }
 
     /** Handles a frame as {@link Access} says. */

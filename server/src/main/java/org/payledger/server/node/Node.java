@@ -250,7 +250,7 @@ public final class Node {
         return hosts.all().stream().map(host -> {
             ReplicaStatus status = host.replica().status();
             return new NodeReport.Replica(host.number(), status.phase(), status.appliedIndex(),
-                    host.usage().diskBytes(), host.problem(), status.members(), status.forcedQuorums(),
+                    host.usage().diskBytes(), host.fitness().problem(), status.members(), status.forcedQuorums(),
                     status.benched(), cluster.gossip().unheardAmong(status.members()));
         }).toList();
     }
@@ -325,7 +325,8 @@ public final class Node {
     }
 
     private List<Integer> fitToLead() {
-        return hosts.all().stream().filter(host -> !stopping && host.replica().status().caughtUp() && host.isTrusted())
+        return hosts.all().stream()
+                .filter(host -> !stopping && host.replica().status().caughtUp() && host.fitness().isTrusted())
                 .map(ShardHost::number).toList();
     }
 }

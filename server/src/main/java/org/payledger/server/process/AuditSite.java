@@ -119,7 +119,7 @@ public record AuditSite(Maps maps, Hosts hosts, BackgroundGateway background, Vo
     @Override
     public void suspect(int shard, boolean hasFinding) {
         ShardHost host = hosts.get(shard);
-        if (host != null) host.suspect(hasFinding);
+        if (host != null) host.fitness().suspect(hasFinding);
     }
 
     @Override

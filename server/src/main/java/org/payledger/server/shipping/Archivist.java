@@ -67,7 +67,7 @@ final class Archivist {
             jobs.remove(host.number());
             if (state == Notice.State.DONE && isSame) return job.answer;
         }
-        if (!host.isTrusted() || !host.replica().status().caughtUp()) return Notice.Answer.UNABLE;
+        if (!host.fitness().isTrusted() || !host.replica().status().caughtUp()) return Notice.Answer.UNABLE;
         var next = new Job(destination, wanted.stretch());
         jobs.put(host.number(), next);
         queue = queue.thenCompose(_ -> upload(host, destination, wanted)).handleAsync((answer, failure) -> {

@@ -146,7 +146,7 @@ final class Evictions {
         Long identity = archive.identity();
         Failure last = failures.get(host.number());
         long began = loop.nanoTime();
-        if (!settings.equals(maps.current().archive()) || !host.leads() || !host.isTrusted()
+        if (!settings.equals(maps.current().archive()) || !host.leads() || !host.fitness().isTrusted()
                 || (last != null && began - last.retryNanos < 0))
             return Chore.DONE;
         Count known = counts.get(host.number());

@@ -102,7 +102,7 @@ final class ReadBacks {
     private Verdict answer(Asked asked) {
         Volume volume = asked.volume;
         ShardHost host = hosts.get(volume.shard());
-        if (host == null || !host.isTrusted()) return new Verdict(null, "it has no sound replica");
+        if (host == null || !host.fitness().isTrusted()) return new Verdict(null, "it has no sound replica");
         Job job = jobs.get(volume.shard());
         if (job == null || (job.verdict.isDone() && !job.asked.equals(asked))) {
             jobs.put(volume.shard(), new Job(asked,

@@ -323,7 +323,7 @@ final class Cluster {
     /** Whether a shard asks for a stopped node, since those that run are copies of each other. It answers no order's questions. */
     boolean lacksASecondSource() {
         return !stopped().isEmpty() && running().stream().flatMap(node -> node.hosts().stream())
-                .anyMatch(host -> String.valueOf(host.problem()).contains("were never compared"));
+                .anyMatch(host -> String.valueOf(host.fitness().problem()).contains("were never compared"));
     }
 
     private boolean everyShardHasALeader(Predicate<ShardHost> such) {

@@ -72,13 +72,13 @@ final class DamagedStoreTest {
     void aLeaderThatCannotReadHandsOverAndIsRebuilt(boolean unreadable) throws IOException {
         spoil(leader, unreadable);
         var found = start(gateway -> gateway.find(old.id()));
-        cluster.demand("a report", () -> String.valueOf(host(leader).problem()).contains("journal-"));
+        cluster.demand("a report", () -> String.valueOf(host(leader).fitness().problem()).contains("journal-"));
         cluster.demand("an outcome", found::isDone);
         assertThat(call(gateway -> gateway.find(old.id())).isPresent()).isTrue();
-        cluster.demand("a rebuild", () -> cluster.isWell() && host(leader).problem() == null);
+        cluster.demand("a rebuild", () -> cluster.isWell() && host(leader).fitness().problem() == null);
         cluster.demand("its lead", () -> host(leader).leads());
         assertThat(call(gateway -> gateway.find(old.id())).isPresent()).isTrue();
-        assertThat(host(leader).problem()).isNull();
+        assertThat(host(leader).fitness().problem()).isNull();
     }
 
     @ParameterizedTest
@@ -93,7 +93,7 @@ final class DamagedStoreTest {
             transfer();
         }
         assertThat(cluster.ids()).allMatch(id -> host(id).replica().status().caughtUp());
-        assertThat(host(leader).problem()).contains("journal-");
+        assertThat(host(leader).fitness().problem()).contains("journal-");
     }
 
     @ParameterizedTest
@@ -110,10 +110,10 @@ final class DamagedStoreTest {
                 gateway -> gateway.submit("later", new Order.Transfer("bob", "ann", 1, "USD", Metadata.NONE)));
         assertThat(cluster.await(later::isDone, Duration.ofSeconds(1))).isTrue();
         assertThat(later.join()).isInstanceOf(Outcome.Applied.class);
-        assertThat(host(leader).problem()).contains("journal-");
+        assertThat(host(leader).fitness().problem()).contains("journal-");
 
         cluster.start(dead);
-        cluster.demand("a rebuild", () -> cluster.isWell() && host(leader).problem() == null);
+        cluster.demand("a rebuild", () -> cluster.isWell() && host(leader).fitness().problem() == null);
         assertThat(call(gateway -> gateway.account("bob")).orElseThrow().available().longValueExact()).isEqualTo(5139);
         cluster.invariants.compareAll();
         cluster.scheduler.runFor(Duration.ofSeconds(1));
@@ -159,7 +159,7 @@ final class DamagedStoreTest {
         assertThat(replay).isEqualTo(new Outcome.Applied<>(old, true));
         transfer();
         cluster.scheduler.runFor(Duration.ofSeconds(10));
-        assertThat(host(follower).problem()).contains("journal-");
+        assertThat(host(follower).fitness().problem()).contains("journal-");
         assertThat(host(follower).replica().status().caughtUp()).isTrue();
     }
 
@@ -178,7 +178,7 @@ final class DamagedStoreTest {
         cluster.machine((leader + 1) % 3).kill();
         spoil(leader, false);
         cluster.machine(leader).disk().failWrites(_ -> true);
-        cluster.demand("a halt", () -> String.valueOf(host(leader).problem()).contains("disk failed"));
+        cluster.demand("a halt", () -> String.valueOf(host(leader).fitness().problem()).contains("disk failed"));
         cluster.machine(leader).disk().failWrites(_ -> false);
         transfer();
     }
@@ -189,7 +189,7 @@ final class DamagedStoreTest {
         cluster.invariants.excuse(leader, Invariants.Excuse.DISK_ERRORS);
         disk.failWrites(file -> file.toString().contains("/marks-") && sizeOf(file) > 8 << 10);
         byte[] row = new byte[2 << 10];
-        for (int i = 0; i < 200 && host(leader).problem() == null; i++) {
+        for (int i = 0; i < 200 && host(leader).fitness().problem() == null; i++) {
             cluster.scheduler.random().nextBytes(row);
             byte[] key = {(byte) 255, (byte) i};
             Path target = disk.root().resolve("export-" + i);
@@ -198,12 +198,13 @@ final class DamagedStoreTest {
                 return store.export(target);
             }).thenCompose(exported -> exported)::isDone);
         }
-        cluster.demand("a report", () -> String.valueOf(host(leader).problem()).contains("cannot merge"));
+        cluster.demand("a report", () -> String.valueOf(host(leader).fitness().problem()).contains("cannot merge"));
         cluster.demand("another leader", () -> !host(leader).leads());
         transfer();
 
         disk.failWrites(_ -> false);
-        cluster.demand("its merges", () -> host(leader).problem() == null && host(leader).isTrusted());
+        cluster.demand("its merges",
+                () -> host(leader).fitness().problem() == null && host(leader).fitness().isTrusted());
     }
 
     private static long sizeOf(Path file) {

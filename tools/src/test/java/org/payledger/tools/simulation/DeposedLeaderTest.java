@@ -20,7 +20,6 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Mended;
-import org.payledger.server.host.ShardHost;
 import org.payledger.simulator.Machine;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
@@ -73,7 +72,8 @@ final class DeposedLeaderTest {
                 found.thenAccept(reply -> cluster.diary.require(reply.status() != 404, "A key that paid is found",
                         payment::toString));
             });
-            Supplier<List<String>> problems = () -> script.node(survivor).hosts().stream().map(ShardHost::problem)
+            Supplier<List<String>> problems = () -> script.node(survivor).hosts().stream()
+                    .map(host -> host.fitness().problem())
                     .filter(Objects::nonNull).filter(problem -> problem.contains("mended")).toList();
             cluster.demand("the mending to be named", () -> !problems.get().isEmpty());
             script.callers.awaitAnswers();

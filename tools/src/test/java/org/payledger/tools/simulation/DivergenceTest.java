@@ -82,7 +82,7 @@ final class DivergenceTest {
     void aLeaderWhoseAnswerIsOutvotedSaysSoAndHandsOver() {
         forget(leader);
         call(gateway -> gateway.find(transfer.id()));
-        assertThat(host(leader).problem()).contains("a majority has another answer");
+        assertThat(host(leader).fitness().problem()).contains("a majority has another answer");
         assertThat(cluster.await(() -> host(leader).leads(), Duration.ofSeconds(20))).isFalse();
     }
 
@@ -142,7 +142,7 @@ final class DivergenceTest {
         assertUnanswered(gateway -> gateway.find(transfer.id()));
         assertUnanswered(reversal("second"));
         cluster.scheduler.runFor(Duration.ofMinutes(1));
-        assertThat(cluster.ids()).allMatch(id -> String.valueOf(host(id).problem()).contains("no majority"));
+        assertThat(cluster.ids()).allMatch(id -> String.valueOf(host(id).fitness().problem()).contains("no majority"));
         var right = host(sound).locally((shard, _) -> shard.status().lastPosition());
         var wrong = host(leader).locally((shard, _) -> shard.status().lastPosition());
         cluster.demand("their journals", () -> right.isDone() && wrong.isDone());
@@ -155,12 +155,12 @@ final class DivergenceTest {
         copyFromTheLeader((leader + 1) % 3);
         cluster.machine(third).kill();
         assertUnanswered(reversal("second"));
-        assertThat(host(leader).problem()).contains("copies of one another");
+        assertThat(host(leader).fitness().problem()).contains("copies of one another");
         cluster.start(third);
         cluster.demand("a cluster that is well", cluster::isWell);
         assertThat(reverse("second")).isNotInstanceOf(Outcome.Applied.class);
         assertThat(balanceOfBob()).isEqualTo(500);
-        assertThat(host(leader).problem()).isNull();
+        assertThat(host(leader).fitness().problem()).isNull();
     }
 
     /** So it is after a forced quorum. */
@@ -196,7 +196,7 @@ final class DivergenceTest {
         assertUnanswered(gateway -> gateway.find(transfer.id()));
         cluster.scheduler.runFor(Duration.ofMinutes(11));
         assertUnanswered(gateway -> gateway.find(transfer.id()));
-        assertThat(host(leader).problem()).contains("another replica has another answer");
+        assertThat(host(leader).fitness().problem()).contains("another replica has another answer");
         cluster.start((leader + 2) % 3);
         cluster.scheduler.runFor(Duration.ofSeconds(20));
         assertThat(balanceOfBob()).isEqualTo(500);
@@ -233,7 +233,7 @@ final class DivergenceTest {
         forget(leader);
         assertUnanswered(reversal("second"));
         assertUnanswered(gateway -> gateway.account("bob"));
-        assertThat(host(leader).problem()).contains("no majority");
+        assertThat(host(leader).fitness().problem()).contains("no majority");
         cluster.start(third);
         cluster.demand("a stopped leader", () -> !host(leader).replica().status().caughtUp());
         assertRepaired();
@@ -241,10 +241,10 @@ final class DivergenceTest {
 
     @Test
     void aReplicaWithAFindingLeadsOnlyIfAllHaveOne() {
-        host(leader).suspect(true);
+        host(leader).fitness().suspect(true);
         assertThat(cluster.await(() -> !host(leader).leads(), Duration.ofMillis(500))).isTrue();
         assertThat(cluster.await(() -> host(leader).leads(), Duration.ofSeconds(20))).isFalse();
-        cluster.ids().forEach(id -> host(id).suspect(true));
+        cluster.ids().forEach(id -> host(id).fitness().suspect(true));
         cluster.scheduler.runFor(Duration.ofSeconds(5));
         assertThat(balanceOfBob()).isEqualTo(500);
     }
@@ -303,7 +303,7 @@ final class DivergenceTest {
         assertThat(balanceOfBob()).isEqualTo(500);
         assertThat(reverse("third")).isNotInstanceOf(Outcome.Applied.class);
         cluster.scheduler.runFor(Duration.ofSeconds(3));
-        assertThat(cluster.ids()).allMatch(id -> host(id).isTrusted());
+        assertThat(cluster.ids()).allMatch(id -> host(id).fitness().isTrusted());
         cluster.invariants.compareAll();
         cluster.scheduler.runFor(Duration.ofSeconds(1));
     }

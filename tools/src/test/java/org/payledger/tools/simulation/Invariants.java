@@ -105,7 +105,7 @@ final class Invariants {
         node.process.checkAfterEachTurn(() -> {
             for (ShardHost host : node.hosts()) {
                 ReplicaStatus status = host.replica().status();
-                diary.require(!String.valueOf(host.problem()).contains("another answer") || hasWrongRows,
+                diary.require(!String.valueOf(host.fitness().problem()).contains("another answer") || hasWrongRows,
                         "Replicas give the same answers", () -> "node " + node.id + " shard " + host.number());
                 ReplicaStatus before = seen.put(host, status);
                 if (before != null && !status.equals(before)) changed(node, host, before, status);

@@ -1,0 +1,65 @@
+package org.payledger.server.host;
+
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.Replica;
+import org.payledger.consensus.ReplicaStatus;
+import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.server.host.log.MergeWatch;
+import org.payledger.server.host.log.SoundTime;
+import org.payledger.server.host.verification.CrossCheck;
+import org.payledger.server.host.verification.ReplyVerifier;
+
+/** What is known against this node's replica of one shard. Any thread may ask. */
+public final class Fitness {
+    private final Replica<?> replica;
+    private final CrossCheck crossCheck;
+    private final ReplyVerifier polls;
+    private final MergeWatch merges;
+    private final SoundTime soundTime;
+    private volatile boolean suspect;
+
+    Fitness(Replica<?> replica, CrossCheck crossCheck, ReplyVerifier polls, MergeWatch merges, SoundTime soundTime) {
+        this.replica = replica;
+        this.crossCheck = crossCheck;
+        this.polls = polls;
+        this.merges = merges;
+        this.soundTime = soundTime;
+    }
+
+    /** Says whether the audit has a finding against this replica. It then leads only while no other is fit to. */
+    public void suspect(boolean hasFinding) {
+        suspect = hasFinding;
+    }
+
+    /** Whether nothing is known against this replica's state. */
+    public boolean isTrusted() {
+        return !isAtFault() && !crossCheck.inDispute();
+    }
+
+    /** Whether this replica should give up the lead. An open dispute is no reason, since the heir may be the one that is wrong. */
+    public boolean isAtFault() {
+        return suspect || polls.wasOutvoted() || replica.isDamaged() || merges.problem() != null;
+    }
+
+    /** What is wrong with this replica, as a sentence for an operator. */
+    public @Nullable String problem() {
+        ReplicaStatus status = replica.status();
+        if (status.problem() == null) return problemOfState();
+        // A leader's problem is only a notice, and must not hide why it refuses requests.
+        String further = status.phase() == Phase.LEADING ? problemOfState() : null;
+        return further == null ? status.problem() : further + "; " + status.problem();
+    }
+
+    private @Nullable String problemOfState() {
+        String problem = merges.problem();
+        if (problem == null && !crossCheck.inDispute()) problem = polls.problem();
+        if (problem == null && replica.status().phase() == Phase.LEADING && !soundTime.isSound()
+                && !crossCheck.inDispute()) {
+            problem = "it refuses requests until it has been mended after a forced quorum, which needs every other shard";
+        }
+        return problem == null && crossCheck.inDispute()
+                ? "another replica has made something else of the log, and no majority has yet said which is right"
+                        + ". Start any replica that is down. To choose one, stop the shard's other nodes and force a quorum"
+                : problem;
+    }
+}
