@@ -1702,6 +1702,7 @@ components:
         amount_captured: {type: integer, format: int64, description: "The charge's running total."}
         amount_reinstated: {type: integer, format: int64, description: "The dispute's running total."}
         refund_request: {type: string, description: The ledger's id of the refund that this one carries out.}
+        movements: {type: integer, format: int64, description: "How often Stripe has withdrawn or returned money for the dispute. A fact that has this gives the dispute's whole state, and replaces its earlier facts."}
         charge_amount: {type: integer, format: int64, description: What the charge was made for.}
         charge_created: {type: string, format: date-time, description: When the processor made the charge.}
         trusted: {type: boolean, description: "False or absent. It is present if the account was not known to speak for the payment. Its facts then count only if another of them lacks this."}

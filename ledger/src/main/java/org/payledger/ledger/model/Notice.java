@@ -6,7 +6,7 @@ import org.payledger.codec.Tag;
 
 /**
  * What one notification says about a payment. A {@code time} is the processor's, in microseconds, or 0 if it gave none.
- * Times change no money.
+ * Times change no money, except that they order the whole reports of a dispute.
  */
 public sealed interface Notice {
     static Notice of(Fact fact) {
@@ -99,12 +99,25 @@ public sealed interface Notice {
         }
     }
 
-    /** @param reinstated how much of the disputed amount the processor has given back, which only grows */
+    /**
+     * @param reinstated how much of the disputed amount the processor has given back
+     * @param movements present if it is a whole {@link DisputeReport}. Otherwise both amounts only grow
+     */
     @Tag(6)
-    record Dispute(Charge charge, Fact fact, long reinstated, long time) implements Notice {
+    record Dispute(Charge charge, Fact fact, long reinstated, long time, @Since(6) @Nullable Integer movements)
+            implements
+                Notice {
+        public Dispute(Charge charge, Fact fact, long reinstated, long time) {
+            this(charge, fact, reinstated, time, null);
+        }
+
         public Dispute {
             Checks.require(fact.type().isDispute(), "the fact must be about a dispute");
             Checks.requireAmount(reinstated, 0, "reinstated");
+        }
+
+        public @Nullable DisputeReport report() {
+            return movements == null ? null : DisputeReport.of(fact, reinstated, movements, time);
         }
 
         @Override

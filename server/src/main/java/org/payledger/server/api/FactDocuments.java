@@ -69,6 +69,7 @@ final class FactDocuments {
             case Notice.Dispute dispute -> {
                 fact(json, dispute.fact());
                 optional(json, "amount_reinstated", dispute.reinstated());
+                if (dispute.movements() != null) json.field("movements", dispute.movements());
             }
         }
         Charge charge = Notice.chargeOf(notice);

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Since;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
@@ -22,12 +23,14 @@ import tools.jackson.databind.JsonNode;
  * @param request the ledger's id of the refund, from its metadata, or empty
  * @param time the event's, in microseconds
  * @param origin what tells a refund from the release of an uncaptured amount, and a dispute from its dismissal
+ * @param booked null for a refund, and for a dispute that was noted before cluster version 6
  */
 record Adjustment(String id, Fact.@Nullable Type type, long amount, String currency, long reinstated, String request,
-        long time, Origin origin) {
+        long time, Origin origin, @Since(6) @Nullable Booked booked) {
     private static final String OWN_REFUND = "payledger_refund";
     private static final Set<String> CLOSED = Set.of("lost", "won", "prevented", "warning_closed", "charge_refunded");
-    private static final Set<String> CHARGEBACKS = Set.of("needs_response", "under_review", "lost");
+    private static final Set<String> CHARGEBACKS = Set.of("needs_response", "under_review", "lost",
+            "appeal_needs_response", "appeal_under_review");
     private static final String WITHDRAWN = "withdrawn";
 
     /** Stored by ordinal. */
@@ -49,6 +52,19 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
      * @param transaction the id of its balance transaction, or empty. Of a dispute it tells only whether there is one
      */
     record Origin(Nature nature, long created, String apiRequest, String transaction) {}
+
+    /**
+     * A dispute's balance transactions.
+     *
+     * @param movements how many moved more than a fee
+     * @param convertedFrom the disputed amount that the largest withdrawal stands for if they are in another currency, or 0
+     */
+    record Booked(int movements, long convertedFrom) {}
+
+    Adjustment(String id, Fact.@Nullable Type type, long amount, String currency, long reinstated, String request,
+            long time, Origin origin) {
+        this(id, type, amount, currency, reinstated, request, time, origin, null);
+    }
 
     static Optional<Adjustment> ofRefund(JsonNode refund, Envelope event) {
         String id = id(refund);
@@ -98,12 +114,13 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
             }
         } else if (!withdrawn && !(listsNone && CHARGEBACKS.contains(status))) {
             if (!CLOSED.contains(status)) return Optional.empty();
-            // A win would be final in the ledger, and Stripe may yet withdraw the money.
+            // Unlike a win, this gives way to a later status.
             reinstated = funds.claimed();
             nature = Nature.RELEASE;
         }
+        var booked = new Booked(funds.movements(), funds.converted() ? StripeMoney.of(dispute, "amount").amount() : 0);
         return Optional.of(new Adjustment(id, type, funds.claimed(), StripeMoney.currency(dispute), reinstated, "",
-                event.time(), new Origin(nature, 0, "", withdrawn ? WITHDRAWN : "")));
+                event.time(), new Origin(nature, 0, "", withdrawn ? WITHDRAWN : ""), booked));
     }
 
     /** One that the ledger has, and no event has told of. */
@@ -169,8 +186,15 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
 
     /** What this and another event of the same state tell together. A dispute's states are ordered by their latest times. */
     Adjustment join(Adjustment same) {
+        boolean hasMore = booked == null || (same.booked != null && same.booked.movements > booked.movements);
         return new Adjustment(id, type, amount, currency, reinstated, request,
-                isRefund() ? time : Math.max(time, same.time), origin).learning(same.origin);
+                isRefund() ? time : Math.max(time, same.time), origin, hasMore ? same.booked : booked)
+                .learning(same.origin);
+    }
+
+    /** As release 0.5.0 stores it. */
+    Adjustment atVersion5() {
+        return new Adjustment(id, type, amount, currency, reinstated, request, time, origin);
     }
 
     /** Whether the two differ at most in which event told of them. */
@@ -184,7 +208,7 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
         Origin known = new Origin(origin.nature == Nature.UNKNOWN ? more.nature : origin.nature, origin.created,
                 origin.apiRequest.isEmpty() ? more.apiRequest : origin.apiRequest,
                 origin.transaction.isEmpty() ? more.transaction : origin.transaction);
-        return new Adjustment(id, type, amount, currency, reinstated, request, time, known);
+        return new Adjustment(id, type, amount, currency, reinstated, request, time, known, booked);
     }
 
     /** What takes a refund back that turns out to be none. */

@@ -143,9 +143,9 @@ final class ChargeFile {
         state = state.join(version6 ? sighting.stateOfCharge() : sighting.state());
         if (version6) sighting.labels().forEach(label -> labels = labels.with(label));
         for (Adjustment added : sighting.adjustments()) {
-            long givenBack = added.isDismissal() ? givenBackBeforeReopening(added) : 0;
+            long givenBack = added.isDismissal() && !version6 ? givenBackBeforeReopening(added) : 0;
             if (givenBack > 0) add(added.after(givenBack));
-            add(added);
+            add(version6 ? added : added.atVersion5());
             // A report from between two dismissals has been ended, however late it comes.
             if (added.isDismissal())
                 change(one -> one.isDismissal() && one.id().equals(added.id()) ? one.join(added) : one);
@@ -164,7 +164,7 @@ final class ChargeFile {
                 : entry);
     }
 
-    /** A dispute that was reopened counts on top of its earlier dismissal, and so must the dismissal that ends it. */
+    /** Before version 6, a reopened dispute counts on top of its earlier dismissal, and so must the dismissal that ends it. */
     private long givenBackBeforeReopening(Adjustment dismissal) {
         List<Adjustment> ended = all().stream()
                 .filter(one -> one.id().equals(dismissal.id()) && !one.outlasts(dismissal)).toList();
@@ -196,8 +196,8 @@ final class ChargeFile {
                     .max(Comparator.comparingLong(Adjustment::time)).orElse(null);
             if (dismissal == null || !fact.type().isDispute() || fact.type() == Fact.Type.DISPUTE_WON) continue;
             if (!adjustments().standsAlone(dismissal)) {
-                if (!isFull()) recallGivenBack(line, dismissal);
-            } else if (fact.type() == Fact.Type.DISPUTE_OPENED) {
+                if (!version6 && !isFull()) recallGivenBack(line, dismissal);
+            } else if (version6 || fact.type() == Fact.Type.DISPUTE_OPENED) {
                 entries.add(new Entry(Adjustment.recalled(fact.id(), line, dismissal.currency()), false, false));
             }
         }
@@ -353,6 +353,7 @@ final class ChargeFile {
         Adjustments verdicts = adjustments();
         List<Notice> notices = new ArrayList<>(state.notice(charge(state.currency())).stream().toList());
         List<Adjustment> dismissals = sentDismissals();
+        List<Adjustment> reports = new ArrayList<>();
         entries.replaceAll(entry -> {
             Adjustment one = entry.adjustment;
             Verdict verdict = verdicts.of(one);
@@ -361,9 +362,15 @@ final class ChargeFile {
                 notes = notes.takingBack(one.id());
             }
             if (verdict != Verdict.COUNTS || !(entry.owed || entry.sent || one.isDismissal())) return entry;
-            one.after(dismissals).notice(charge(one.currency())).ifPresent(notices::add);
+            if (version6 && !one.isRefund()) {
+                reports.add(one);
+            } else {
+                one.after(dismissals).notice(charge(one.currency())).ifPresent(notices::add);
+            }
             return entry.sent ? entry : new Entry(one, true, true);
         });
+        if (!reports.isEmpty())
+            DisputeReports.each(reports).flatMap(one -> one.notices(this::charge)).forEach(notices::add);
         if (payment.isEmpty()) moves = moves.refusing(notices);
         return notices;
     }

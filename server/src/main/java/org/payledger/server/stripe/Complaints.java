@@ -162,7 +162,7 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
 
     /** What Stripe has moved, and the ledger's rules cannot follow. */
     private List<String> unfollowedMoney(ChargeFile file) {
-        List<String> complaints = new ArrayList<>(DisputeReports.contradictions(file.all()));
+        List<String> complaints = new ArrayList<>(DisputeReports.contradictions(file.all(), file.version6));
         Adjustments adjustments = file.adjustments();
         file.labels.astray().forEach(label -> complaints.addAll(astray(label, file, adjustments)));
         adjustments.wronglyTakenBack(file.notes.takenBack()).forEach(one -> complaints

@@ -2,21 +2,29 @@ package org.payledger.server.stripe;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.DisputeReport;
 import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Notice;
+import org.payledger.server.stripe.Adjustment.Booked;
 
 /**
- * All that events have said of one dispute. The ledger keeps the largest amount, and a win is final there, so it cannot
- * follow a dispute that is lowered, or whose money is withdrawn after a win.
+ * All that events have said of one dispute. The ledger follows the latest report. Before cluster version 6 it keeps the largest
+ * amount, and a win is final, so it cannot follow a dispute that is lowered, or whose money is withdrawn after a win.
  */
 record DisputeReports(List<Adjustment> reports) {
     private static final String PREFIX = "the dispute ";
 
     /** One text for each dispute that the ledger does not follow. */
-    static List<String> contradictions(List<Adjustment> all) {
-        return each(all).flatMap(dispute -> dispute.contradiction().stream()).sorted().toList();
+    static List<String> contradictions(List<Adjustment> all, boolean version6) {
+        return each(all).flatMap(dispute -> (version6 ? dispute.unconvertible() : dispute.contradiction()).stream())
+                .sorted().toList();
     }
 
     static Stream<DisputeReports> each(List<Adjustment> all) {
@@ -24,12 +32,45 @@ record DisputeReports(List<Adjustment> reports) {
                 .stream().map(DisputeReports::new);
     }
 
+    /** The latest comes first, so that the money does not pass through states that are over. */
+    Stream<Notice> notices(Function<String, Charge> chargeIn) {
+        return reports.stream().sorted(Comparator.comparing(this::whole, DisputeReport.ORDER.reversed()))
+                .map(one -> new Notice.Dispute(chargeIn.apply(one.currency()), fact(one), one.reinstated(), one.time(),
+                        movements(one)));
+    }
+
     /** What Stripe has withdrawn for it, and has not given back. */
     long withdrawn() {
-        if (reports.stream().anyMatch(one -> one.type() == Fact.Type.DISPUTE_WON)) return 0;
-        List<Adjustment> booked = reports.stream().filter(Adjustment::isWithdrawn).toList();
-        return Math.max(0, booked.stream().mapToLong(Adjustment::amount).max().orElse(0)
-                - booked.stream().mapToLong(Adjustment::reinstated).max().orElse(0));
+        DisputeReport latest = reports.stream().map(this::whole).max(DisputeReport.ORDER).orElseThrow();
+        boolean won = reports.stream()
+                .anyMatch(one -> one.type() == Fact.Type.DISPUTE_WON && !latest.undoesWin(one.time()));
+        return won || latest.movements() == 0 ? 0 : latest.net();
+    }
+
+    private DisputeReport whole(Adjustment one) {
+        return DisputeReport.of(fact(one), one.reinstated(), movements(one), one.time());
+    }
+
+    private static Fact fact(Adjustment one) {
+        return new Fact(Objects.requireNonNull(one.type()), one.id(), one.amount());
+    }
+
+    /** An earlier release did not count them, but its report has at least those of any that is no later. */
+    private int movements(Adjustment one) {
+        Stream<Adjustment> known = one.booked() != null || !one.isWithdrawn()
+                ? Stream.of(one)
+                : reports.stream().filter(other -> other.time() <= one.time());
+        return known.map(Adjustment::booked).filter(Objects::nonNull).mapToInt(Booked::movements)
+                .reduce(one.isWithdrawn() ? 1 : 0, Math::max);
+    }
+
+    private Optional<String> unconvertible() {
+        LongSummaryStatistics amounts = reports.stream().map(Adjustment::booked).filter(Objects::nonNull)
+                .mapToLong(Booked::convertedFrom).filter(amount -> amount > 0).summaryStatistics();
+        if (amounts.getMin() >= amounts.getMax() || withdrawn() == 0) return Optional.empty();
+        Adjustment any = reports.getFirst();
+        return Optional.of(PREFIX + any.id() + " was for both " + amounts.getMin() + " and " + amounts.getMax() + " "
+                + any.currency() + " while its money was withdrawn in another currency, so its sums may be wrong");
     }
 
     static boolean isContradiction(String complaint) {

@@ -6,16 +6,17 @@ import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /**
- * What a dispute's balance transactions have moved, in ISO minor units of its own currency. Both sums only grow as
- * transactions are added, so that reports may be joined in any order. Their difference is what Stripe holds.
+ * What a dispute's balance transactions have moved, in ISO minor units of its own currency. The difference of the two
+ * sums is what Stripe holds.
  *
  * @param claimed all that was withdrawn, and whatever the first withdrawal left of the disputed amount
  * @param reinstated all that came back, and that same rest
- * @param moved whether any transaction moved more than a fee
+ * @param movements how many transactions moved more than a fee
+ * @param converted whether any is in another currency
  * @param returned whether any gave money back
  * @param whole whether all has come back, as nearly as exchange rates can tell
  */
-record DisputedFunds(long claimed, long reinstated, boolean moved, boolean returned, boolean whole) {
+record DisputedFunds(long claimed, long reinstated, int movements, boolean converted, boolean returned, boolean whole) {
     /** Exchange rates move between a withdrawal and its return. This is how far, if Stripe does not state the rate. */
     private static final double DRIFT = 0.1;
     /** A stated rate is rounded, and so is each amount that was converted. */
@@ -47,7 +48,7 @@ record DisputedFunds(long claimed, long reinstated, boolean moved, boolean retur
         StripeMoney money = StripeMoney.of(dispute, "amount");
         List<Move> moves = dispute.path("balance_transactions").valueStream()
                 .map(move -> Move.of(move, money.currency())).filter(move -> move.units != 0).toList();
-        if (moves.isEmpty()) return new DisputedFunds(money.amount(), 0, false, false, false);
+        if (moves.isEmpty()) return new DisputedFunds(money.amount(), 0, 0, false, false, false);
         List<Move> out = moves.stream().filter(move -> move.units < 0).toList();
         List<Move> in = moves.stream().filter(move -> move.units > 0).toList();
         boolean converted = moves.stream().anyMatch(Move::converted);
@@ -65,8 +66,12 @@ record DisputedFunds(long claimed, long reinstated, boolean moved, boolean retur
                 : in.stream().allMatch(move -> move.rate > 0)
                         ? ROUNDING_OF_RATES + ROUNDING_OF_UNITS / first.size()
                         : DRIFT;
-        return new DisputedFunds(claimed, reinstated, true, !in.isEmpty(),
+        return new DisputedFunds(claimed, reinstated, moves.size(), converted, !in.isEmpty(),
                 !in.isEmpty() && claimed - reinstated <= slack * money.amount());
+    }
+
+    boolean moved() {
+        return movements > 0;
     }
 
     private static long sum(List<Move> moves, Move first, JsonNode dispute) {

@@ -9,6 +9,7 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -25,6 +26,30 @@ import org.payledger.server.api.Notification;
 
 /** A dispute counts for what Stripe has withdrawn and not given back. */
 class StripeDisputesTest extends StripeScript {
+    private static final int ORDERS = 6;
+    /**
+     * Each step is an event: the disputed amount, a status, and the balance transaction that it adds, if any. Then come what the
+     * merchant keeps, what is held, and whether cluster version 5 lists a contradiction.
+     */
+    private static final String TURNS = """
+            3000 needs_response, 2000 needs_response -2000, 2000 lost                          |  8000 |    0 | true
+            3000 needs_response, 2000 lost                                                     |  8000 |    0 | true
+            3000 needs_response, 2000 prevented                                                | 10000 |    0 | true
+            3000 needs_response, 2000 appeal_needs_response                                    |  8000 | 2000 | true
+            3000 needs_response -1000, 1000 under_review, 1000 lost 400                        |  9400 |    0 | true
+            3000 needs_response -3000, 2000 under_review 1000                                  |  8000 | 2000 | false
+            3000 needs_response -3000, 3000 won 3000, 3000 needs_response -3000                |  7000 | 3000 | true
+            3000 needs_response -3000, 3000 won 3000, 1000 needs_response -1000                |  9000 | 1000 | true
+            3000 lost -3000, 3000 won 3000, 3000 needs_response -3000                          |  7000 | 3000 | true
+            3000 needs_response -3000, 3000 won 3000, 3000 needs_response                      | 10000 |    0 | false
+            3000 won, 3000 needs_response -3000                                                |  7000 | 3000 | true
+            2000 needs_response, 3000 lost -3000                                               |  7000 |    0 | false
+            3000 under_review -1000, 3000 under_review -1000, 3000 under_review -500           |  7500 | 2500 | false
+            3000 needs_response, 3000 prevented, 3000 lost -3000                               |  7000 |    0 | false
+            3000 needs_response, 2000 needs_response -2000, 2000 won 2000                      | 10000 |    0 | false
+            3000 needs_response -3000, 3000 won 3000, 3000 needs_response -3000, 3000 won 3000 | 10000 |    0 | false
+            """;
+
     StripeDisputesTest(@TempDir Path dir) throws IOException {
         super(dir);
     }
@@ -77,7 +102,23 @@ class StripeDisputesTest extends StripeScript {
             lost, prevented, lost, prevented, lost, prevented              | 10000 |    0
             warning_closed, needs_response                                 |  7000 | 3000
             """)
-    void aDisputeEndsTheSameInAnyOrder(String steps, long kept, long held) {
+    void aDisputeEndsTheSameInAnyOrder(String steps, long kept, long held) throws IOException {
+        expectInAnyOrder(steps, kept, held);
+        restartBeforeFinalizing();
+        expectInAnyOrder(steps, kept, held);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            needs_response, prevented, needs_response                      |  7000 | 3000
+            needs_response -3000, won 3000, under_review -3000, lost       |  7000 |    0
+            needs_response -2400g, won 2400g, under_review -2400g, lost    |  7000 |    0
+            """)
+    void aReopenedDisputeIsHeldUntilItIsLost(String steps, long kept, long held) {
+        expectInAnyOrder(steps, kept, held);
+    }
+
+    private void expectInAnyOrder(String steps, long kept, long held) {
         for (int seed = 0; seed < 8; seed++) {
             String key = "order-" + seed;
             rig.pay(key, 10_000);
@@ -99,36 +140,102 @@ class StripeDisputesTest extends StripeScript {
         assertThat(rig.exceptions()).isEmpty();
     }
 
-    /** Each step is an event: the disputed amount, a status, and the balance transaction that it adds, if any. */
     @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            3000 needs_response, 2000 needs_response -2000, 2000 lost                            | true
-            3000 needs_response, 2000 lost                                                       | true
-            3000 needs_response, 2000 prevented                                                  | true
-            3000 needs_response -3000, 3000 won 3000, 3000 needs_response -3000                  | true
-            3000 won, 3000 needs_response -3000                                                  | true
-            2000 needs_response, 3000 lost -3000                                                 | false
-            3000 needs_response, 2000 needs_response -2000, 2000 won 2000                        | false
-            3000 needs_response -3000, 3000 won 3000, 3000 needs_response -3000, 3000 won 3000   | false
-            """)
-    void whatTheLedgerCannotFollowIsListedInAnyOrder(String steps, boolean listed) {
-        for (int seed = 0; seed < 6; seed++) {
-            String key = "order-" + seed;
-            rig.pay(key, 10_000);
-            Sale sale = rig.sale(key, 10_000).pay();
-            Dispute dispute = sale.inquire(3_000);
-            for (String step : steps.split(", ", -1)) {
-                String[] words = step.split(" ", -1);
-                dispute.setAmount(Long.parseLong(words[0]));
-                if (words.length > 2) book(dispute, words[2]);
-                sale.step(dispute, "updated", words[1]);
+    @CsvSource(delimiter = '|', textBlock = TURNS)
+    void aDisputeThatIsLoweredOrReopenedIsFollowedInAnyOrder(String steps, long kept, long held) {
+        for (int seed = 0; seed < ORDERS; seed++) {
+            List<Event> events = tell(steps, seed);
+            for (int round = 0; round < 2; round++) {
+                rig.send(events);
+                assertThat(rig.node.balance("order-" + seed)).as("seed %d", seed).isEqualTo(kept);
+                assertThat(rig.node.balance("disputes:USD")).as("seed %d", seed).isEqualTo((seed + 1) * held);
             }
-            List<Event> events = rig.account.take();
-            if (seed > 0) Collections.shuffle(events, new Random(seed));
+        }
+        assertThat(rig.exceptions()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = TURNS)
+    void aDisputeThatVersion5OnlyListedIsFollowedFromItsNextEventAfterTheUpgrade(String steps, long kept, long held,
+            boolean listed) throws IOException, InterruptedException {
+        restartBeforeFinalizing();
+        List<Event> repeated = new ArrayList<>();
+        for (int seed = 0; seed < ORDERS; seed++) {
+            List<Event> events = tell(steps, seed);
             rig.send(events);
             assertThat(rig.exceptionKinds()).as("seed %d", seed)
                     .isEqualTo(Collections.nCopies(listed ? seed + 1 : 0, "contradiction"));
+            events.stream().filter(event -> event.getType().equals("charge.dispute.updated")).findFirst()
+                    .ifPresent(repeated::add);
         }
+        rig.finalizeUpgrade();
+        rig.send(repeated);
+        for (int seed = 0; seed < ORDERS; seed++) {
+            assertThat(rig.node.balance("order-" + seed)).as("seed %d", seed).isEqualTo(kept);
+        }
+        assertThat(rig.node.balance("disputes:USD")).isEqualTo(ORDERS * held);
+        assertThat(rig.exceptions()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = TURNS)
+    void anOldEventOfADisputeMovesNothingEvenIfItsFileWasLost(String steps, long kept, long held) {
+        Sale sale = sale().pay();
+        rig.push();
+        ChargeFile.Stored undisputed = rig.file(sale);
+        List<Event> events = tell(sale, steps);
+        rig.send(events);
+        for (Event event : events) {
+            rig.replaceFile(sale, undisputed);
+            rig.send(List.of(event));
+            expect("succeeded " + kept);
+            assertThat(rig.node.balance("disputes:USD")).isEqualTo(held);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            3000 needs_response -2400g, 2000 lost 800g                  | true
+            2000 needs_response -1600g, 3000 lost -800g                 | true
+            3000 needs_response, 2000 lost -1600g                       | false
+            3000 needs_response -2400g, 2000 lost 800g, 2000 won 1600g  | false
+            """)
+    void aConvertedDisputeWhoseAmountChangesAfterItsWithdrawalIsListed(String steps, boolean listed) {
+        for (int seed = 0; seed < ORDERS; seed++) {
+            rig.send(tell(steps, seed));
+        }
+        assertThat(rig.exceptionKinds()).isEqualTo(Collections.nCopies(listed ? ORDERS : 0, "contradiction"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, -1})
+    void balanceTransactionsOrderADisputesEventsWhateverTheirTimes(long step) {
+        List<Event> events = tell(sale().pay(),
+                "3000 needs_response -3000, 3000 under_review 2000, 3000 under_review -500");
+        for (int index = 0; index < events.size(); index++) {
+            events.get(index).setCreated(rig.account.second + step * index);
+        }
+        rig.send(events);
+        expect("succeeded 8500");
+    }
+
+    /** The events of a new payment's dispute, which any seed but 0 shuffles. */
+    private List<Event> tell(String steps, int seed) {
+        rig.pay("order-" + seed, 10_000);
+        List<Event> events = tell(rig.sale("order-" + seed, 10_000).pay(), steps);
+        if (seed > 0) Collections.shuffle(events, new Random(seed));
+        return events;
+    }
+
+    private List<Event> tell(Sale sale, String steps) {
+        Dispute dispute = sale.inquire(3_000);
+        for (String step : steps.split(", ", -1)) {
+            String[] words = step.split(" ", -1);
+            dispute.setAmount(Long.parseLong(words[0]));
+            if (words.length > 2) book(dispute, words[2]);
+            sale.step(dispute, "updated", words[1]);
+        }
+        return rig.account.take();
     }
 
     @Test

@@ -174,8 +174,18 @@ class StripeLossesTest extends StripeScript {
             needs_response, prevented, under_review -3000, under_review 1000, lost -5 |  7995
             warning_closed, under_review -3000, under_review 3000, lost -3000         |  7000
             """)
-    void aFileThatHasLostADismissalFindsItInTheLedger(String steps, long kept) {
+    void aFileThatHasLostADismissalFindsItInTheLedger(String steps, long kept)
+            throws IOException, InterruptedException {
+        loseEvents(steps, kept, false);
+        restartBeforeFinalizing();
+        loseEvents(steps, kept, false);
+        loseEvents(steps, kept, true);
+    }
+
+    private void loseEvents(String steps, long kept, boolean upgradesMeanwhile)
+            throws IOException, InterruptedException {
         for (int seed = 0; seed < 20 * FACTOR; seed++) {
+            if (upgradesMeanwhile) restartBeforeFinalizing();
             String key = "order-" + seed;
             rig.pay(key, 10_000);
             Sale sale = rig.sale(key, 10_000).pay();
@@ -189,6 +199,7 @@ class StripeLossesTest extends StripeScript {
             rig.send(events.subList(survived, random.nextInt(survived, events.size()) + 1));
 
             rig.replaceFile(sale, earlier);
+            if (upgradesMeanwhile) rig.finalizeUpgrade();
             List<Event> again = new ArrayList<>(events.subList(survived, events.size()));
             Collections.shuffle(again, random);
             rig.send(again);

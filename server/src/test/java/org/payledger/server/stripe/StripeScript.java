@@ -38,6 +38,11 @@ abstract class StripeScript {
         id = rig.pay("k", 10_000);
     }
 
+    void restartBeforeFinalizing() throws IOException {
+        restart(true, false, RuleVersion.V0_5);
+        rig.ledger.announce(RuleVersion.V0_5.number());
+    }
+
     Sale sale() {
         return rig.sale("k", 10_000);
     }

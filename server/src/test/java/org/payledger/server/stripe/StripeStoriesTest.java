@@ -107,12 +107,23 @@ class StripeStoriesTest {
         void dispute() {
             Dispute dispute = sale.inquire(upTo(sale.gross));
             long whole = dispute.getAmount();
-            switch (random.nextInt(12)) {
+            switch (random.nextInt(15)) {
                 case 0 -> sale.close(dispute, "warning_closed", 0);
                 case 1 -> sale.close(dispute, "prevented", 0);
                 case 2 -> sale.withdraw(dispute, "prevented");
                 case 3 -> sale.withdraw(dispute, "needs_response");
                 case 4 -> sale.close(sale.withdraw(dispute, "needs_response"), "won", whole);
+                case 12 -> {
+                    sale.step(dispute, "updated", "needs_response");
+                    dispute.setAmount(upTo(whole));
+                    sale.withdraw(dispute, random.nextBoolean() ? "lost" : "under_review");
+                }
+                case 13, 14 -> {
+                    sale.close(sale.withdraw(dispute, "needs_response"), "won", whole);
+                    dispute.setAmount(upTo(whole));
+                    sale.withdraw(dispute, random.nextBoolean() ? "lost" : "appeal_needs_response");
+                    if (random.nextBoolean()) sale.close(dispute, "won", upTo(dispute.getAmount()));
+                }
                 case 5 -> sale.close(sale.withdraw(dispute, "under_review"), "won", upTo(whole));
                 case 6 -> {
                     sale.close(sale.withdraw(dispute, "needs_response"), "lost", 0);

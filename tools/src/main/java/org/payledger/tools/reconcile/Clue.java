@@ -7,6 +7,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Entry;
 import org.payledger.client.model.Net;
 import org.payledger.client.model.Transaction;
@@ -89,11 +90,20 @@ public sealed interface Clue {
      * @param captured the total that the charge had collected
      * @param charged when the processor made the charge
      * @param entries what the ledger posted for it
+     * @param movements how often money has moved for a dispute, if this is its whole state
      */
     @Tag(3)
     record Learned(String payment, String account, boolean trusted, News news, String subject, String request,
             long amount, long reinstated,
-            String charge, long claimed, long captured, long charged, List<Net> entries, long time) implements Clue {}
+            String charge, long claimed, long captured, long charged, List<Net> entries, long time,
+            @Nullable Long movements) implements Clue {
+        Learned(String payment, String account, boolean trusted, News news, String subject, String request, long amount,
+                long reinstated, String charge, long claimed, long captured, long charged, List<Net> entries,
+                long time) {
+            this(payment, account, trusted, news, subject, request, amount, reinstated, charge, claimed, captured,
+                    charged, entries, time, null);
+        }
+    }
 
     /**
      * A row that names a key, and whose source does not show which of that key's payments it means.
@@ -132,7 +142,8 @@ public sealed interface Clue {
                 requireNonNullElse(fact.amountReinstated(), 0L), requireNonNullElse(fact.charge(), ""),
                 requireNonNullElse(fact.chargeAmount(), 0L), requireNonNullElse(fact.amountCaptured(), 0L),
                 fact.chargeCreated() == null ? 0 : micros(fact.chargeCreated()),
-                transaction.entries().stream().map(entry -> new Net(entry.account(), entry.amount())).toList(), time));
+                transaction.entries().stream().map(entry -> new Net(entry.account(), entry.amount())).toList(), time,
+                fact.movements()));
     }
 
     static long micros(Instant time) {

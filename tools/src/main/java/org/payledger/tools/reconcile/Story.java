@@ -60,6 +60,8 @@ final class Story {
 
     private long reinstated;
     private boolean undone;
+    /** What a dispute had claimed when it last closed with nothing withdrawn. */
+    private long dismissedAmount;
     /** Whether it is a dispute whose amount is a running total, of withdrawals that may each be less. */
     private boolean inPieces;
 
@@ -168,23 +170,39 @@ final class Story {
 
     /** Takes in news of this refund or dispute, in the order in which the ledger had it. */
     void learn(Learned fact) {
+        Long movements = fact.movements();
+        if (movements == null || fact.news() == News.DISPUTE_WON) {
+            learn(fact, fact.amount(), fact.reinstated());
+            return;
+        }
+        // The sums here only grow, so a whole state counts on top of whatever it takes back.
+        if (undone) reinstated = amount;
+        undone = false;
+        boolean dismissed = movements == 0 && fact.reinstated() == fact.amount();
+        long base = Math.max(dismissed ? 0 : dismissedAmount,
+                Math.max(amount - fact.amount(), reinstated - fact.reinstated()));
+        learn(fact, base + fact.amount(), base + fact.reinstated());
+        if (dismissed) dismissedAmount = amount;
+    }
+
+    private void learn(Learned fact, long total, long returned) {
         boolean request = fact.news() == News.REFUND_REQUESTED;
-        inPieces |= part == Part.DISPUTE && (!fact.charge().isEmpty() || fact.reinstated() > 0);
-        restated |= known && fact.amount() != amount && !inPieces;
-        boolean grows = fact.amount() > amount && inPieces && !undone;
-        amount = Math.max(amount, fact.amount());
+        inPieces |= part == Part.DISPUTE && (!fact.charge().isEmpty() || returned > 0);
+        restated |= known && total != amount && !inPieces;
+        boolean grows = total > amount && inPieces && !undone;
+        amount = Math.max(amount, total);
         Basis basis = inPieces ? Basis.TOTAL : Basis.TOLD;
         // Money that has come back must first have gone.
         if (!known || grows) moveTo(Math.min(0, reinstated - amount), fact.time(), basis, inPieces);
         Step first = steps.getFirst();
         if (!request && !reported) steps.set(0, first.timed(first.first, fact.time(), first.due));
         // An end with a smaller total came before the dispute was reopened.
-        if (fact.news() != News.DISPUTE_OPENED && fact.amount() == amount) settle(fact.time());
+        if (fact.news() != News.DISPUTE_OPENED && total == amount) settle(fact.time());
         known = true;
         requested |= request;
         plain |= !request && !reported && fact.charge().isEmpty();
         reported |= !request;
-        reinstated = Math.max(reinstated, fact.reinstated());
+        reinstated = Math.max(reinstated, returned);
         undone |= fact.news() == News.REFUND_FAILED || fact.news() == News.DISPUTE_WON;
         moveTo(undone ? 0 : Math.min(0, reinstated - amount), fact.time(), basis,
                 inPieces && fact.news() == News.DISPUTE_OPENED);

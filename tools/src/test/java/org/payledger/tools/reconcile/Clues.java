@@ -123,6 +123,12 @@ final class Clues {
                 List.of(new Net("disputes:USD", held)), time);
     }
 
+    /** A fact that gives a dispute's whole state. */
+    static Clue disputeIs(News news, long amount, long reinstated, long movements, long held, long time) {
+        return new Learned("p", "", true, news, "du", "", amount, reinstated, "ch", 0, 1000, 2,
+                List.of(new Net("disputes:USD", held)), time, movements);
+    }
+
     static Clue dispute(long amount) {
         return row(amount < 0 ? Category.DISPUTE : Category.DISPUTE_REVERSAL, "du", amount, "USD");
     }

@@ -9,6 +9,7 @@ import static org.payledger.tools.reconcile.Clues.charge;
 import static org.payledger.tools.reconcile.Clues.charged;
 import static org.payledger.tools.reconcile.Clues.collected;
 import static org.payledger.tools.reconcile.Clues.dispute;
+import static org.payledger.tools.reconcile.Clues.disputeIs;
 import static org.payledger.tools.reconcile.Clues.disputeStood;
 import static org.payledger.tools.reconcile.Clues.disputed;
 import static org.payledger.tools.reconcile.Clues.judge;
@@ -53,6 +54,31 @@ class JudgeDisputesTest {
                 disputeStood(News.DISPUTE_WON, 300, 0, -300, 150));
         assertThat(judge(heard, dispute(-300), dispute(300))).isEmpty();
         assertThat(judge(heard, dispute(-100), dispute(100))).isEqualTo("dispute undecided");
+    }
+
+    @Test
+    void aLoweredDisputeNeedsARowOfItsLastAmount() {
+        List<Clue> heard = List.of(OLD, charged(2, 2), disputeIs(News.DISPUTE_OPENED, 300, 0, 0, 300, 120),
+                disputeIs(News.DISPUTE_LOST, 200, 0, 1, -100, 130));
+        assertThat(judge(heard, dispute(-200))).isEmpty();
+        assertThat(judge(heard, dispute(-300))).isEqualTo("dispute differs");
+    }
+
+    @Test
+    void aWithdrawalAfterAWinNeedsItsOwnRow() {
+        List<Clue> heard = List.of(OLD, charged(2, 2), disputeIs(News.DISPUTE_OPENED, 300, 0, 1, 300, 120),
+                disputeIs(News.DISPUTE_WON, 300, 0, 2, -300, 130), disputeIs(News.DISPUTE_LOST, 600, 300, 3, 300, 140));
+        assertThat(judge(heard, dispute(-300), dispute(300), dispute(-300))).isEmpty();
+        assertThat(judge(heard, dispute(-300), dispute(300))).isEqualTo("dispute differs");
+    }
+
+    @Test
+    void aWithdrawalAfterADismissalNeedsItsOwnRow() {
+        List<Clue> heard = List.of(OLD, charged(2, 2), disputeIs(News.DISPUTE_OPENED, 300, 0, 0, 300, 120),
+                disputeIs(News.DISPUTE_LOST, 300, 300, 0, -300, 130),
+                disputeIs(News.DISPUTE_LOST, 300, 100, 2, 200, 140));
+        assertThat(judge(heard, dispute(-300), dispute(100))).isEmpty();
+        assertThat(judge(heard)).isEqualTo("dispute missing in report");
     }
 
     @Test

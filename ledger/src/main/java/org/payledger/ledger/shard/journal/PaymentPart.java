@@ -1,12 +1,15 @@
 package org.payledger.ledger.shard.journal;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Since;
 import org.payledger.codec.Tag;
 import org.payledger.ledger.model.Deductions;
+import org.payledger.ledger.model.DisputeReport;
 import org.payledger.ledger.model.Fact;
 
 /** All that is known of one refund or dispute. Joining a report is commutative and idempotent. */
@@ -17,7 +20,7 @@ public sealed interface PaymentPart {
     /** The index of the attempt that the processor reported it under. */
     int attempt();
 
-    /** The latest state and the largest amount. */
+    /** The state and the amount that count. */
     Fact fact();
 
     /** Who gave a refund its id, if a caller asked for it. */
@@ -228,26 +231,60 @@ public sealed interface PaymentPart {
         }
     }
 
-    /** @param lostAt the latest time at which the processor said so, 0 if it gave none, or {@link #NEVER} */
+    /**
+     * A dispute's amounts are those of its latest whole report, if it has one. Its state only moves forward, except that a later
+     * withdrawal undoes a win.
+     *
+     * @param furthest the furthest state and the largest amount of all its notices
+     * @param lostAt the latest time at which the processor said so, 0 if it gave none, or {@link #NEVER}
+     */
     @Tag(2)
-    record Dispute(int attempt, Fact fact, boolean varied, long reinstated, long lostAt, long wonAt)
-            implements
-                PaymentPart {
+    record Dispute(int attempt, Fact furthest, boolean varied, long mostReinstated, long lostAt, long wonAt,
+            @Since(6) @Nullable DisputeReport latest) implements PaymentPart {
         public static final long NEVER = -1;
 
-        public static Dispute of(int attempt, Fact fact, long reinstated, long time) {
+        public static Dispute of(int attempt, Fact fact, long reinstated, long time, @Nullable DisputeReport report) {
             long at = Math.max(0, time);
-            return new Dispute(attempt, fact, false, reinstated, fact.type() == Fact.Type.DISPUTE_LOST ? at : NEVER,
-                    fact.type() == Fact.Type.DISPUTE_WON ? at : NEVER);
+            boolean lost = fact.type() == Fact.Type.DISPUTE_LOST && (report == null || !report.isDismissal());
+            return new Dispute(attempt, fact, false, reinstated, lost ? at : NEVER,
+                    fact.type() == Fact.Type.DISPUTE_WON ? at : NEVER, report);
         }
 
         /** @param mayGrow whether the other's amount is a running total, so that two amounts are no contradiction */
         public Dispute join(Dispute other, boolean mayGrow) {
-            Fact.Type type = fact.type().compareTo(other.fact.type()) >= 0 ? fact.type() : other.fact.type();
-            return new Dispute(other.attempt, new Fact(type, fact.id(), Math.max(fact.amount(), other.fact.amount())),
-                    varied || (!mayGrow && fact.amount() != other.fact.amount()),
-                    Math.max(reinstated, other.reinstated),
-                    Math.max(lostAt, other.lostAt), Math.max(wonAt, other.wonAt));
+            Fact fact = other.furthest;
+            Fact.Type type = furthest.type().compareTo(fact.type()) >= 0 ? furthest.type() : fact.type();
+            return new Dispute(other.attempt, new Fact(type, furthest.id(), Math.max(furthest.amount(), fact.amount())),
+                    varied || (!mayGrow && furthest.amount() != fact.amount()),
+                    Math.max(mostReinstated, other.mostReinstated), Math.max(lostAt, other.lostAt),
+                    Math.max(wonAt, other.wonAt),
+                    BinaryOperator.maxBy(Comparator.nullsFirst(DisputeReport.ORDER)).apply(latest, other.latest));
+        }
+
+        @Override
+        public Fact fact() {
+            DisputeReport report = standing();
+            if (report == null) return furthest;
+            boolean staysLost = report.type() == Fact.Type.DISPUTE_OPENED && lostAt > wonAt;
+            return new Fact(staysLost ? Fact.Type.DISPUTE_LOST : report.type(), furthest.id(), report.amount());
+        }
+
+        public long reinstated() {
+            DisputeReport report = standing();
+            return report == null ? mostReinstated : report.reinstated();
+        }
+
+        /** Whether it counts as won, although nothing shows that its win came after its loss. */
+        public boolean isWonAndLost() {
+            if (lostAt == NEVER || wonAt == NEVER || fact().type() != Fact.Type.DISPUTE_WON) return false;
+            boolean paidBack = latest != null && latest.type() == Fact.Type.DISPUTE_WON && latest.movements() > 0;
+            return paidBack ? wonAt < lostAt : lostAt == 0 || wonAt <= lostAt;
+        }
+
+        /** The latest report, unless the dispute is known to have ended since. */
+        private @Nullable DisputeReport standing() {
+            if (latest == null || latest.type() == Fact.Type.DISPUTE_WON) return latest;
+            return latest.isBefore(lostAt) || (wonAt != NEVER && !latest.undoesWin(wonAt)) ? null : latest;
         }
     }
 
@@ -262,8 +299,8 @@ public sealed interface PaymentPart {
                 yield effects;
             }
             case Dispute dispute -> {
-                long net = Math.max(0, dispute.fact.amount() - dispute.reinstated);
-                Fact.Type type = dispute.fact.type();
+                long net = Math.max(0, dispute.fact().amount() - dispute.reinstated());
+                Fact.Type type = dispute.fact().type();
                 yield List.of(new Effect(dispute.attempt, Deductions.of(0, type == Fact.Type.DISPUTE_LOST ? net : 0,
                         type == Fact.Type.DISPUTE_OPENED ? net : 0), 0, 0, 0));
             }

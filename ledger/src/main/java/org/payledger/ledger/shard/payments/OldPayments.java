@@ -100,8 +100,8 @@ public final class OldPayments {
             long amount = part.amount();
             boolean varied = cases.isListed(payment.recorded(), PaymentCase.oldAmountsDiffer(part));
             if (part.type().isDispute()) {
-                PaymentPart.Dispute dispute = PaymentPart.Dispute.of(NO_CHARGE, part, 0, 0);
-                parts.add(new PaymentPart.Dispute(NO_CHARGE, part, varied, 0, dispute.lostAt(), dispute.wonAt()));
+                PaymentPart.Dispute dispute = PaymentPart.Dispute.of(NO_CHARGE, part, 0, 0, null);
+                parts.add(new PaymentPart.Dispute(NO_CHARGE, part, varied, 0, dispute.lostAt(), dispute.wonAt(), null));
             } else if (!madeUp.contains(id)) {
                 boolean asked = requested.contains(id);
                 parts.add(new PaymentPart.Refund(id, NO_CHARGE, asked ? Request.NAMED : Request.NONE,

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Deductions;
+import org.payledger.ledger.model.DisputeReport;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.PaymentState;
@@ -96,7 +97,7 @@ final class PaymentDraft {
                 failed |= fact.type() == Fact.Type.PAYMENT_FAILED;
                 confirmed |= fact.type() != Fact.Type.PAYMENT_FAILED;
                 if (fact.type().isRefund()) joinRefund(fact, Alias.NONE);
-                if (fact.type().isDispute()) joinDispute(fact, 0, time);
+                if (fact.type().isDispute()) joinDispute(fact, 0, time, null);
             }
             case Notice.Processing(Charge charge) -> joinAttempt(charge, true, false, false);
             case Notice.Captured(Charge charge, _) -> joinAttempt(charge, false, true, false);
@@ -105,11 +106,20 @@ final class PaymentDraft {
                 joinAttempt(charge, false, true, false);
                 joinRefund(fact, request.equals(fact.id()) ? Alias.NONE : new Alias(request, time));
             }
-            case Notice.Dispute(Charge charge, Fact fact, long reinstated, long time) -> {
-                joinAttempt(charge, false, true, false);
-                joinDispute(fact, reinstated, time);
+            case Notice.Dispute dispute -> {
+                joinAttempt(dispute.charge(), false, true, false);
+                joinDispute(dispute.fact(), dispute.reinstated(), dispute.time(), dispute.report());
             }
         }
+    }
+
+    /** A joined notice as the journal records it. A whole report gives how its dispute now stands, so no reader must order them. */
+    Notice recorded(Notice notice) {
+        return notice instanceof Notice.Dispute report && report.movements() != null
+                && part(false, report.fact().id()) instanceof Dispute now && now.latest() != null
+                        ? new Notice.Dispute(report.charge(), now.fact(), now.reinstated(), report.time(),
+                                now.latest().movements())
+                        : notice;
     }
 
     /** Replaces a part, and keeps the totals in step. */
@@ -206,11 +216,11 @@ final class PaymentDraft {
         return Stream.concat(joined.stream(), Stream.of(attempt)).toList();
     }
 
-    private void joinDispute(Fact fact, long reinstated, long time) {
+    private void joinDispute(Fact fact, long reinstated, long time, @Nullable DisputeReport report) {
         put(part(false, fact.id()) instanceof Dispute known
-                ? known.join(Dispute.of(shared(known.attempt()), fact, reinstated, time),
+                ? known.join(Dispute.of(shared(known.attempt()), fact, reinstated, time, report),
                         version5 && shared(known.attempt()) != NO_CHARGE)
-                : Dispute.of(attempt, fact, reinstated, time));
+                : Dispute.of(attempt, fact, reinstated, time, report));
     }
 
     /** The attempt of a part that was reported under another before. Without a charge it always counts. */
@@ -276,8 +286,7 @@ final class PaymentDraft {
             }
             case Dispute dispute -> {
                 if (dispute.varied()) matters.add(PaymentCase.amountsDiffer(dispute.fact()));
-                boolean both = dispute.lostAt() != Dispute.NEVER && dispute.wonAt() != Dispute.NEVER;
-                if (both && (dispute.lostAt() == 0 || dispute.wonAt() <= dispute.lostAt())) {
+                if (dispute.isWonAndLost()) {
                     matters.add(new PaymentCase(Case.Kind.CONTRADICTION, "dispute " + dispute.fact().id()
                             + " was reported as both won and lost, and counts as won"));
                 }

@@ -144,7 +144,7 @@ public final class Payments {
         Reply reply = advance(payment, draft, after, Postings.FORCED,
                 (earlier, pending) -> notice instanceof Notice.Plain plain
                         ? new Cause.Notification(earlier, plain.fact().plain(), pending)
-                        : new Cause.Reported(earlier, notice, pending),
+                        : new Cause.Reported(earlier, draft.recorded(notice), pending),
                 evidence);
         if (!(reply instanceof Reply.Posted || reply instanceof Reply.Ok)) return reply;
         boolean followed = !misfit && (draft.attempt == PaymentPart.NO_CHARGE || after.matterOf(draft.attempt) == null);

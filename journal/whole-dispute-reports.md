@@ -1,0 +1,45 @@
+# Disputes that are lowered or reopened
+
+## The problem
+
+The ledger joined a dispute's notices by their furthest state and largest amounts. So it could not follow a Stripe dispute that was lowered, or whose money was withdrawn again after a win.
+Both were listed as exceptions, and the merchant's balance was wrong until someone made a transfer.
+
+## Can it happen?
+
+No live account was used.
+
+| Source | What it says |
+|---|---|
+| Stripe, "How disputes work" (copies of the page) | A card dispute's outcome is final, apart from a late win. A customer cannot overturn a win |
+| Stripe, "Disputed PayPal payments" (a copy) | A buyer can reopen a case that the seller won, but Stripe makes a second dispute of it, which the ledger already followed |
+| Stripe, "The Dispute object" | It has zero, one or two balance transactions. Its amount can differ from the charge's. We found no promise that the amount stays |
+| `alphagov/pay-connector`, pull request 5011 | In production a lost dispute had a further transaction, for a conversion. So the documented pair of a withdrawal and its return is not the whole truth |
+| Stripe's changelog for 2026-10-28 | Disputes can now go to arbitration, with the statuses `appeal_needs_response` and `appeal_under_review` |
+
+So neither case is documented for cards, lowering is not ruled out, and "final" has already changed once. We follow both, and the two new statuses count as chargebacks.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| The adapter gives a difference back as reinstated, as it did for dismissals | Each later report needs the same offset, which only the charge's file knows, and a forced quorum can take that back. It cannot undo a win |
+| A withdrawal after a win becomes a second dispute with an invented id | `reconcile` and callers join by Stripe's id |
+| The latest event wins, by its time | Times are whole seconds, and a fetched object has none of its own |
+| **A report is the dispute's whole state, ordered by its number of balance transactions and then by time** | Chosen. The order is a function of the report alone, so the ledger needs no help from the file |
+
+The dispute's row keeps the latest report beside the old join, so the result is still the same in any order. The join still decides if the dispute is known to have ended after the latest report,
+as by a notice in the ledger's own format or one from before the upgrade. A loss stays a loss while only the status goes back, and only a withdrawal undoes a win.
+
+The journal records how the dispute stands after a report, and not the report itself. Otherwise every reader of the feed would need the order, since a stale report can still turn an open dispute into a lost one.
+
+Reports begin with cluster version 6. Until then the adapter sends what 0.5.0 did, so its offsets stay until that mode goes. Afterwards a charge's next event sends its old entries as reports, which mends the balance and withdraws the exception.
+
+## What remains
+
+In another currency, the largest withdrawal stands for the disputed amount. If that amount then changes, the report no longer says what the withdrawal was worth, so this is still an exception, and now also when the amount rises.
+Dividing by the stated rate would mend most such cases. It would also change every ordinary converted dispute on an assumption about rates that we could not check.
+
+A win with no time, as 0.3.0 stored them, is never undone. The amounts then differ, which is listed.
