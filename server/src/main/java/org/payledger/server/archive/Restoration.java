@@ -45,6 +45,16 @@ public record Restoration(String location, RestorePoint point, List<String> revo
         this(location, point, revoked, null);
     }
 
+    /** The volumes that the source has. Those that it lacks do not stop a restore. */
+    public List<VolumeFiles.Name> volumesIn(ObjectStore store, Consumer<String> warn) throws IOException {
+        try {
+            point.requireHistoryIn(store);
+        } catch (BadObject e) {
+            warn.accept("Some old history may not be readable: " + e.getMessage());
+        }
+        return point.volumesIn(store);
+    }
+
     /**
      * Makes the new cluster's archive hold the history that had left the nodes. What is damaged does not stop a restore.
      *

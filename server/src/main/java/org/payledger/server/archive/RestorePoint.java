@@ -8,6 +8,7 @@ import org.payledger.codec.Since;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Volume;
+import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.server.volumes.VolumeFiles;
 import org.payledger.storage.lsm.CheckpointFiles;
@@ -46,8 +47,12 @@ public record RestorePoint(long timeMicros, LedgerRules rules, SlotMap genesis, 
     /** @param shards by number */
     public record Replays(String cluster, List<Route> shards) {}
 
-    /** How one shard reaches the time: from a checkpoint, through the chunks up to the one that begins at an index. */
-    public record Route(Stretch stretch, Checkpoint.Name checkpoint, long lastChunk) {}
+    /**
+     * How one shard reaches the time: from a checkpoint, through the chunks up to the one that begins at an index.
+     *
+     * @param floor up to which its records are in volumes
+     */
+    public record Route(Stretch stretch, Checkpoint.Name checkpoint, long lastChunk, long floor) {}
 
     public static boolean isBackup(String name) {
         return name.endsWith(SUFFIX);
@@ -73,6 +78,12 @@ public record RestorePoint(long timeMicros, LedgerRules rules, SlotMap genesis, 
         for (int shard = 0; replays != null && shard < shards(); shard++)
             all.addAll(new VolumeFiles(store, rules.ledgerId(), shard).list());
         return all;
+    }
+
+    /** Throws {@link BadObject} if {@link #volumesIn} leaves out some history, since the store lacks its volume. */
+    public void requireHistoryIn(ObjectStore store) throws IOException {
+        for (int shard = 0; replays != null && shard < shards(); shard++)
+            new VolumeFiles(store, rules.ledgerId(), shard).requireUpTo(replays.shards.get(shard).floor);
     }
 
     /** How many shards held anything. */

@@ -11,6 +11,7 @@ import org.payledger.ledger.protocol.Forcing;
  * earlier, and the rest from a little later.
  *
  * @param position of its journal's last record
+ * @param floor up to which its records have left the nodes
  * @param growth the counts of shards that it has known, the latest last
  * @param founded how many shards slots might have been on their way to
  * @param forcings the forced quorums that it has heard of
@@ -18,9 +19,8 @@ import org.payledger.ledger.protocol.Forcing;
  * @param restores how often the ledger has been restored, which only shard 0 knows
  * @param slots as the cluster map had them. Only shard 0 says
  */
-public record Standing(long timeMicros, long position, List<Growth> growth, int founded, List<Forcing> forcings,
-        List<Long> forcedMicros,
-        int restores, @Nullable SlotMap slots) {
+public record Standing(long timeMicros, long position, long floor, List<Growth> growth, int founded,
+        List<Forcing> forcings, List<Long> forcedMicros, int restores, @Nullable SlotMap slots) {
     private static final int MAX_GROWTHS = 16;
 
     /** That a shard knew of so many shards, at the earliest from a time on. */
@@ -42,12 +42,11 @@ public record Standing(long timeMicros, long position, List<Growth> growth, int 
             all.removeFirst();
             all.set(0, new Growth(all.getFirst().shards(), 0));
         }
-        return new Standing(Math.max(before.timeMicros, endMicros), position, all, founded, forcings, forcedMicros,
-                restores,
-                before.slots);
+        return new Standing(Math.max(before.timeMicros, endMicros), position, floor, all, founded, forcings,
+                forcedMicros, restores, before.slots);
     }
 
     public Standing withSlots(@Nullable SlotMap later) {
-        return new Standing(timeMicros, position, growth, founded, forcings, forcedMicros, restores, later);
+        return new Standing(timeMicros, position, floor, growth, founded, forcings, forcedMicros, restores, later);
     }
 }

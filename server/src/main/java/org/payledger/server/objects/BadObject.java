@@ -15,6 +15,10 @@ public final class BadObject extends IOException {
         return new BadObject(store.describe(name) + " is missing", true);
     }
 
+    public static BadObject lacking(ObjectStore store, String folder, String what) {
+        return new BadObject(store.describe(folder) + " lacks " + what, true);
+    }
+
     public static BadObject brokenLink(ObjectStore store, String name) {
         return new BadObject(store.describe(name) + " is a link to a missing file", true);
     }

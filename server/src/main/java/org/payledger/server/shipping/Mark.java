@@ -8,6 +8,7 @@ import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.recovery.ForcedTimes;
+import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -28,7 +29,7 @@ record Mark(LogMark log, Standing standing, Supplier<List<String>> revoked, long
         ShardStatus status = shard.status();
         boolean isFirst = host.number() == 0;
         byte[] keys = isFirst ? store.get(Table.REGISTERS, RowKeys.register(KeyTable.REGISTER)) : null;
-        var standing = new Standing(shard.clock(), status.lastPosition(),
+        var standing = new Standing(shard.clock(), status.lastPosition(), new Catalogue(store).floor(),
                 List.of(new Standing.Growth(shard.slots().shards(), 0)), map.slotsAmongFounded().shards(),
                 shard.forcings(), ForcedTimes.in(store, shard.forcedQuorums()),
                 isFirst ? RestoredShard.restoresOf(store) : 0, isFirst ? map.slots() : null);

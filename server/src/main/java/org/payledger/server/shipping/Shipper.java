@@ -187,7 +187,7 @@ final class Shipper {
                 || extent.stretch().firstIndex() > 1);
         if (hasLog || !latest.log().sharesLineageWith(LogMark.START)) return tailAt(latest, rank);
         SlotMap genesis = maps.current().genesis();
-        return new Tail(Stretch.after(LogMark.START, rank), 0, 0, new Standing(0, 0,
+        return new Tail(Stretch.after(LogMark.START, rank), 0, 0, new Standing(0, 0, 0,
                 List.of(new Standing.Growth(genesis.shards(), 0)), 0, List.of(), List.of(), 0,
                 host.number() == 0 ? genesis : null));
     }

@@ -9,7 +9,9 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableSet;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -89,6 +91,16 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard) {
                         new Digest(HexFormat.fromHexDigitsToLong(parts.group(2)),
                                 HexFormat.fromHexDigitsToLong(parts.group(3)))))
                 .toList();
+    }
+
+    /** Throws {@link BadObject} unless some volumes here follow each other from the first record up to a floor. */
+    public void requireUpTo(long floor) throws IOException {
+        NavigableSet<Long> ends = new TreeSet<>(List.of(0L));
+        for (Name volume : list()) {
+            if (volume.first <= floor && ends.contains(volume.first - 1)) ends.add(root(volume).era.last());
+        }
+        if (!ends.contains(floor))
+            throw BadObject.lacking(store, folder(), "the volume with record " + (ends.headSet(floor).last() + 1));
     }
 
     /** Some bytes of a root or a piece, unchecked. */

@@ -95,7 +95,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private Restoration withHistory(Restoration found, @Nullable ArchiveSettings settings) throws IOException {
         try (Vault source = Vault.at(new Location(found.location()))) {
-            List<VolumeFiles.Name> volumes = found.point().volumesIn(source.store);
+            List<VolumeFiles.Name> volumes = found.volumesIn(source.store, spec.commandLine().getErr()::println);
             if (volumes.isEmpty()) return found;
             if (settings == null) {
                 throw new CommandFailure("old history had left this ledger's nodes, so give --archive LOCATION for it."

@@ -175,6 +175,7 @@ abstract sealed class Vault implements AutoCloseable permits DirectoryVault, Buc
                 if (sound.add(store.describe(shared.folder() + name))) check(files, name);
             }
         }
+        backup.requireHistoryIn(store);
         for (VolumeFiles.Name volume : backup.volumesIn(store)) {
             if (sound.add(location + " " + volume))
                 new VolumeFiles(store, backup.rules().ledgerId(), volume.shard()).verify(volume);

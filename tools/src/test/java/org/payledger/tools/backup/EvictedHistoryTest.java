@@ -63,6 +63,7 @@ class EvictedHistoryTest {
             cluster.run("cluster", "archive", moved.toString());
             Disk.deleteTree(cluster.nodes().root().resolve("archive"));
             assertDamageIsNamedAndStopsNothing(cluster, moved);
+            assertMissingVolumesAreNoticed(cluster, moved);
         }
 
         TestCluster.Run refused = restore("refused", "--from", backups.toString());
@@ -112,6 +113,23 @@ class EvictedHistoryTest {
         cluster.run("verify");
         Files.write(piece, sound);
         cluster.run("verify", "--history");
+    }
+
+    private void assertMissingVolumesAreNoticed(TestCluster cluster, Path archive) throws IOException {
+        cluster.run("backup", "--to", archive.toString(), "--verify");
+        Path history = Disk.list(archive).stream().filter(each -> each.getFileName().toString().startsWith("ledger-"))
+                .findAny().orElseThrow();
+        Path oldest = Disk.list(history.resolve("shard-0")).stream()
+                .filter(file -> file.toString().endsWith(".volume")).findFirst().orElseThrow();
+        for (Path lost : List.of(oldest, history)) {
+            Path aside = Files.move(lost, root.resolve("aside"));
+            TestCluster.Run verified = command(cluster, "backup", "--to", archive.toString(), "--verify");
+            assertThat(verified.status()).as("without %s", lost).isOne();
+            assertThat(verified.err()).contains("cannot be restored", "lacks the volume with record 1");
+            assertThat(restore("without-" + lost.getFileName(), "--from", archive.toString(), "--archive",
+                    archive.toString(), "--fetch-on-nodes").err()).contains("lacks the volume with record 1");
+            Files.move(aside, lost);
+        }
     }
 
     private TestCluster startWithShortKeys() throws IOException, InterruptedException {
