@@ -52,7 +52,7 @@ void takeCard(LedgerClient ledger, String merchant) {
     time("first answer of a key", () -> ledger.firstAnswer(key).orElseThrow());
     await("payout of what is available", () -> ledger.transfer(key + "p",
             new NewTransfer(merchant, "funding:USD", 1L << 50, "USD").asMuchAsAvailable()));
-    time("trial balance", () -> ledger.trialBalance(null, null).getFirst());
+    time("trial balance", () -> ledger.trialBalance(null, null).data().getFirst());
 }
 
 void read(LedgerClient ledger, String customer, String merchant) {

@@ -289,8 +289,9 @@ public final class LedgerClient {
     }
 
     /** For each kind and currency, after {@code from} and up to and including {@code to}. */
-    public List<TrialBalance> trialBalance(@Nullable Instant from, @Nullable Instant to) {
-        return all(Query.of("/v1/trial_balance").with("from", from).with("to", to), TrialBalance.class);
+    public TrialBalance trialBalance(@Nullable Instant from, @Nullable Instant to) {
+        return as(TrialBalance.class)
+                .apply(get(Query.of("/v1/trial_balance").with("from", from).with("to", to).text(), "data", "as_of"));
     }
 
     /** One of any number of disjoint shares of {@link #balances(Instant)}, for reading in parallel. */

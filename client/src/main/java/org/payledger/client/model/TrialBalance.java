@@ -1,7 +1,12 @@
 package org.payledger.client.model;
 
 import java.math.BigInteger;
+import java.time.Instant;
+import java.util.List;
 
-/** What the accounts of one kind and currency held at both ends of a range of time, and their gross movements within it. */
-public record TrialBalance(String kind, String currency, BigInteger opening, BigInteger debits, BigInteger credits,
-        BigInteger closing) {}
+/** The sums of a range of time that ends at {@code asOf}, which is the present if the end that was asked for has yet to come. */
+public record TrialBalance(Instant asOf, List<Row> data) {
+    /** What the accounts of one kind and currency held at both ends, and their gross movements between. */
+    public record Row(String kind, String currency, BigInteger opening, BigInteger debits, BigInteger credits,
+            BigInteger closing) {}
+}

@@ -2,9 +2,11 @@ package org.payledger.tools.lookup;
 
 import java.math.BigInteger;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.model.Statement;
 import org.payledger.tools.cli.CommandFailure;
@@ -35,6 +37,9 @@ public final class StatementCommand extends ListCommand {
         LedgerClient client = cluster.client();
         String currency = ShowCommand.found(client.account(account), "account", account).currency();
         Statement whole = client.statement(account, from, to, order());
+        // The other formats show where they end.
+        if (format == Format.CSV && to != null && whole.asOf().isBefore(to.truncatedTo(ChronoUnit.MICROS)))
+            output.err().println("--to is in the future, so this statement ends at " + Json.time(whole.asOf()));
         Rows<Statement.Line> taken = take(whole.entries(), Statement.Line::time);
         Statement statement = limited(whole, taken);
         Instant start = newestFirst && taken.cut() != null ? taken.cut() : from;

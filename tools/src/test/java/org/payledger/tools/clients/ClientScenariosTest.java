@@ -188,7 +188,7 @@ class ClientScenariosTest {
                     .isEqualTo(listed);
             assertThat(verdict(client.call("statement", "nobody"))).isEqualTo("refused account_not_found");
             assertThat(client.value("trialBalance").path("data").valueStream().map(row -> sum(row, "credits")))
-                    .isEqualTo(books.trialBalance(null, null).stream().map(TrialBalance::credits).toList());
+                    .isEqualTo(books.trialBalance(null, null).data().stream().map(TrialBalance.Row::credits).toList());
             assertThat(fedPayments(client, before)).containsExactlyInAnyOrderElementsOf(ids);
         }
     }

@@ -275,6 +275,19 @@ record CommandsTest(TestCluster cluster) {
     }
 
     @Test
+    void aPeriodThatHasNotEndedDoesNotPassForAClosedOne() {
+        run("account create unclosed customer MXN --opening-balance 900");
+        String past = json("snapshot").get("as_of").asString();
+        assertThat(run("trial-balance --to " + past)).contains("MXN");
+        assertThat(attempt("statement unclosed --format csv --to " + past).err()).isEmpty();
+
+        var early = attempt("trial-balance --to 2999-01-01");
+        assertThat(early.status()).isOne();
+        assertThat(early.err()).contains("--to is in the future");
+        assertThat(attempt("statement unclosed --format csv --to 2999-01-01").err()).contains("this statement ends at");
+    }
+
+    @Test
     void aFileOfAccountsMayHoldInternalOnes(@TempDir Path folder) throws IOException {
         run("account import "
                 + Files.writeString(folder.resolve("own.csv"), "id,kind,currency\ncsv-bank,Internal,MXN\n"));
