@@ -60,6 +60,7 @@ public final class Bodies {
         optional(out, ",\"charge\":", notification.charge());
         optional(out, ",\"amount_captured\":", notification.amountCaptured());
         optional(out, ",\"amount_reinstated\":", notification.amountReinstated());
+        if (notification.timestamp() != null) out.ascii(",\"timestamp\":").string(Json.time(notification.timestamp()));
         return out.ascii("}");
     }
 

@@ -2,6 +2,7 @@ package org.payledger.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,7 @@ class BodiesTest {
         for (Object body : List.of(new NewPayment(text, "m", Long.MAX_VALUE, -10, "USD", Map.of("é\"", text, "n", "v")),
                 new NewAccount(text, NewAccount.Kind.MERCHANT, "USD", 0, 100),
                 new Notification(text, "refund.failed", null, text, "re", "dp", 9L),
-                Notification.failed(text, "p").ofCharge(text, 5),
+                Notification.failed(text, "p").at(Instant.ofEpochSecond(1, 2_000)).ofCharge(text, 5),
                 new NewPayment(null, "m", 5, 1, "USD", Map.of("n", "v"), "acme", null, text))) {
             assertThat(Json.MAPPER.readTree(Bodies.write(new JsonText(1), body).toBytes()))
                     .isEqualTo(Json.MAPPER.readTree(Json.MAPPER.writeValueAsBytes(body)));

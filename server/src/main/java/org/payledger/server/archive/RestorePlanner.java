@@ -168,7 +168,8 @@ public final class RestorePlanner {
                 throw new IOException(beyond(e, Math.max(reached, name.timeMicros())), e);
             }
             if (head.end().timeMicros() > timeMicros)
-                return new Way(new RestorePoint.Route(stretch, name, first, head.end().floor()), start, reached, head.end());
+                return new Way(new RestorePoint.Route(stretch, name, first, head.end().floor()), start, reached,
+                        head.end());
             reached = head.end().timeMicros();
             first = head.last() + 1;
         }
