@@ -49,7 +49,8 @@ public final class InitCommand implements Callable<Integer> {
     /** Says what was written, and what to do next. */
     public static void report(PrintWriter out, ClusterDirectory directory, ClusterMap map,
             ClusterDirectory.Security security) {
-        out.printf("Wrote a cluster of %d nodes and %d %s, with %s.%n", map.members().size(),
+        out.printf("Wrote a cluster of %d %s and %d %s, with %s.%n", map.members().size(),
+                map.members().size() == 1 ? "node" : "nodes",
                 map.placements().size(), map.placements().size() == 1 ? "shard" : "shards",
                 describeReplicas(map));
         IntSummaryStatistics held = map.members().stream().mapToInt(node -> map.shardsOn(node.id()).size())

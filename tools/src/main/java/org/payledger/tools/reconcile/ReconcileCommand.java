@@ -89,6 +89,7 @@ public final class ReconcileCommand implements Callable<Integer> {
                     CommandLine.ExitCode.USAGE);
         }
         Summary summary;
+        boolean lacksProcessor;
         try (var keys = new PaymentKeys(
                 LoadSettings.of(cluster.urls(), cluster.apiKey()).trusting(cluster.ca().orElse(null)),
                 cluster.timeout());
@@ -98,16 +99,24 @@ public final class ReconcileCommand implements Callable<Integer> {
                     this::add,
                     progress);
             run.run(files, keys);
+            lacksProcessor = run.lacksProcessor();
             summary = new Summary(run.rows(), counts[Finding.MISSING_IN_LEDGER.ordinal()],
                     counts[Finding.MISSING_IN_REPORT.ordinal()], counts[Finding.DIFFERS.ordinal()],
                     counts[Finding.UNDECIDED.ordinal()], counts[Finding.EXCUSED.ordinal()], run.skipped());
         }
         printDifferences();
+        boolean mismatch = summary.missingInLedger + summary.missingInReport + summary.differs > 0;
+        if (lacksProcessor) {
+            // A mistyped name would hide every row that the report lacks.
+            String doubt = "neither the report nor the period has a payment of the processor " + processor;
+            if (summary.rows > 0 && !mismatch) throw new CommandFailure(doubt, CommandLine.ExitCode.USAGE);
+            output.err().println("Check --processor: " + doubt + ".");
+        }
         if (output.json()) output.out().println(Json.MAPPER.writeValueAsString(Map.of("summary", summary)));
         else
             describe(summary);
         Output.requireWritten(output.out());
-        if (summary.missingInLedger + summary.missingInReport + summary.differs > 0) return MISMATCH;
+        if (mismatch) return MISMATCH;
         return summary.undecided > 0 ? CommandFailure.UNKNOWN : 0;
     }
 
@@ -163,9 +172,11 @@ public final class ReconcileCommand implements Callable<Integer> {
                     "%,d are excused, as they may belong to a neighbouring period; check them against its report%n",
                     summary.excused);
         }
-        if (summary.missingInReport > 0 && ((from == null && to == null) || currencies.isEmpty())) {
+        if (summary.missingInReport > 0 && from == null && to == null)
+            output.err().println("If the report covers only a period, give --from and --to.");
+        if (summary.missingInReport > 0 && currencies.isEmpty() && processor == null) {
             output.err()
-                    .println("If the report covers only a period or a currency, give --from and --to, or --currency.");
+                    .println("If the report covers only a currency or a processor, give --currency or --processor.");
         }
     }
 }

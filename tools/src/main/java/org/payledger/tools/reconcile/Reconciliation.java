@@ -62,6 +62,7 @@ final class Reconciliation {
     private final @Nullable String processor;
     private final Map<String, Long> skipped = new TreeMap<>();
     private long rows;
+    private volatile boolean metProcessor;
 
     /**
      * What a report covers.
@@ -95,6 +96,11 @@ final class Reconciliation {
 
     long rows() {
         return rows;
+    }
+
+    /** Whether the scope names a processor of which neither the report nor the period has a payment. */
+    boolean lacksProcessor() {
+        return processor != null && !metProcessor;
     }
 
     /** How many rows of each other category, such as fees and payouts, were passed over. */
@@ -222,7 +228,7 @@ final class Reconciliation {
     private void judge(List<Clue> clues, Executor blocking) {
         progress.add(1);
         if (isOutOfScope(clues)) return;
-        List<Difference> differences = judge.judge(clues);
+        List<Difference> differences = differences(clues);
         boolean sure = wholeLedger || (differences.isEmpty() && clues.stream().anyMatch(Clue.Made.class::isInstance)
                 && clues.stream().noneMatch(Reconciliation::mayDependOnLaterNews));
         if (sure) {
@@ -233,8 +239,14 @@ final class Reconciliation {
             List<Clue> whole = clues.stream().filter(Row.class::isInstance)
                     .collect(Collectors.toCollection(ArrayList::new));
             whole.addAll(timeline(clues.getFirst().payment()));
-            if (!isOutOfScope(whole)) judge.judge(whole).forEach(found);
+            if (!isOutOfScope(whole)) differences(whole).forEach(found);
         });
+    }
+
+    private List<Difference> differences(List<Clue> clues) {
+        if (lacksProcessor() && clues.stream().anyMatch(clue -> clue instanceof Clue.Made made && isOfProcessor(made)))
+            metProcessor = true;
+        return judge.judge(clues);
     }
 
     /** A request may yet be paired with the notice of another refund, and a refund's return may yet be heard of. */
@@ -249,8 +261,11 @@ final class Reconciliation {
     }
 
     private boolean isCovered(Clue.Made made) {
-        return (currencies.isEmpty() || currencies.contains(made.currency()))
-                && (processor == null || made.payer().equals(Accounts.processor(processor, made.currency())));
+        return (currencies.isEmpty() || currencies.contains(made.currency())) && isOfProcessor(made);
+    }
+
+    private boolean isOfProcessor(Clue.Made made) {
+        return processor == null || made.payer().equals(Accounts.processor(processor, made.currency()));
     }
 
     /** A charge may be labelled with its hold, which stands for the capture. It blocks. */

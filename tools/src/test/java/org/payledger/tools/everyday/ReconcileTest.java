@@ -300,6 +300,20 @@ class ReconcileTest {
     }
 
     @Test
+    void aMistypedProcessorHidesNothing() throws IOException {
+        String merchant = "m" + UUID.randomUUID();
+        cluster.run("account", "create", merchant, "merchant", "NOK");
+        String reported = idOf("pay", "-", merchant, "500", "NOK", "--processor", "acme", "--json");
+        succeed(reported);
+        succeed(idOf("pay", "-", merchant, "600", "NOK", "--processor", "acme", "--json"));
+
+        String run = file("charge,ch,5.00,nok," + reported) + " --from " + start + " --processor ";
+        assertThat(reconcile(run + "acme")).isEqualTo("4; missing_in_report charge");
+        assertThat(reconcile(run + "amce")).isEqualTo("2");
+        assertThat(reconcile(run + "Acme")).isEqualTo("2");
+    }
+
+    @Test
     void aMistypedCurrencyHidesNothing() throws IOException {
         succeed(id);
         assertThat(reconcile(file() + " --from " + start + " --currency NKO")).isEqualTo("2");
