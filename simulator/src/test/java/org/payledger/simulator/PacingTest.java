@@ -47,10 +47,19 @@ class PacingTest {
     @Test
     void aBusyNodeIsNotFloodedByIdleNeighboursAndServesThemAll() {
         flood(() -> {});
-        assertThat(simulation.network().writesOf(0)).isLessThan(2_100);
-        assertThat(IntStream.rangeClosed(1, CALLERS).mapToLong(simulation.network()::writesOf).sum())
-                .as("each could afford a thousand").isLessThan(3_500);
-        assertThat(waits).allMatch(wait -> wait.getNow(Long.MAX_VALUE) < ofMillis(30).toNanos());
+        assertThat(simulation.network().writesOf(0)).as("answers, at half the price").isLessThan(2_100);
+        assertNotFloodedAndServedWithin(15);
+    }
+
+    @Test
+    void aBusyNodeThatAlsoMakesCallsWritesOnceAMillisecond() {
+        nodes.forEach(node -> node.serve(Service.SHARD, (from, request, responder) -> {
+            if (node.self() == 0) node.call(from, Service.SHARD, Lane.ROUTED, request, 1_000);
+            responder.reply(request);
+        }));
+        flood(() -> {});
+        assertNotFloodedAndServedWithin(30);
+        assertThat(simulation.network().writesOf(0)).isLessThan(1_050);
     }
 
     @Test
@@ -117,6 +126,12 @@ class PacingTest {
         simulation.machine(0).kill();
         scheduler.runFor(ofMillis(20));
         assertThat(ran).isDone();
+    }
+
+    private void assertNotFloodedAndServedWithin(int millis) {
+        long received = IntStream.rangeClosed(1, CALLERS).mapToLong(simulation.network()::writesOf).sum();
+        assertThat(received).as("each could afford a thousand").isLessThan(3_500);
+        assertThat(waits).allMatch(wait -> wait.getNow(Long.MAX_VALUE) < ofMillis(millis).toNanos());
     }
 
     private void answerAfterTheRequestedMillis() {
