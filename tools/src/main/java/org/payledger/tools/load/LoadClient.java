@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,21 @@ public final class LoadClient implements AutoCloseable {
     /** Sends once, to the node with this index in the settings' URLs. */
     public void sendTo(int node, Request request, Consumer<Response> done) {
         onLoop(() -> nodes.get(node).submit(new Attempt(request, 1, System.nanoTime(), done)));
+    }
+
+    /**
+     * Sends once, and passes over any node whose connections and queue are full. It returns false if all are. Call it on the loop.
+     *
+     * @param sinceNanos when the request began to wait for a connection, which counts towards its timeout
+     */
+    public boolean offer(Supplier<Request> request, long sinceNanos, Consumer<Response> done) {
+        for (int left = nodes.size(); left > 0; left--) {
+            NodePool node = pick();
+            if (node.isFull()) continue;
+            node.submit(new Attempt(request.get(), 1, sinceNanos, done));
+            return true;
+        }
+        return false;
     }
 
     /** Sends to one node after another until an answer is not retryable, or {@code patience} has run out. */

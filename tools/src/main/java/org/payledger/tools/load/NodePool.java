@@ -91,6 +91,11 @@ final class NodePool {
         return inFlight + waiting.size();
     }
 
+    /** Whether as many requests wait as its connections can carry, which is enough to keep them all busy. */
+    boolean isFull() {
+        return outstanding() >= 2L * settings.connections() * settings.pipeline();
+    }
+
     void submit(Attempt attempt) {
         waiting.add(attempt);
         scheduleDrain();

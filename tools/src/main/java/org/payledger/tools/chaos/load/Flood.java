@@ -75,17 +75,13 @@ public final class Flood implements AutoCloseable {
     private final class Source {
         private final LoadClient client;
         private final Population people;
-        private final long mostOutstanding;
         private final long timeoutNanos;
         private final SplittableRandom random = new SplittableRandom();
         private long dueNanos = System.nanoTime();
-        private int outstanding;
 
         Source(LoadClient client, LoadSettings settings, Population people) {
             this.client = client;
             this.people = people;
-            // Twice the places, so that a node that is behind leaves none empty at the others.
-            mostOutstanding = 2L * settings.urls().size() * settings.connections() * settings.pipeline();
             timeoutNanos = settings.timeout().toNanos();
         }
 
@@ -94,25 +90,20 @@ public final class Flood implements AutoCloseable {
             long now = System.nanoTime();
             if (rate == 0) dueNanos = now;
             for (; dueNanos - now < 0; dueNanos += 1_000_000_000L * clients.size() / rate) {
-                if (outstanding < mostOutstanding) send(people.payment(random), dueNanos);
-                else if (now - dueNanos > timeoutNanos) unanswered.increment();
-                else
-                    return;
+                if (now - dueNanos > timeoutNanos) unanswered.increment();
+                else if (!offer(dueNanos)) return;
             }
         }
 
-        private void send(Pay pay, long sinceNanos) {
+        private boolean offer(long sinceNanos) {
             if (ledger == null) {
-                outstanding++;
-                client.send(Requests.keyed(pay), response -> {
-                    outstanding--;
-                    count(response.status(), sinceNanos);
-                });
-            } else {
-                ledger.pay(pay.key(),
-                        new NewPayment(pay.customer(), pay.merchant(), pay.amount(), pay.fee(), pay.currency()))
-                        .thenAccept(outcome -> count(statusOf(outcome), sinceNanos));
+                return client.offer(() -> Requests.keyed(people.payment(random)), sinceNanos,
+                        response -> count(response.status(), sinceNanos));
             }
+            Pay pay = people.payment(random);
+            ledger.pay(pay.key(), new NewPayment(pay.customer(), pay.merchant(), pay.amount(), pay.fee(), pay.currency()))
+                    .thenAccept(outcome -> count(statusOf(outcome), sinceNanos));
+            return true;
         }
     }
 
