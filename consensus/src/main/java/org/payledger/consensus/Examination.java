@@ -15,7 +15,8 @@ public interface Examination {
      */
     record Obey(int kept, List<byte[]> entries) implements Ruling {}
 
-    record Decline(String reason) implements Ruling {}
+    /** @param blamesCopy whether the reason lies in what this replica holds, so that a peer's order may fare better */
+    record Decline(String reason, boolean blamesCopy) implements Ruling {}
 
     record Wait(String reason) implements Ruling {}
 

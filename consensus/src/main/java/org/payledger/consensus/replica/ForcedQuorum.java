@@ -28,6 +28,7 @@ final class ForcedQuorum {
     /** What has been heard of one order. */
     private static final class Notice {
         final ForceOrder order;
+        /** When its claim begins, which is later than the order if the replica stands back. */
         final long since;
         final Map<Integer, Answer> agreed = new TreeMap<>();
         final Set<Integer> bound = new TreeSet<>();
@@ -52,6 +53,7 @@ final class ForcedQuorum {
             this.order = order;
             this.since = since;
             this.endsAt = endsAt;
+            askAt = since;
         }
 
         boolean isBeingChecked() {
@@ -79,6 +81,8 @@ final class ForcedQuorum {
     private @Nullable String news;
     private boolean decided;
     private long boundUntil;
+    /** Where the log ended when this copy was found wanting beside a peer that has one too. */
+    private @Nullable Position wanting;
 
     ForcedQuorum(Site site, ReplicaClock clock) {
         this.site = site;
@@ -105,14 +109,16 @@ final class ForcedQuorum {
     }
 
     /** Takes an order that was given at some time within the last {@code ageMicros}. */
-    void order(ForceOrder given, long ageMicros, long now) {
+    void order(ForceOrder given, Position last, long ageMicros, long now) {
         boolean isRepeat = decided || (notice != null && notice.order.equals(given));
         news = isRepeat ? refusal : null;
         if (isRepeat) return;
         done();
         refusal = null;
-        notice = new Notice(given, now,
-                now + Math.max(ForceOrder.WATCH.toNanos(), timeouts(ELECTION_TIMEOUTS + BINDING_TIMEOUTS)));
+        // Its claim would only hold that peer back again, so it leaves the peer time to be free, and to take an order.
+        long since = last.equals(wanting) ? now + timeouts(AGREEMENT_TIMEOUTS + ELECTION_TIMEOUTS) : now;
+        notice = new Notice(given, since,
+                since + Math.max(ForceOrder.WATCH.toNanos(), timeouts(ELECTION_TIMEOUTS + BINDING_TIMEOUTS)));
         if (now < boundUntil) decline("a peer has the same order, and a better claim");
         if (ageMicros > DiskFreshnessMarker.MAX_AGE_MICROS) decline("it may have been given before a pause");
         if (notice != null && given.map() != null) learn(notice, given.map());
@@ -188,8 +194,8 @@ final class ForcedQuorum {
             if (run.lineage.overrules(claim.lineage()) || claim.last().isBehind(own)) {
                 return Verdict.of(site, Answer.HAS_MORE);
             }
-            if (claim.purpose() != Purpose.INQUIRE && notice != null && !own.isBehind(claim.last())
-                    && site.self() < peer) {
+            if (claim.purpose() != Purpose.INQUIRE && notice != null && notice.since <= clock.advance()
+                    && !own.isBehind(claim.last()) && site.self() < peer) {
                 return Verdict.of(site, Answer.HAS_ORDER);
             }
         }
@@ -299,7 +305,10 @@ final class ForcedQuorum {
         switch (check.poll(now)) {
             case null -> {
             }
-            case Examination.Decline(String reason) -> decline(reason);
+            case Examination.Decline(String reason, boolean blamesCopy) -> {
+                wanting = blamesCopy && open.agreed.containsValue(Answer.AGREED) ? check.end : null;
+                decline(reason);
+            }
             case Examination.Wait(String reason) -> {
                 open.obstacle = reason;
                 refuse(ForceOrder.WAITS + reason);
@@ -336,7 +345,7 @@ final class ForcedQuorum {
      * Whether its log ends before the entries that began its lineage: the survivor as the only member, and then the state
      * machine's record. It would take a deposed leader's last entries for ones that the group had committed.
      */
-    private boolean lacksOwnForcing(Run<?> run) {
+    boolean lacksOwnForcing(Run<?> run) {
         long since = run.raft.log().last().index() - run.lineage.fromIndex();
         boolean isSurvivor = run.raft.log().members().voters().equals(List.of(site.self()));
         return run.lineage.forcedQuorums() > 0 && since < (isSurvivor ? 1 : 2);

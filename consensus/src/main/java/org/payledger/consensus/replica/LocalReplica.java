@@ -370,7 +370,7 @@ final class LocalReplica<A> implements Replica<A> {
             lookedAtMicros = clock.wallMicros();
             order.done();
             if (chosen instanceof Plan.Begin(ForceOrder given))
-                order.order(given, clock.wallMicros() - opening.nowMicros(), now);
+                order.order(given, begun.raft.log().last(), clock.wallMicros() - opening.nowMicros(), now);
             tendRun(begun, now);
             appliedLog.opened(null);
         });
@@ -477,7 +477,7 @@ final class LocalReplica<A> implements Replica<A> {
     private void take(ForceOrder given, @Nullable Run<A> finder, long now) {
         long ageMicros = clock.wallMicros() - lookedAtMicros;
         if (run != null && run == finder) {
-            order.order(given, ageMicros, now);
+            order.order(given, run.raft.log().last(), ageMicros, now);
         } else if (finder == null && repair.hasNoFiles() && given.unused()
                 && ageMicros <= DiskFreshnessMarker.MAX_AGE_MICROS) {
             open(new Plan.Begin(given));

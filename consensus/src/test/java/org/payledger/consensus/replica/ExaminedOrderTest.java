@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.Consensus;
 import org.payledger.consensus.Examination;
 import org.payledger.consensus.Examination.Ruling;
@@ -28,11 +30,28 @@ final class ExaminedOrderTest {
     @Test
     void aDeclineIsShownAndLeftForTheOrdersGiver() throws IOException {
         losePeers();
-        order(() -> new Examination.Decline("it lacks a move"));
+        order(() -> new Examination.Decline("it lacks a move", true));
         group.assertNoLeader();
         assertThat(group.status(0).problem()).contains(ForceOrder.DECLINED + "it lacks a move");
         assertThat(answer()).contains(ForceOrder.DECLINED + "it lacks a move");
         assertThat(group.status(0).forcedQuorums()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {7, 12, 14, 60})
+    void aCopyThatWasFoundWantingHoldsNoPeerBackThoughBothAreOrderedAgainAndAgain(int secondsApart) {
+        Group five = Group.started(5);
+        five.awaitAgreement();
+        five.kill(2, 3, 4);
+        five.runFor(2_000);
+        five.node(0).diary().examiner = _ -> () -> completedFuture(new Examination.Decline("it lacks a move", true));
+        five.node(1).diary().examiner = _ -> () -> completedFuture(OBEY);
+        for (int round = 0; round < 4; round++) {
+            five.order(0);
+            five.order(1);
+            five.runFor(secondsApart * 1_000L);
+        }
+        assertThat(five.leaders()).containsExactly(1);
     }
 
     @Test

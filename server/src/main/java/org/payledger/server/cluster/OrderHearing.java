@@ -68,7 +68,7 @@ final class OrderHearing implements Examination {
         List<Candidacy> copies = speakers.values().stream().map(Stance::candidacy).filter(Objects::nonNull).toList();
         return begun.hear(led, copies, node.map().slotsAfterMove().shards()).thenCompose(finding -> switch (finding) {
             case Inquest.Obey(int kept, var record) -> survivor.obey(kept, record);
-            case Inquest.Decline(String reason) -> completedFuture(new Decline(reason));
+            case Inquest.Decline(String reason) -> completedFuture(new Decline(reason, true));
             case Inquest.Wait(String reason) -> completedFuture(new Wait(reason));
             case Inquest.Ask(List<Integer> shards) -> completedFuture(panel.without(shards));
         });
