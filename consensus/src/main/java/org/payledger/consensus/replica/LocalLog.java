@@ -61,6 +61,15 @@ final class LocalLog implements AppliedLog {
     }
 
     @Override
+    public CompletableFuture<Boolean> holdsLineage(int forcedQuorums, long lineageId) {
+        return CompletableFuture.supplyAsync(() -> {
+            Run<?> run = runs.get();
+            return run != null && run.lineage.forcedQuorums() == forcedQuorums && run.lineage.id() == lineageId
+                    && !order.lacksOwnForcing(run);
+        }, loop);
+    }
+
+    @Override
     public CompletableFuture<Boolean> adopt(LogMark mark, Path checkpoint) {
         return onLoop(() -> {
             if (!(makingWayFor(mark) instanceof Plan.AsTheyAre)) return begin(mark, checkpoint);

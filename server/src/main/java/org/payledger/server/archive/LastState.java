@@ -3,6 +3,7 @@ package org.payledger.server.archive;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -21,8 +22,10 @@ public final class LastState {
     private final ShardArchive archive;
     private final Extent extent;
     private final Chunk.Head last;
+    private final List<Extent> all;
 
-    private LastState(ShardArchive archive, Extent extent, Chunk.Head last) {
+    private LastState(ShardArchive archive, List<Extent> all, Extent extent, Chunk.Head last) {
+        this.all = all;
         this.archive = archive;
         this.extent = extent;
         this.last = last;
@@ -30,10 +33,17 @@ public final class LastState {
 
     /** Empty if the archive could not rebuild the shard at all. */
     public static Optional<LastState> in(ShardArchive archive) throws IOException {
-        return archive.survey().stream().filter(extent -> !extent.checkpoints().isEmpty())
-                .flatMap(extent -> Stream.ofNullable(extent.last()).map(last -> new LastState(archive, extent, last)))
+        List<Extent> all = archive.survey();
+        return all.stream().filter(extent -> !extent.checkpoints().isEmpty())
+                .flatMap(extent -> Stream.ofNullable(extent.last()).map(last -> new LastState(archive, all, extent, last)))
                 .max(Comparator.comparing((LastState state) -> state.extent.stretch(), Stretch.BY_RANK)
                         .thenComparingLong(state -> state.last.last()));
+    }
+
+    /** The forced lineage that has since taken the archive over, if one has, and that has no checkpoint there yet. */
+    public Optional<Stretch> successor() {
+        return all.stream().map(Extent::stretch).max(Stretch.BY_RANK)
+                .filter(top -> top.forcedQuorums() > 0 && Stretch.BY_LINEAGE.compare(top, extent.stretch()) != 0);
     }
 
     /** Where its log ends, but for the group's members and for where its lineage began. */

@@ -11,6 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.AppliedLog;
 import org.payledger.consensus.LogMark;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.runtime.Loop;
@@ -95,8 +96,15 @@ final class Copies {
             return state.isEmpty() ? Optional.<Found>empty() : Optional.of(new Found(state.get(), state.get().end()));
         }).thenCompose(found -> found.isEmpty()
                 ? Chore.DONE
-                : host.replica().appliedLog().lacks(found.get().end).thenComposeAsync(
+                : lacks(host.replica().appliedLog(), found.get()).thenComposeAsync(
                         lacks -> lacks ? fetch(host, found.get().state, request, work, news) : Chore.DONE, loop));
+    }
+
+    /** The archive knows which of two lineages came later, even where a wrong clock has dated them the other way. */
+    private static CompletableFuture<Boolean> lacks(AppliedLog log, Found found) {
+        return found.state.successor().map(next -> log.holdsLineage(next.forcedQuorums(), next.lineageId()))
+                .orElse(CompletableFuture.completedFuture(false))
+                .thenCombine(log.lacks(found.end), (isLater, lacks) -> lacks && !isLater);
     }
 
     private CompletableFuture<Void> fetch(ShardHost host, LastState state, CopyRequest request, Path work,
