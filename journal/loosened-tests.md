@@ -414,3 +414,27 @@ A reviewer that wrote none of them, a model, read the changes to existing tests,
 | `PacingTest` allows 2,100 writes | Twice as loose, in step with the product's budget. The limit on waits is the same |
 | `SlowMachineTest` takes members in any order, and `OpenFileTest` allows a larger row | Sound. Another test keeps the limit on the usual row |
 | `checks.txt` has three new digests | The rewritten checks accept the same values |
+
+## Undoing the looser changes before 0.6.0
+
+| Change | Now |
+|---|---|
+| Any node's death excused a round of orders (07fd512a) | It must be a node that got an order, had not declined it, and whose shard still has no leader |
+| The flood's cap was for all nodes together (dd823700) | It is for each node, and a full node's payments go to the others. The wait for a connection runs from the due time again, so nothing gets 3 s more. `FloodTest` fails with the old cap |
+| The operator withdrew its request for the archive's copy from a dead node (751f3a74) | Undone, since the command dies with its machine. The node was right to serve the request and to void the order, but the judge did not know that reason. It now accepts it once, and only if that replica has taken the archive's copy for such a request. Losses seed 2000000105 passes with that on the commit where it failed |
+| The operator left out a copy that had been declined as outdated (feaf980d) | Undone, and [the product is fixed](bugs/outdated-copy-holds-back-its-peer.md) |
+| `PacingTest` allowed 2,100 writes for 1,050 (7bd0576c) | A node that also makes calls is held to 1,050 again, and makes 1,029. One that only answers still has 2,100, and makes 2,041, since that price was [chosen on real machines](small-machines.md#choice). Its callers' longest wait must now be 15 ms, where it was 30. It handles 5,179 packets in all, where the first limits allowed 4,550 |
+| The operator took no copy from an archive that might hold a rival with a later date (cf8b237c) | Undone, and it now always asks there. **This had hidden [a loss](bugs/archived-rival-replaces-the-survivor.md)**, which is fixed as far as it can be told apart |
+| The operator emptied an earlier survivor before any loss of power could meet it | Survivors now reboot and are forced again, and all nodes lose power while such a survivor runs. The shard waits until the operator empties it, and every check of money follows. `ReturningNodesTest` pins the wait |
+
+We did not end that last wait. The shard would have to elect beside a lineage that was forced more often, on the strength of its own later date. One wrong clock would then let returning nodes serve beside the true survivor.
+
+## The expected failures of 0.6.0
+
+Of the ten that there were, eight pin the five limits that no system can tell apart, and two pin waits. Thirteen more now pin the other lines of the known issues, and `KnownIssuesPageTest` demands that the page names exactly those tests.
+These lines have no such test.
+
+| Line | Why |
+|---|---|
+| A key pays again after its retention, most disks are lost, or a restore lacks something | They are the terms of the promises, and ordinary tests demand that behaviour |
+| A flood on one core, a shard that fell behind on 24 machines, and the wait after all nodes lose power | They are matters of speed, which no test asserts |

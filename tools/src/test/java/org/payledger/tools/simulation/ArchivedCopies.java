@@ -27,7 +27,9 @@ final class ArchivedCopies {
         try {
             Asked open = asked.get(shard);
             if (open == null) {
-                if (random.nextBoolean() || cluster.lineages.hasARivalThatLooksLater(shard)) return true;
+                if (cluster.lineages.hasARivalThatLooksLater(shard))
+                    cluster.diary.reached.add(Rare.ARCHIVE_ASKED_BESIDE_A_RIVAL);
+                else if (random.nextBoolean()) return true;
                 NodeProcess node = cluster.process(copies.get(random.nextInt(copies.size())).node());
                 var request = new CopyRequest(NodeProcess.directoryOn(node.machine.disk()), shard);
                 request.make(cluster.map());
@@ -37,14 +39,30 @@ final class ArchivedCopies {
             if (open.node.isUp()) {
                 CopyRequest.Answer answer = open.request.answer().orElse(null);
                 if (answer == null || answer.stage() != CopyRequest.Stage.DONE) return false;
-                if (answer.news().toString().contains("now has")) cluster.diary.reached.add(Rare.COPY_FROM_THE_ARCHIVE);
+                if (wasTaken(answer)) cluster.diary.reached.add(Rare.COPY_FROM_THE_ARCHIVE);
+                // The command dies with its machine, and its request then stays.
+                open.request.withdraw();
             }
-            // As the command does. A node that has died would otherwise serve it after the order, and so void that.
-            open.request.withdraw();
             asked.remove(shard);
             return true;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Says, only once, that a replica has taken the archive's copy for a request that a dead command had left. */
+    boolean endIfServedLate(Holder copy) {
+        var request = new CopyRequest(cluster.directoryOf(copy), copy.shard());
+        try {
+            boolean served = request.answer().filter(ArchivedCopies::wasTaken).isPresent();
+            request.withdraw();
+            return served;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static boolean wasTaken(CopyRequest.Answer answer) {
+        return answer.news().toString().contains("now has");
     }
 }

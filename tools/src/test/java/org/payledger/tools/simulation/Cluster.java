@@ -160,7 +160,7 @@ final class Cluster {
 
     /** Deletes one replica of a stopped node. */
     void erase(Holder copy) {
-        NodeDirectory directory = NodeProcess.directoryOn(machine(copy.node()).disk());
+        NodeDirectory directory = directoryOf(copy);
         try {
             Disk.deleteTree(directory.consensus().resolve("group-" + copy.shard()));
             Disk.deleteTree(directory.store(copy.shard()));
@@ -199,6 +199,22 @@ final class Cluster {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    boolean hasUnreadOrder(Holder copy) {
+        return Consensus.hasOrder(directoryOf(copy).consensus(), copy.shard());
+    }
+
+    Optional<String> answerToOrder(Holder copy) {
+        try {
+            return Consensus.answerToOrder(directoryOf(copy).consensus(), copy.shard());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    NodeDirectory directoryOf(Holder copy) {
+        return NodeProcess.directoryOn(machine(copy.node()).disk());
     }
 
     List<Integer> ids() {

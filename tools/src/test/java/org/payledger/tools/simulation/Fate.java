@@ -15,7 +15,7 @@ enum Fate {
     SHARD_IS_GONE("no replica of shard"), HOLDS_NOTHING("holds nothing"),
     PEER_HAS_MORE("has more of its log"), PEER_IS_REBUILT("being rebuilt"), PEER_HAS_THE_ORDER("a better claim"),
     HAS_A_LEADER("leads it|knows a leader"), NODE_IS_SILENT("do not answer"), NODE_IS_BACK("taken for gone"),
-    PAUSED("pause");
+    PAUSED("pause"), TOOK_THE_ARCHIVES_COPY("loading a checkpoint|before it started");
 
     private final @Nullable String words;
 
@@ -31,7 +31,8 @@ enum Fate {
 
     /** Whether its peers or its check turned it down. */
     boolean isOnItsMerits() {
-        return this != OBEYED && this != VOID && this != HAS_A_LEADER && this != PAUSED;
+        return this != OBEYED && this != VOID && this != HAS_A_LEADER && this != PAUSED
+                && this != TOOK_THE_ARCHIVES_COPY;
     }
 
     /** Whether the same order would be declined again, until some node returns. */

@@ -3,10 +3,13 @@ package org.payledger.tools.simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.server.cluster.ClusterMap;
 
@@ -61,17 +64,20 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
         // A leader that has lost its majority takes a second to notice.
         runFor(random.nextInt(2000, 6000));
         for (int tries = 0, voided = 0; tries - voided < 5 && tries < 20 && !leaderless().isEmpty(); tries++) {
-            List<NodeProcess> ordered = cluster.running();
             // At first the survivors may be out of each other's reach too.
             if (tries == 0 && random.nextBoolean())
                 cluster.isolate(cluster.running().get(random.nextInt(cluster.running().size())).id);
-            for (int shard : leaderless())
-                cluster.running().stream().filter(node -> !isOutdated(node, shard))
-                        .forEach(node -> order(node.id, shard));
+            Map<Holder, NodeProcess> ordered = new HashMap<>();
+            for (int shard : leaderless()) {
+                for (NodeProcess node : cluster.running()) {
+                    order(node.id, shard);
+                    var copy = new Holder(node.id, shard);
+                    if (cluster.hasUnreadOrder(copy)) ordered.put(copy, node);
+                }
+            }
             cluster.await(() -> leaderless().isEmpty(), Duration.ofSeconds(tries == 0 ? 7 : 12));
             cluster.simulation.network().heal();
-            // An order does not outlive its process.
-            if (!ordered.stream().allMatch(NodeProcess::isUp)) voided++;
+            if (ordered.entrySet().stream().anyMatch(order -> isVoid(order.getKey(), order.getValue()))) voided++;
             if (!leaderless().isEmpty() && cluster.lacksASecondSource()) lost.forEach(cluster::start);
         }
         cluster.demand("the forced quorums", () -> leaderless().isEmpty());
@@ -88,10 +94,11 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
         cluster.demand("a cluster that is well after a forced quorum", cluster::isWell);
     }
 
-    /** Its refusal asks for another copy, which an order on this one would hold back. */
-    private static boolean isOutdated(NodeProcess node, int shard) {
-        ReplicaStatus status = node.status(shard);
-        return status != null && String.valueOf(status.problem()).contains("force a later copy of shard " + shard);
+    /** An order does not outlive its process. That excuses a round only if the order was needed, and had not been declined. */
+    private boolean isVoid(Holder copy, NodeProcess ordered) {
+        return !ordered.isUp() && leaderless().contains(copy.shard())
+                && !cluster.answerToOrder(copy).filter(answer -> !answer.equals(ForceOrder.VOID)).orElse("")
+                        .startsWith(ForceOrder.DECLINED);
     }
 
     private List<Integer> majorityOfAShard() {

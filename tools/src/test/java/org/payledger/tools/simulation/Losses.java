@@ -51,6 +51,7 @@ final class Losses {
         }
         bringAllBack();
         clocks.putRight();
+        rescue.losePowerBesideAnEarlierSurvivor(traffic);
         cluster.await(cluster::isWell, Duration.ofSeconds(10));
         rescue.force(() -> false);
         operator.finish();
@@ -145,9 +146,25 @@ final class Losses {
         if (random.nextBoolean()) cluster.await(cluster::isMended, Duration.ofSeconds(5));
         if (random.nextBoolean()) bait.sendAgain();
         runFor(random.nextInt(1 << random.nextInt(3, 11)));
-        if (isLast || random.nextBoolean()) return;
+        if (isLast) return;
+        if (random.nextBoolean()) {
+            if (random.nextInt(4) == 0) rebootAndForceAgain();
+            return;
+        }
         bringAllBack();
         cluster.await(cluster::isWell, Duration.ofMillis(random.nextBoolean() ? random.nextInt(3000) : 10_000));
+    }
+
+    /** A lone survivor that reboots needs a new order. It has then been forced more often than its rival will be. */
+    private void rebootAndForceAgain() {
+        List<Integer> survivors = cluster.running().stream().map(node -> node.id).filter(cluster.lineages::wasForced)
+                .toList();
+        survivors.forEach(id -> cluster.machine(id).losePower());
+        survivors.forEach(cluster::start);
+        runFor(1300);
+        rescue.force(() -> false);
+        traffic.burst(500);
+        runFor(random.nextInt(2000));
     }
 
     private void bringAllBack() {

@@ -2,9 +2,6 @@ package org.payledger.tools.simulation;
 
 import static org.payledger.consensus.ForceOrder.DECLINED;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,7 +10,6 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.payledger.consensus.Consensus;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.consensus.core.Lineage;
@@ -48,6 +44,7 @@ final class Orders {
 
     private final Cluster cluster;
     private final Lineages truth;
+    private final ArchivedCopies archived;
     private final List<Order> all = new ArrayList<>();
     /** By when the orders of the run's other faults had ended. */
     private final Map<Holder, Long> earlier = new HashMap<>();
@@ -58,8 +55,9 @@ final class Orders {
     private long pausedNanos = Long.MIN_VALUE;
     private List<NodeProcess> running = List.of();
 
-    Orders(Cluster cluster) {
+    Orders(Cluster cluster, ArchivedCopies archived) {
         this.cluster = cluster;
+        this.archived = archived;
         truth = cluster.lineages;
         truth.endEarlierOrders().forEach(copy -> earlier.put(copy, now()));
     }
@@ -71,7 +69,7 @@ final class Orders {
         if (withOldMap) cluster.order(copy.node(), copy.shard(), cluster.gone());
         else
             cluster.order(copy.node(), copy.shard(), cluster.gone(), cluster.map());
-        if (isUnread(copy)) return all.add(order);
+        if (cluster.hasUnreadOrder(copy)) return all.add(order);
         truth.noteEnd(copy, Fate.HOLDS_NOTHING);
         return false;
     }
@@ -85,7 +83,7 @@ final class Orders {
         observe(networkIsCut);
         for (Order order : all.stream().filter(Order::isOpen).toList()) {
             ReplicaStatus status = order.process.status(order.copy.shard());
-            if (status != null && order.takenNanos == Long.MAX_VALUE && !isUnread(order.copy)) order.takenNanos = now();
+            if (status != null && order.takenNanos == Long.MAX_VALUE && !cluster.hasUnreadOrder(order.copy)) order.takenNanos = now();
             if (status == null || status.forcedQuorums() > order.lineage.forcedQuorums()) truth.lookAt(order.copy);
             Fate fate;
             if (truth.hasObeyed(order.copy)) {
@@ -124,19 +122,7 @@ final class Orders {
     /** The status shows a refusal first, but drops it if the replica still goes by a leader. */
     private String answerTo(Holder copy, ReplicaStatus status) {
         if (String.valueOf(status.problem()).contains(DECLINED)) return String.valueOf(status.problem());
-        try {
-            return Consensus.answerToOrder(replicasOf(copy), copy.shard()).orElse("");
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private Path replicasOf(Holder copy) {
-        return NodeProcess.directoryOn(cluster.machine(copy.node()).disk()).consensus();
-    }
-
-    private boolean isUnread(Holder copy) {
-        return Consensus.hasOrder(replicasOf(copy), copy.shard());
+        return cluster.answerToOrder(copy).orElse("");
     }
 
     private void observe(boolean networkIsCut) {
@@ -178,6 +164,7 @@ final class Orders {
             case NODE_IS_BACK ->
                 !cluster.gone().containsAll(order.gone) || pausedNanos > order.givenNanos - LEADER_MEMORY_NANOS;
             case PAUSED -> Math.max(pausedNanos, leaptNanos(copy.node())) > order.givenNanos - LEADER_MEMORY_NANOS;
+            case TOOK_THE_ARCHIVES_COPY -> archived.endIfServedLate(copy);
             case VOID -> truth.forcedShards().contains(copy.shard());
             case OBEYED -> false;
         };

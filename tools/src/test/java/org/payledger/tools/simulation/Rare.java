@@ -45,8 +45,10 @@ enum Rare {
     RESTORED_WHILE_MENDING,
     // About one seed of losses in a thousand ends in this.
     STRANDED,
-    // Only a seed of losses that has an archive can reach this.
-    COPY_FROM_THE_ARCHIVE,
+    // Only a seed of losses that has an archive can reach these.
+    COPY_FROM_THE_ARCHIVE, ARCHIVE_ASKED_BESIDE_A_RIVAL,
+    // This takes a survivor that was forced more often than the one for which it was given up.
+    POWER_LOST_BESIDE_AN_EARLIER_SURVIVOR,
     // Few seeds should reach this.
     READ_ON_A_LOOP,
     // Only the seeds with Eras reach this.

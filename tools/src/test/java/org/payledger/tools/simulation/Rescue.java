@@ -38,14 +38,15 @@ final class Rescue {
     private boolean networkIsCut;
     private boolean isPartitioned;
     private boolean finished;
+    private boolean isAway;
     /** An old copy and an old map together may know nothing of a growth, and then no order can be judged. */
     private boolean mapMayBeOld = true;
 
     Rescue(Cluster cluster, RandomGenerator random) {
         this.cluster = cluster;
         this.random = random;
-        orders = new Orders(cluster);
         archived = new ArchivedCopies(cluster, random);
+        orders = new Orders(cluster, archived);
     }
 
     /** Goes on until every shard has a leader, or something else comes first. */
@@ -66,13 +67,32 @@ final class Rescue {
     /** Follows the orders from now until {@link #finish}. */
     void watch() {
         orders.follow(networkIsCut || isPartitioned, this::ended);
-        tendReturned();
+        if (!isAway) tendReturned();
         if (!finished) cluster.scheduler.after(Duration.ofMillis(40), this::watch);
     }
 
     /** Says whether the next loss's partition is in place, in which an order that is still open finds nodes silent. */
     void notePartition(boolean lasts) {
         isPartitioned = lasts;
+    }
+
+    /**
+     * If an earlier survivor runs that waits for an empty disk, all nodes lose power before the operator heeds it. They come back
+     * within each other's reach, and its shard may then wait, but nothing more may be lost.
+     */
+    void losePowerBesideAnEarlierSurvivor(Traffic traffic) {
+        if (returnedNanos.isEmpty()) return;
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
+        List<Holder> abandoned = returnedNanos.keySet().stream().flatMap(this::abandonedOn).toList();
+        if (abandoned.stream().noneMatch(cluster.lineages::isDisputed)) return;
+        cluster.diary.note("all nodes lose power beside " + abandoned);
+        cluster.diary.reached.add(Rare.POWER_LOST_BESIDE_AN_EARLIER_SURVIVOR);
+        isAway = true;
+        cluster.ids().forEach(id -> cluster.machine(id).losePower());
+        cluster.ids().forEach(cluster::start);
+        traffic.burst(10_000);
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        isAway = false;
     }
 
     void finish() {
