@@ -1,4 +1,4 @@
-# An opening balance is paid twice after a rival survivor brings the first back (open)
+# An opening balance is paid twice after a rival survivor brings the first back
 
 **Found by** the tester of lost openings, a model.
 
@@ -7,6 +7,8 @@ as the runbook says, paid the six a second time. `verify` exits 0, and nothing i
 
 **Cause.** The first mending [lets the account be opened again](moved-account-loses-opening.md), and the second does not take that back.
 
-**Why it stays.** A fix needs a command that gives a home its definition back from an opening that has returned. There was no time to try that.
+**Why it stayed in 0.5.0.** A fix needs a command that gives a home its definition back from an opening that has returned. There was no time to try that.
 
-**Test.** `RivalSurvivorTest.aMovedAccountWhoseOpeningComesBackIsNotPaidAgain`, which is expected to fail.
+**Fix.** Since 0.6.0, [such an order is declined](../checking-an-order.md).
+
+**Test.** `RivalSurvivorTest.aMovedAccountWhoseOpeningComesBackIsNotPaidAgain`.

@@ -1,4 +1,4 @@
-# A further forced quorum loses the exceptions of keys that paid twice (open)
+# A further forced quorum loses the exceptions of keys that paid twice
 
 **Found by** the tester of the fixes to the mending, a model.
 
@@ -7,6 +7,8 @@
 
 **Cause.** An exception is kept by the shard of its subject's slot, and only the rival's mending raises it.
 
-**Why it stays.** A forced quorum may lose what only the lost replicas held. A fix would have every mending walk the other shards' results, or keep this exception on the shard that raised it. Neither was tried.
+**Why it stayed in 0.5.0.** A forced quorum may lose what only the lost replicas held. A fix would have every mending walk the other shards' results, or keep this exception on the shard that raised it. Neither was tried.
 
-**Test.** `RivalSurvivorTest.allStayListedIfTheOtherShardsThenLoseThatMending`, which is expected to fail.
+**Fix.** Since 0.6.0, [such an order is declined](../checking-an-order.md).
+
+**Test.** `RivalSurvivorTest.aRivalIsDeclinedThoughTheOtherShardsHaveLostTheFirstMending`.

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.simulator.disk.SimulatedDisk.Snapshot;
+import org.payledger.testkit.KnownIssue;
 
 /** Whole replicas that go on without a voter which stays silent, and what that costs them. */
 class BenchingTest {
@@ -188,6 +189,18 @@ class BenchingTest {
             group.runFor(node == 4 ? 21_000 : 500);
             assertThat(added).isCompleted();
         }
+    }
+
+    @Test
+    @KnownIssue(symptom = "the leaders] Expecting actual not to be empty")
+    void aGroupServesThoughASecondRebootsJustAfterOneHasDied() {
+        group.write(5);
+        group.kill(absent);
+        group.runFor(3_000);
+        group.losePower(follower);
+        group.start(follower);
+        group.runFor(60_000);
+        assertThat(group.leaders()).as("the leaders").isNotEmpty();
     }
 
     private void cutOffUntilAway() {

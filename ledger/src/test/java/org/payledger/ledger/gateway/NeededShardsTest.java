@@ -103,6 +103,14 @@ final class NeededShardsTest extends LedgerScript {
         assertThatThrownBy(() -> world.await(gateway.snapshot())).isInstanceOf(Unavailable.class);
     }
 
+    @Test
+    @KnownIssue(symptom = "the balance.*Unavailable: timed out")
+    void aBusyAccountsBalanceNeedsOnlyItsHome() {
+        applied(order);
+        leaveOnly(2);
+        assertThatCode(() -> balance(shop)).as("the balance").doesNotThrowAnyException();
+    }
+
     private Order paymentBesideFees() {
         return payment(create(on(besideFees, "payer"), AccountKind.CUSTOMER, USD, 100, 0),
                 create(on(besideFees, "payee"), AccountKind.MERCHANT, USD, 0, 0), 100, 10);

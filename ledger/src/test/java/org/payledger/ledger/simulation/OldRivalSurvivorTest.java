@@ -20,6 +20,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.testkit.KnownIssue;
 
 /**
  * An older release forces a survivor that lacks a deposit, and the deposit is sent again. Then that one is lost too, and it forces
@@ -203,6 +204,13 @@ final class OldRivalSurvivorTest extends ForcedLedger {
         upgrade();
         mend();
         assertPaidOnce(paid);
+    }
+
+    @Test
+    @KnownIssue(symptom = "the balance after one deposit] expected: 5L but was: 10L")
+    void aKeyPaysOnceThoughAnOlderReleaseForcedRivalsAroundAMove() {
+        payAgainOnAnotherShard();
+        assertThat(balance(shop)).as("the balance after one deposit").isEqualTo(5);
     }
 
     private void payAgainOnAnotherShard() {

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.testkit.KnownIssue;
 
 class SpreadsheetCsvTest {
     @TempDir
@@ -115,6 +116,12 @@ class SpreadsheetCsvTest {
     void rowsThatWereSortedAboveTheHeaderAreNotTakenForTitles() {
         refuses("a,1\nb,2\nrow_id,amount\n", "line 1: the row looks like data, but is above the header");
         refuses("a,1\nrow_id,amount\nz,2\n", "line 1: the row looks like data, but is above the header");
+    }
+
+    @Test
+    @KnownIssue(symptom = "Expecting code to raise a throwable")
+    void aFileThatWasCutOffInItsLastCellIsRefused() {
+        refuses("row_id,amount\na,12.50\nb,1", "line 3");
     }
 
     private void refuses(String text, String message) {

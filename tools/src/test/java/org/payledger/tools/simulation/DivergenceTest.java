@@ -2,6 +2,7 @@ package org.payledger.tools.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 import org.payledger.server.host.ShardHost;
 import org.payledger.simulator.Simulation;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.load.Population;
 
 /** One replica forgets that a transfer was reversed. These nodes have no audit, so only their digests and answers can tell. */
@@ -247,6 +249,24 @@ final class DivergenceTest {
         cluster.ids().forEach(id -> host(id).fitness().suspect(true));
         cluster.scheduler.runFor(Duration.ofSeconds(5));
         assertThat(balanceOfBob()).isEqualTo(500);
+    }
+
+    @Test
+    @KnownIssue(symptom = "the transfer's reversal] Expecting actual not to be null")
+    void replicasThatAreAllCopiesOfOneShowNoWrongRow() {
+        forget(leader);
+        copyFromTheLeader((leader + 1) % 3);
+        copyFromTheLeader((leader + 2) % 3);
+        assertThat(call(gateway -> gateway.find(transfer.id())).orElseThrow().sequel()).as("the transfer's reversal")
+                .isNotNull();
+    }
+
+    @Test
+    @KnownIssue(symptom = "the balance.*Unavailable")
+    void aShardServesWithoutANodeWhileAnotherIsAnUncomparedCopy() {
+        copyFromTheLeader((leader + 1) % 3);
+        cluster.machine((leader + 2) % 3).kill();
+        assertThatCode(this::balanceOfBob).as("the balance").doesNotThrowAnyException();
     }
 
     private void assertServesWithout(int node) {

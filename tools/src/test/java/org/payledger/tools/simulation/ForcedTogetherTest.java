@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.ForceOrder;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.storage.files.Disk;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Pay;
 import org.payledger.tools.chaos.history.Operation.Transfer;
@@ -141,6 +142,17 @@ final class ForcedTogetherTest {
         assertThat(script.callers.await(deposit).status()).isEqualTo(422);
         assertThat(Disk.list(consensusOf(survivor).resolve("set-aside")))
                 .anyMatch(file -> file.toString().contains("group-1-entry-"));
+    }
+
+    @Test
+    @KnownIssue(symptom = "the order is obeyed.*lacks an earlier forced quorum")
+    void theLastCopyCanBeForcedThoughItMissedAForcedQuorum() {
+        script.kill(4, 5);
+        script.forceWithMap(3, 1);
+        assertKept();
+        script.kill(3);
+        script.start(4);
+        script.forceWithMap(4, 1);
     }
 
     private boolean wasForced(int shard) {

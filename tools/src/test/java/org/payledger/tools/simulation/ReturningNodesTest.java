@@ -62,12 +62,25 @@ final class ReturningNodesTest {
         assertThat(script.balance("ann")).as("the balance").isOne();
         assertThat(script.problem(0, 0)).contains("from another forced quorum");
 
-        script.kill(0);
-        cluster.invariants.excuseLoss(0);
-        cluster.erase(0);
-        script.start(0);
-        script.awaitWell();
+        emptyTheEarlierSurvivor();
         assertThat(script.callers.await(deposit("order")).replayed()).isTrue();
+    }
+
+    /** They cannot tell it from a later survivor whose clock was behind, beside which they must not serve. */
+    @Test
+    @KnownIssue(symptom = "the leaders while nodes \\[1, 2] hold the shard from another forced quorum.*not to be empty")
+    void aShardRecoversFromALossOfPowerBesideAnEarlierSurvivorThatWasForcedMoreOften() {
+        losePowerBesideAnEarlierSurvivor();
+        assertThat(cluster.leadersOf(0)).as("the leaders while %s", script.problem(0, 0)).isNotEmpty();
+    }
+
+    @Test
+    void aShardThatLostPowerBesideAnEarlierSurvivorServesWithAllItsPaymentsOnceThatHasAnEmptyDisk() {
+        losePowerBesideAnEarlierSurvivor();
+        assertThat(cluster.leadersOf(0)).doesNotContain(0);
+        emptyTheEarlierSurvivor();
+        assertKept(List.of(deposit("order")));
+        assertThat(script.balance("ann")).isOne();
     }
 
     @Test
@@ -119,6 +132,27 @@ final class ReturningNodesTest {
         script.runFor(40);
         assertThat(cluster.status(2, 0).orElseThrow().members()).containsExactly(1, 2);
         assertThat(script.problem(0, 0)).contains("from another forced quorum");
+    }
+
+    private void emptyTheEarlierSurvivor() {
+        script.kill(0);
+        cluster.invariants.excuseLoss(0);
+        cluster.erase(0);
+        script.start(0);
+        script.awaitWell();
+    }
+
+    private void losePowerBesideAnEarlierSurvivor() {
+        forceOneNodeTwiceAndThenAnother();
+        script.start(1);
+        script.callers.await(deposit("order"));
+        script.runFor(30);
+        cluster.invariants.forgetStates(0, 1);
+        script.start(0);
+        script.runFor(5);
+        cluster.ids().forEach(id -> cluster.machine(id).losePower());
+        script.start(0, 1, 2);
+        script.runFor(30);
     }
 
     private void forceOneNodeTwiceAndThenAnother() {
