@@ -191,7 +191,7 @@ final class ForcedQuorum {
         if (run != null && !overruled) {
             Position own = run.raft.log().last();
             if (run.raft.leader() != Raft.NOBODY) return Verdict.of(site, Answer.HAS_LEADER);
-            if (run.lineage.overrules(claim.lineage()) || claim.last().isBehind(own)) {
+            if (outranks(run, claim) || claim.last().isBehind(own)) {
                 return Verdict.of(site, Answer.HAS_MORE);
             }
             if (claim.purpose() != Purpose.INQUIRE && notice != null && notice.since <= clock.advance()
@@ -211,6 +211,12 @@ final class ForcedQuorum {
             if (run != null) run.handle(run.raft::doubt);
         }
         return Verdict.of(site, run == null || run.raft.log().last().index() == 0 ? Answer.HAS_NOTHING : Answer.AGREED);
+    }
+
+    /** A replica that has taken a lineage from a survivor that was given up, and holds nothing of it, holds up no order. */
+    private static boolean outranks(Run<?> run, Request.Claim claim) {
+        boolean isStray = run.lineage.disputes(claim.lineage()) && run.raft.log().last().index() == 0;
+        return run.lineage.overrules(claim.lineage()) && (!isStray || claim.purpose() == Purpose.INQUIRE);
     }
 
     private void refuse(String why) {

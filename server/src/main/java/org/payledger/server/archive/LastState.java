@@ -35,7 +35,8 @@ public final class LastState {
     public static Optional<LastState> in(ShardArchive archive) throws IOException {
         List<Extent> all = archive.survey();
         return all.stream().filter(extent -> !extent.checkpoints().isEmpty())
-                .flatMap(extent -> Stream.ofNullable(extent.last()).map(last -> new LastState(archive, all, extent, last)))
+                .flatMap(extent -> Stream.ofNullable(extent.last())
+                        .map(last -> new LastState(archive, all, extent, last)))
                 .max(Comparator.comparing((LastState state) -> state.extent.stretch(), Stretch.BY_RANK)
                         .thenComparingLong(state -> state.last.last()));
     }

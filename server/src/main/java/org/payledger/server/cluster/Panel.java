@@ -53,6 +53,7 @@ record Panel(Vouchers vouchers, List<Stance> replicas) {
                 + silent.stream().map(String::valueOf).collect(Collectors.joining(" or ")) + " does. "
                 + (silent.stream().noneMatch(shard -> shard < map.placements().size() && map.isNew(shard))
                         ? "Start its nodes and give the order again, or restore a backup if no copy is left"
-                        : "Start every node, the lost ones on empty disks, and give the order again"), false);
+                        : "Start every node, the lost ones on empty disks, and give the order again"),
+                false);
     }
 }

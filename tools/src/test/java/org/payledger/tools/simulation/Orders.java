@@ -83,7 +83,8 @@ final class Orders {
         observe(networkIsCut);
         for (Order order : all.stream().filter(Order::isOpen).toList()) {
             ReplicaStatus status = order.process.status(order.copy.shard());
-            if (status != null && order.takenNanos == Long.MAX_VALUE && !cluster.hasUnreadOrder(order.copy)) order.takenNanos = now();
+            if (status != null && order.takenNanos == Long.MAX_VALUE && !cluster.hasUnreadOrder(order.copy))
+                order.takenNanos = now();
             if (status == null || status.forcedQuorums() > order.lineage.forcedQuorums()) truth.lookAt(order.copy);
             Fate fate;
             if (truth.hasObeyed(order.copy)) {

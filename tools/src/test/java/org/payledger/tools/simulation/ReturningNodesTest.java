@@ -134,6 +134,24 @@ final class ReturningNodesTest {
         assertThat(script.problem(0, 0)).contains("from another forced quorum");
     }
 
+    @Test
+    void aNodeThatHoldsNothingButSuchASurvivorsLineageHoldsUpNoOrder() {
+        forceOneNodeTwiceAndThenAnother();
+        script.callers.await(deposit("order"));
+        cluster.simulation.network().cut(1, 2);
+        script.start(0, 1);
+        script.runFor(10);
+        script.kill(0);
+        cluster.machine(2).losePower();
+        cluster.simulation.network().heal();
+        assertThat(cluster.status(1, 0).orElseThrow().forcedQuorums()).isEqualTo(2);
+
+        cluster.invariants.forgetStates(0, 1);
+        script.start(2);
+        script.forceWithMap(2, 0);
+        assertKept(List.of(deposit("order")));
+    }
+
     private void emptyTheEarlierSurvivor() {
         script.kill(0);
         cluster.invariants.excuseLoss(0);

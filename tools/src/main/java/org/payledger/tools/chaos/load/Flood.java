@@ -101,7 +101,8 @@ public final class Flood implements AutoCloseable {
                         response -> count(response.status(), sinceNanos));
             }
             Pay pay = people.payment(random);
-            ledger.pay(pay.key(), new NewPayment(pay.customer(), pay.merchant(), pay.amount(), pay.fee(), pay.currency()))
+            ledger.pay(pay.key(),
+                    new NewPayment(pay.customer(), pay.merchant(), pay.amount(), pay.fee(), pay.currency()))
                     .thenAccept(outcome -> count(statusOf(outcome), sinceNanos));
             return true;
         }
