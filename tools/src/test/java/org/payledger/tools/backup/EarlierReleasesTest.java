@@ -206,7 +206,7 @@ class EarlierReleasesTest {
             client(urls, rescue).post("/v1/api_keys/" + ApiKey.idOf(Secrets.hash(key)) + "/enable", Map.of());
     }
 
-    private static List<URI> startOnFreePorts(LocalCluster cluster) throws IOException {
+    static List<URI> startOnFreePorts(LocalCluster cluster) throws IOException {
         int port = moveToFreePorts(cluster);
         for (int node : cluster.nodes())
             cluster.start(node);
@@ -227,7 +227,7 @@ class EarlierReleasesTest {
         return port;
     }
 
-    private static LedgerClient client(List<URI> urls, String apiKey) {
+    static LedgerClient client(List<URI> urls, String apiKey) {
         return LedgerClient.builder(urls, apiKey).timeout(Duration.ofMinutes(1)).build();
     }
 

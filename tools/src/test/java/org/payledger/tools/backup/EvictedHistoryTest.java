@@ -40,7 +40,7 @@ class EvictedHistoryTest {
     void historyThatHasLeftIsRefundedVerifiedBackedUpMovedAndRestored() throws Exception {
         Path backups = root.resolve("backups");
         Path moved = root.resolve("moved");
-        try (TestCluster cluster = startWithShortKeys()) {
+        try (TestCluster cluster = startWithShortKeys(root.resolve("old"))) {
             LedgerClient ledger = cluster.client().build();
             ledger.createAccount(NewAccount.merchant("shop", "USD")).join().orThrow();
             ledger.createAccount(NewAccount.customer("ann", "USD", 1_000_000)).join().orThrow();
@@ -132,8 +132,8 @@ class EvictedHistoryTest {
         }
     }
 
-    private TestCluster startWithShortKeys() throws IOException, InterruptedException {
-        try (LocalCluster made = LocalCluster.create(root.resolve("old"), 3, 1, 0)) {
+    static TestCluster startWithShortKeys(Path dir) throws IOException, InterruptedException {
+        try (LocalCluster made = LocalCluster.create(dir, 3, 1, 0)) {
             for (int node : made.nodes()) {
                 Path file = made.directory(node).firstMap();
                 JsonNode map = Json.MAPPER.readTree(file);
@@ -142,7 +142,7 @@ class EvictedHistoryTest {
                 Json.MAPPER.writeValue(file, map);
             }
         }
-        return TestCluster.start(root.resolve("old"));
+        return TestCluster.start(dir);
     }
 
     private static long recordsVerified(TestCluster cluster, String... options) {

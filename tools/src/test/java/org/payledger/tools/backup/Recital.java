@@ -42,8 +42,12 @@ record Recital(List<JsonNode> writes, List<JsonNode> results, Map<String, JsonNo
         reads.replaceAll((path, _) -> ledger.get(path));
     }
 
-    void assertRepeatedBy(LedgerClient ledger) {
+    void assertReadFrom(LedgerClient ledger) {
         reads.forEach((path, then) -> assertKeeps(path, then, ledger.get(path)));
+    }
+
+    void assertRepeatedBy(LedgerClient ledger) {
+        assertReadFrom(ledger);
         JsonNode replays = ledger.post("/v1/batch", Map.of("requests", writes)).required("results");
         for (int i = 0; i < writes.size(); i++) {
             assertThat(replays.get(i).path("body")).as("%s", writes.get(i)).hasToString(
@@ -87,6 +91,7 @@ record Recital(List<JsonNode> writes, List<JsonNode> results, Map<String, JsonNo
             facts();
             orders();
             shortfall();
+            cards();
         }
 
         private void facts() {
@@ -149,6 +154,37 @@ record Recital(List<JsonNode> writes, List<JsonNode> results, Map<String, JsonNo
             write(201, "/v1/transfers", "top-up", "{'from':'funding:USD','to':'#stall','amount':900,'currency':'USD'}");
             write(402, "/v1/transfers", "owing", "{'from':'#stall','to':'#0','amount':1,'currency':'USD'}");
             find("accounts", "owed:" + prefix + "stall");
+        }
+
+        /** Leaves pending money, a debt and a blocked merchant. */
+        private void cards() {
+            open(NewAccount.merchant(prefix + "books", "USD"));
+            open(NewAccount.merchant(prefix + "pots", "USD"));
+            String card = "{'processor':'acme','merchant':'#books','amount':5000,'currency':'USD','reference':'#order'";
+            String sale = payment(write(201, "/v1/payments", "card", card + ",'fee':150}"));
+            String payout = "{'from':'#books','to':'funding:USD','amount':900000,'currency':'USD','up_to':true}";
+            write(402, "/v1/transfers", "unconfirmed", payout);
+            confirm(sale, "ch_1", 4000);
+            find("transfers", write(201, "/v1/transfers", "nightly", payout));
+            write(201, "/v1/refunds", "owed", "{'payment':'" + sale + "','amount':900,'allow_owed':true}");
+            String hold = find("holds", write(201, "/v1/holds", "authorised", card + "}"));
+            String cart = payment(write(201, "/v1/holds/" + hold + "/capture", "cart", """
+                    {'amount':1000,'splits':[{'merchant':'#books','amount':600,'fee':60},
+                    {'merchant':'#pots','amount':400,'fee':20}]}"""));
+            confirm(cart, "ch_2", 1000);
+            write(201, "/v1/refunds", "share", "{'payment':'" + cart + "','amount':100,'refund':'re_6','merchant':'#pots'}");
+            payment(write(201, "/v1/payments", "pending", card + ",'fee':0}"));
+            write(201, "/v1/accounts/" + prefix + "pots/updates", "block", "{'status':'debits_blocked'}");
+            write(422, "/v1/transfers", "blocked", "{'from':'#pots','to':'#0','amount':1,'currency':'USD'}");
+            find("accounts", prefix + "books");
+            find("accounts", prefix + "pots");
+            reads.put("/v1/payments?reference=" + prefix + "order", Json.MAPPER.nullNode());
+            reads.put("/v1/payments?charge=" + prefix + "ch_2", Json.MAPPER.nullNode());
+        }
+
+        private void confirm(String payment, String charge, long captured) {
+            ledger.report(new Notification("evt", "payment.succeeded", payment, null, null, null, null,
+                    prefix + charge, captured, null)).join().orThrow();
         }
 
         private void open(NewAccount account) {

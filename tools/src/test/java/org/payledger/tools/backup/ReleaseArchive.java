@@ -1,5 +1,7 @@
 package org.payledger.tools.backup;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -12,6 +14,7 @@ import org.payledger.client.Json;
 import org.payledger.client.model.Balance;
 import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.Payment;
+import org.payledger.tools.cluster.LocalCluster;
 
 /**
  * What a release answered, which is kept in one archive with its {@code cluster} directory and any {@code backups}.
@@ -43,7 +46,12 @@ record ReleaseArchive(List<Balance> balances, List<Payment> payments, Recital re
         return Json.MAPPER.readValue(into.resolve(EXPECTED), ReleaseArchive.class);
     }
 
-    void pack(Path from, Path archive) throws IOException {
+    void pack(LocalCluster stopped, Path from, Path archive) throws IOException {
+        assertThat(archive).doesNotExist();
+        for (int node : stopped.nodes()) {
+            Files.delete(stopped.log(node));
+            Files.deleteIfExists(stopped.directory(node).pid());
+        }
         Json.MAPPER.writeValue(from.resolve(EXPECTED), this);
         try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
             copyTree(from, zip.getPath("/"));

@@ -216,12 +216,7 @@ class ReleaseRecorderTest {
     }
 
     private void pack(TestCluster cluster, ReleaseArchive archive, String kind) throws IOException {
-        for (int node = 0; node < NODES; node++) {
-            Files.delete(cluster.nodes().log(node));
-            Files.deleteIfExists(cluster.nodes().directory(node).pid());
-        }
-        Path file = ReleaseArchive.DIRECTORY.resolve(System.getProperty("release") + "-" + kind + ".zip");
-        assertThat(file).doesNotExist();
-        archive.pack(root, file);
+        archive.pack(cluster.nodes(), root,
+                ReleaseArchive.DIRECTORY.resolve(System.getProperty("release") + "-" + kind + ".zip"));
     }
 }
