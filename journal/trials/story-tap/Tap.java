@@ -12,8 +12,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Decoder;
+import org.payledger.codec.Since;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.ledger.shard.state.Stopwatch;
 
 /** Notes what a shard is given. When the JVM ends, each log that no other continues is written with the bytes of a ShardStory. */
 public final class Tap {
@@ -23,7 +26,7 @@ public final class Tap {
     public record Story(String test, int shard, LedgerRules rules, SlotMap genesis, List<Entry> log) {}
 
     public record Entry(int version, long date, long doubtedMicros, @Nullable Stopwatch stopwatch, int forcedQuorums,
-            List<Frame> frames) {}
+            List<Frame> frames, @Since(6) @Nullable Stopwatch lapsed) {}
 
     public record Frame(long deliveryId, byte[] calls) {}
 
@@ -50,6 +53,7 @@ public final class Tap {
     private Log log;
     private Entry entry;
     private long doubted;
+    Stopwatch lapsed;
 
     Tap(int shard, LedgerRules rules, SlotMap genesis, long clock, long digest) {
         String test = StackWalker.getInstance().walk(frames -> frames
@@ -72,7 +76,8 @@ public final class Tap {
     }
 
     void begin(RuleVersion version, long date, Stopwatch stopwatch, int forcedQuorums) {
-        entry = new Entry(version.number(), date, doubted, stopwatch, forcedQuorums, new ArrayList<>());
+        entry = new Entry(version.number(), date, doubted, stopwatch, forcedQuorums, new ArrayList<>(), lapsed);
+        lapsed = null;
     }
 
     void frame(Decoder in, long deliveryId) {

@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Decoder;
+import org.payledger.codec.Since;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
@@ -23,7 +24,7 @@ import org.payledger.ledger.store.MemoryStore;
  */
 public record ShardStory(String test, int shard, LedgerRules rules, SlotMap genesis, List<Entry> log) {
     public record Entry(int version, long date, long doubtedMicros, @Nullable Stopwatch stopwatch, int forcedQuorums,
-            List<Frame> frames) {}
+            List<Frame> frames, @Since(6) @Nullable Stopwatch lapsed) {}
 
     public record Frame(long deliveryId, byte[] calls) {
         @Override
@@ -55,6 +56,7 @@ public record ShardStory(String test, int shard, LedgerRules rules, SlotMap gene
             Entry entry = log.get(i);
             if (restarting) replica = new Shard(shard, rules, genesis, store);
             replica.doubtClocks(entry.doubtedMicros);
+            replica.noteLapsed(entry.lapsed);
             replica.begin(RuleVersion.numbered(entry.version, "an entry"), entry.date, entry.stopwatch,
                     entry.forcedQuorums);
             long mixed = 0;

@@ -172,7 +172,8 @@ record Recital(List<JsonNode> writes, List<JsonNode> results, Map<String, JsonNo
                     {'amount':1000,'splits':[{'merchant':'#books','amount':600,'fee':60},
                     {'merchant':'#pots','amount':400,'fee':20}]}"""));
             confirm(cart, "ch_2", 1000);
-            write(201, "/v1/refunds", "share", "{'payment':'" + cart + "','amount':100,'refund':'re_6','merchant':'#pots'}");
+            write(201, "/v1/refunds", "share",
+                    "{'payment':'" + cart + "','amount':100,'refund':'re_6','merchant':'#pots'}");
             payment(write(201, "/v1/payments", "pending", card + ",'fee':0}"));
             write(201, "/v1/accounts/" + prefix + "pots/updates", "block", "{'status':'debits_blocked'}");
             write(422, "/v1/transfers", "blocked", "{'from':'#pots','to':'#0','amount':1,'currency':'USD'}");
