@@ -185,7 +185,7 @@ record Recital(List<JsonNode> writes, List<JsonNode> results, Map<String, JsonNo
 
         private void confirm(String payment, String charge, long captured) {
             ledger.report(new Notification("evt", "payment.succeeded", payment, null, null, null, null,
-                    prefix + charge, captured, null)).join().orThrow();
+                    prefix + charge, captured, null, null)).join().orThrow();
         }
 
         private void open(NewAccount account) {
