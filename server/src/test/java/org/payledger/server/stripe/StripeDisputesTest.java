@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
 import org.payledger.server.api.Notification;
+import org.payledger.testkit.KnownIssue;
 
 /** A dispute counts for what Stripe has withdrawn and not given back. */
 class StripeDisputesTest extends StripeScript {
@@ -217,6 +218,13 @@ class StripeDisputesTest extends StripeScript {
         }
         rig.send(events);
         expect("succeeded 8500");
+    }
+
+    @Test
+    @KnownIssue(symptom = "the balance after a lowered dispute] expected: 8000L but was: 8667L")
+    void aConvertedDisputeThatIsLoweredCostsOnlyTheLowerAmount() {
+        rig.send(tell("3000 needs_response -2400g, 2000 lost 800g", 0));
+        assertThat(rig.node.balance("order-0")).as("the balance after a lowered dispute").isEqualTo(8_000);
     }
 
     /** The events of a new payment's dispute, which any seed but 0 shuffles. */
