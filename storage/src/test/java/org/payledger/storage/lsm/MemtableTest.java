@@ -18,58 +18,70 @@ import net.jqwik.api.constraints.IntRange;
 import org.payledger.ledger.store.Table;
 
 class MemtableTest {
-    /** Keys that share so many bytes, and take so many values in each of the others, tie in every possible way. */
-    @Property(tries = 120)
-    void scansOfAnyLengthSeeTheRowsOfTheirMark(@ForAll long seed, @ForAll @IntRange(max = 9) int sharedBytes,
-            @ForAll @IntRange(min = 2, max = 256) int byteValues) {
-        Random random = new Random(seed);
-        LsmStorage storage = new LsmStorage(1 << 20, Long.MAX_VALUE, random);
-        UndoLog undo = new UndoLog(storage.chunks);
-        Memtable memtable = new Memtable(storage, undo, seed % 2 == 0, 0, Memtable::recycle);
-        Probe probe = new Probe(Probe.Placing.of(Shape.ALL.get(Table.ACCOUNTS.ordinal()), storage.secret));
-        NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
-        for (int round = 0; round < 4; round++) {
-            long mark = undo.openMark();
-            Changes then = Changes.of(memtable, memtable.changed());
-            NavigableMap<byte[], byte[]> marked = new TreeMap<>(rows);
-            for (int i = random.nextInt(3_000); i > 0; i--) {
+    private record Marked(long mark, Changes changes, NavigableMap<byte[], byte[]> rows) {}
+
+    /** A memtable, and the rows that it should have. */
+    private static final class Filled {
+        final Memtable memtable;
+        final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+
+        private final Random random;
+        private final UndoLog undo;
+        private final Probe probe;
+
+        Filled(Random random, boolean resident) {
+            this.random = random;
+            LsmStorage storage = new LsmStorage(1 << 20, Long.MAX_VALUE, random);
+            undo = new UndoLog(storage.chunks);
+            memtable = new Memtable(storage, undo, resident, 0, Memtable::recycle);
+            probe = new Probe(Probe.Placing.of(Shape.ALL.get(Table.ACCOUNTS.ordinal()), storage.secret));
+        }
+
+        Changes changes() {
+            return Changes.of(memtable, memtable.changed());
+        }
+
+        Marked markAndPut(int count, int sharedBytes, int byteValues) {
+            var before = new Marked(undo.openMark(), changes(), new TreeMap<>(rows));
+            for (int i = count; i > 0; i--) {
                 byte[] key = key(random, sharedBytes, byteValues);
                 byte[] value = key(random, 0, 256);
                 memtable.put(probe.set(key, 0, key.length), value, 0, value.length);
                 rows.put(key, value);
             }
-            Changes now = Changes.of(memtable, memtable.changed());
+            return before;
+        }
+    }
+
+    /** Keys that share so many bytes, and take so many values in each of the others, tie in every possible way. */
+    @Property(tries = 120)
+    void scansOfAnyLengthSeeTheRowsOfTheirMark(@ForAll long seed, @ForAll @IntRange(max = 9) int sharedBytes,
+            @ForAll @IntRange(min = 2, max = 256) int byteValues) {
+        Random random = new Random(seed);
+        var table = new Filled(random, seed % 2 == 0);
+        for (int round = 0; round < 4; round++) {
+            Marked then = table.markAndPut(random.nextInt(3_000), sharedBytes, byteValues);
+            Changes now = table.changes();
             for (int limit : new int[]{1, 50, 300, 1 << random.nextInt(14)}) {
                 byte[] from = key(random, sharedBytes, byteValues);
-                assertScan(new MemtableCursor(then, mark, from, false), marked.tailMap(from, true), limit);
-                assertScan(new MemtableCursor(now, UndoLog.LATEST, from, false), rows.tailMap(from, true), limit);
+                assertScan(new MemtableCursor(then.changes, then.mark, from, false), then.rows.tailMap(from, true), limit);
+                assertScan(new MemtableCursor(now, UndoLog.LATEST, from, false), table.rows.tailMap(from, true), limit);
             }
         }
-        memtable.release();
+        table.memtable.release();
     }
 
     @Property(tries = 30)
     void aViewSeesItsRowsHoweverManyOfTheKeysHaveBeenSorted(@ForAll long seed) {
         Random random = new Random(seed);
-        LsmStorage storage = new LsmStorage(1 << 20, Long.MAX_VALUE, random);
-        UndoLog undo = new UndoLog(storage.chunks);
-        Memtable memtable = new Memtable(storage, undo, seed % 2 == 0, 0, Memtable::recycle);
-        Probe probe = new Probe(Probe.Placing.of(Shape.ALL.get(Table.ACCOUNTS.ordinal()), storage.secret));
-        NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+        var table = new Filled(random, seed % 2 == 0);
+        Memtable memtable = table.memtable;
         for (int round = 0; round < 12; round++) {
-            long mark = undo.openMark();
-            Changes then = Changes.of(memtable, memtable.changed());
-            NavigableMap<byte[], byte[]> marked = new TreeMap<>(rows);
-            for (int i = 1 << random.nextInt(12); i > 0; i--) {
-                byte[] key = key(random, 0, 256);
-                byte[] value = key(random, 0, 256);
-                memtable.put(probe.set(key, 0, key.length), value, 0, value.length);
-                rows.put(key, value);
-            }
+            Marked then = table.markAndPut(1 << random.nextInt(12), 0, 256);
             if (round % 5 == 4) memtable.changed().sorted(memtable.changed().size());
             for (int scans = random.nextInt(40); scans > 0; scans--) {
                 byte[] from = key(random, 0, 256);
-                assertScan(new MergingCursor(MemtableCursor.forView(then, mark, from)), marked.tailMap(from, true),
+                assertScan(new MergingCursor(MemtableCursor.forView(then.changes, then.mark, from)), then.rows.tailMap(from, true),
                         1 << random.nextInt(12));
             }
         }
