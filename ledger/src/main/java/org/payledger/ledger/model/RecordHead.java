@@ -10,6 +10,8 @@ public final class RecordHead {
     private static final int HOLD = Codec.tagOf(Cause.Hold.class);
     private static final int SEAL = Codec.tagOf(Cause.Seal.class);
 
+    /** The length of the whole record, where a journal has read it. */
+    public int bytes;
     public long time;
     public long keyPrefix;
     public boolean isPayment;

@@ -1,5 +1,7 @@
 package org.payledger.ledger.gateway;
 
+import org.payledger.ledger.gateway.history.TrialBalance;
+import org.payledger.ledger.gateway.calls.Page;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -264,6 +266,51 @@ final class EvictionTest extends CardScript {
 
         assertThat(statement(shop, new Range(null, null, false), 1)).hasSize(60);
         assertThat(archive.reads).isLessThan(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 20})
+    void aPageOfLargeRecordsTakesAFewRoundsAndReadsLittleMoreThanItShows(int labels) {
+        Recorded middle = payLarge(1500, labels).get(750);
+        List<Supplier<Page<Recorded>>> lists = List.of(
+                () -> world.await(gateway.statement(shop, new Range(null, null, false), null, 1000)).orElseThrow().page(),
+                () -> world.await(gateway.statement(shop, new Range(null, null, true), null, 1000)).orElseThrow().page(),
+                () -> world.await(gateway.searches().transactions("large", null, 1000)),
+                () -> world.await(gateway.feed(0, middle.time(), null, 1000)));
+        List<List<Recorded>> before = lists.stream().map(list -> list.get().data()).toList();
+        ageAndEvict(40 * DAY);
+
+        for (int list = 0; list < lists.size(); list++) {
+            archive.rounds = 0;
+            archive.bytes = 0;
+            List<Recorded> page = lists.get(list).get().data();
+            int shared = Math.min(page.size(), before.get(list).size());
+            assertThat(page.subList(0, shared)).hasSizeGreaterThan(40).isEqualTo(before.get(list).subList(0, shared));
+            assertThat(archive.rounds).as("rounds of list %d", list).isLessThan(20);
+            assertThat(archive.bytes).as("bytes of list %d", list).isLessThan(16 << 20);
+        }
+    }
+
+    @Test
+    void aTrialBalanceAmongLargeRecordsReadsFewOfThem() {
+        long time = payLarge(2100, 20).get(2000).time();
+        TrialBalance before = world.await(gateway.trialBalance(null, time));
+        ageAndEvict(40 * DAY);
+
+        assertThat(world.await(gateway.trialBalance(null, time))).isEqualTo(before);
+        assertThat(archive.bytes).isBetween(1L, 5L << 20);
+    }
+
+    /** Each is confirmed a hundred payments later. */
+    private List<Recorded> payLarge(int count, int labels) {
+        var metadata = new Metadata(IntStream.range(0, labels)
+                .mapToObj(label -> new Metadata.Label("label-" + (char) ('a' + label), "x".repeat(500))).toList(), "large");
+        List<Recorded> paid = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            paid.add(applied(new Order.Sale(List.of(new Split(shop, 10, 0)), false, null, ann, USD, metadata)));
+            if (i >= 100) confirm(paid.get(i - 100));
+        }
+        return paid;
     }
 
     private void ageAndEvict(long micros) {

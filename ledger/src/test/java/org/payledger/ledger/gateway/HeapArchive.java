@@ -1,5 +1,8 @@
 package org.payledger.ledger.gateway;
 
+import java.util.IdentityHashMap;
+import java.util.Collections;
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -25,8 +28,13 @@ final class HeapArchive implements VolumePort {
     boolean isDown;
     /** How often a gateway has asked it. */
     int reads;
+    /** How many replies of shards those reads were for. */
+    int rounds;
+    /** Of the records that it has given. */
+    long bytes;
 
     private final World world;
+    private final Set<List<Volume>> seenSources = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Map<Digest, List<Subject>> volumes = new HashMap<>();
 
     HeapArchive(World world) {
@@ -46,10 +54,13 @@ final class HeapArchive implements VolumePort {
     public CompletableFuture<List<Subject>> read(List<Volume> sources,
             Function<LongFunction<Subject>, List<Subject>> wanted) {
         reads++;
+        if (seenSources.add(sources)) rounds++;
         if (isDown) return CompletableFuture.failedFuture(Unavailable.ofArchive("it is down"));
         return completedFuture(wanted.apply(position -> {
             Volume volume = sources.stream().filter(any -> any.era().covers(position)).findFirst().orElseThrow();
-            return Objects.requireNonNull(volumes.get(volume.digest())).get((int) (position - volume.era().first()));
+            Subject found = Objects.requireNonNull(volumes.get(volume.digest())).get((int) (position - volume.era().first()));
+            bytes += found.record().length;
+            return found;
         }));
     }
 }

@@ -32,15 +32,10 @@ import org.payledger.ledger.protocol.Walk;
  */
 final class Recall {
     /** Beyond this, a query brings only what it cannot do without. A shard ends a page well before. */
-    private static final int FORESEEN_BYTES = 3 << 20;
+    private static final int FORESEEN_BYTES = 3 * Guesses.ROUND_BYTES;
     private static final int MOST_BYTES = 6 << 20;
     /** A transaction's rows come along unasked up to this size. Beyond a page, even a query has them thawed. */
     private static final int FEW_ROW_BYTES = 256;
-    private static final int MOST_AT_ONCE = 2048;
-    /** Positions within so many of each other most likely share a block or two, and are read in turn. */
-    private static final int NEAR_POSITIONS = 512;
-
-    private static final int READ_AHEAD_GROWTH = 8;
 
     private final Calls calls;
     private final VolumePort archive;
@@ -49,6 +44,7 @@ final class Recall {
     private final Function<byte[], CompletableFuture<Reply>> sender;
     private final NavigableMap<Long, Subject> brought = new TreeMap<>();
     private final Set<Volume> sources = new LinkedHashSet<>();
+    private final Guesses guesses;
     private long broughtBytes;
 
     /** @param sender sends one call as the first was sent */
@@ -58,11 +54,11 @@ final class Recall {
         this.shard = shard;
         this.call = call;
         this.sender = sender;
+        guesses = new Guesses(archive, brought::containsKey);
     }
 
     CompletableFuture<Reply> command(Reply.Archived first) {
-        return until(first, lack -> fetch(lack, lack.positions().subList(0, 1))
-                .thenCompose(found -> thaw(lack, found.getFirst())).thenApply(_ -> call));
+        return until(first, lack -> needed(lack).thenCompose(subject -> thaw(lack, subject)).thenApply(_ -> call));
     }
 
     CompletableFuture<Reply> query(Reply.Archived first) {
@@ -73,7 +69,7 @@ final class Recall {
                 add(Subject.CODEC.read(in), true);
         }
         return until(first,
-                lack -> fetch(lack, wanted(lack)).thenCompose(found -> bring(lack, found))
+                lack -> fetch(lack)
                         .thenApply(_ -> Frames.QUERIES.encode(aided())))
                 .whenComplete((_, failure) -> calls.recalls.note(shard, Frames.QUERIES.decode(call),
                         failure == null ? aided() : null));
@@ -88,52 +84,18 @@ final class Recall {
         })).thenApply(_ -> last[0]);
     }
 
-    private List<Long> wanted(Reply.Archived lack) {
-        long needed = lack.positions().getFirst();
-        if (broughtBytes >= FORESEEN_BYTES) return List.of(needed);
-        return Stream.concat(lack.positions().stream(), ahead(needed)).distinct()
-                .filter(position -> position == needed || !brought.containsKey(position)).limit(MOST_AT_ONCE).toList();
+    private CompletableFuture<Subject> needed(Reply.Archived lack) {
+        return archive.read(lack.volumes(), at -> List.of(at.apply(lack.positions().getFirst())))
+                .thenApply(List::getFirst);
     }
 
-    /** A query that goes through the journal in order gets ever more of what follows. */
-    private Stream<Long> ahead(long position) {
-        long inOrder = LongStream.iterate(position - 1, brought::containsKey, earlier -> earlier - 1).count();
-        return LongStream.rangeClosed(position, position + READ_AHEAD_GROWTH * inOrder).boxed();
+    private CompletableFuture<Boolean> fetch(Reply.Archived lack) {
+        CompletableFuture<Subject> needed = needed(lack);
+        return guesses.read(lack, FORESEEN_BYTES - broughtBytes)
+                .thenCompose(likely -> needed.thenCompose(subject -> bring(lack, subject, likely)));
     }
 
-    /** The first is the one that is needed. The others are only guesses, and are left out if they cannot be read. */
-    private CompletableFuture<List<Subject>> fetch(Reply.Archived lack, List<Long> positions) {
-        CompletableFuture<List<Subject>> needed = archive.read(lack.volumes(),
-                at -> List.of(at.apply(positions.getFirst())));
-        List<Walk> walks = broughtBytes >= FORESEEN_BYTES ? List.of() : lack.walks();
-        Set<Long> walked = walks.stream().map(Walk::from).collect(Collectors.toSet());
-        List<Function<LongFunction<Subject>, List<Subject>>> guesses = new ArrayList<>();
-        walks.forEach(walk -> guesses.add(at -> follow(walk, lack, at)));
-        positions.stream().skip(1).filter(position -> !walked.contains(position) && reaches(lack, position)).sorted()
-                .collect(
-                        Collectors.groupingBy(position -> position / NEAR_POSITIONS, TreeMap::new, Collectors.toList()))
-                .values().forEach(near -> guesses.add(at -> near.stream().map(at::apply).toList()));
-        return Futures.all(guesses, guess -> archive.read(lack.volumes(), guess).exceptionally(_ -> List.of()))
-                .thenCombine(needed,
-                        (lists, first) -> Stream.concat(first.stream(), lists.stream().flatMap(List::stream)).toList());
-    }
-
-    private static List<Subject> follow(Walk walk, Reply.Archived lack, LongFunction<Subject> at) {
-        List<Subject> found = new ArrayList<>();
-        for (long position = walk.from(), bytes = 0; reaches(lack, position) && found.size() < Walk.MOST_STEPS
-                && bytes < FORESEEN_BYTES / lack.walks().size(); position = walk.next(found.getLast())) {
-            found.add(new Subject(position, at.apply(position).record(), null));
-            bytes += found.getLast().record().length;
-        }
-        return found;
-    }
-
-    private static boolean reaches(Reply.Archived lack, long position) {
-        return lack.volumes().stream().anyMatch(volume -> volume.era().covers(position));
-    }
-
-    private CompletableFuture<Boolean> bring(Reply.Archived lack, List<Subject> found) {
-        Subject needed = found.getFirst();
+    private CompletableFuture<Boolean> bring(Reply.Archived lack, Subject needed, List<Subject> likely) {
         Subject before = brought.get(needed.position());
         // The shard has passed over what was brought, so it no longer lists that volume.
         if (before != null && before.rows() != null) throw Unavailable.outdated();
@@ -141,8 +103,7 @@ final class Recall {
         if (broughtBytes > MOST_BYTES) throw Unavailable.ofArchive("it needs too much of that at once");
 
         add(needed, before != null);
-        for (int i = 1; i < found.size() && broughtBytes < FORESEEN_BYTES; i++)
-            add(found.get(i), false);
+        likely.forEach(subject -> add(subject, false));
         lack.volumes().stream()
                 .filter(volume -> !brought.subMap(volume.era().first(), volume.era().last() + 1).isEmpty())
                 .forEach(sources::add);

@@ -35,6 +35,8 @@ import org.payledger.ledger.store.Table;
  */
 public final class Turnovers {
     private static final int RECORDS_PER_PAGE = 8192;
+    /** Bounds what a trial balance reads from the archive, where records are large. */
+    private static final int BYTES_PER_PAGE = 2 << 20;
     /** Later ones come first, since rows can be sought only forwards. */
     private static final byte[] KEPT = {'t'};
 
@@ -77,15 +79,17 @@ public final class Turnovers {
         Effort effort = journal.effort();
         long position = from.position();
         long time = from.time();
+        long bytes = 0;
         boolean cutShort = false;
         while (position < journal.lastPosition() && !cutShort) {
             RecordHead head = journal.head(position + 1);
             if (head.time > until) break;
             time = head.time;
+            bytes += head.bytes;
             position++;
             if (head.isShortPayment) payments.add(head);
             else if (!head.isShortSuccess) add(journal.read(position), sums, position <= unindexed ? charges : null);
-            cutShort = position - from.position() == RECORDS_PER_PAGE || effort.isSpent()
+            cutShort = position - from.position() == RECORDS_PER_PAGE || bytes >= BYTES_PER_PAGE || effort.isSpent()
                     || charges.size() == Query.Summing.MOST_CHARGES;
         }
         List<Turnover.Row> rows = sums.entrySet().stream()

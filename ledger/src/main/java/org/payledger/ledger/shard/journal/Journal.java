@@ -239,6 +239,7 @@ public final class Journal {
     /** It is good until the next is read. */
     public RecordHead head(long position) {
         store.read(position, found);
+        head.bytes = found.length;
         return head.read(in.reset(found.bytes, found.offset, found.length));
     }
 
