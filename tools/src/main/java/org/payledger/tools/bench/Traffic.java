@@ -241,17 +241,18 @@ final class Traffic {
 
     private void beginLookUp(Payment payment, long dueNanos) {
         int leastFacts = payment.factsAcknowledged;
+        boolean byId = random.nextBoolean();
         Consumer<Answer> check = answer -> {
             boolean matched = false;
             for (int facts = leastFacts; facts <= payment.factsSent && !matched; facts++) {
                 matched = matches(payment, answer.body(), facts);
             }
             if (answer.status() != 200 || !matched) {
-                mismatches.add("expected " + payment + " with at least " + leastFacts + " of those facts", answer);
+                mismatches.add("expected " + payment + " with at least " + leastFacts + " of those facts by its " + (byId ? "id" : "key"), answer);
             }
             meter.answered(Kind.LOOK_UP, dueNanos);
         };
-        if (random.nextBoolean()) sender.readPayment(payment.id, check);
+        if (byId) sender.readPayment(payment.id, check);
         else
             sender.readPaymentByKey(key(payment.keyHigh, payment.keyLow, population.id(payment.customer)), check);
     }
