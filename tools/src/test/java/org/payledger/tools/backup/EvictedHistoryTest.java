@@ -134,15 +134,20 @@ class EvictedHistoryTest {
 
     static TestCluster startWithShortKeys(Path dir) throws IOException, InterruptedException {
         try (LocalCluster made = LocalCluster.create(dir, 3, 1, 0)) {
+            shortenKeys(made);
+        }
+        return TestCluster.start(dir);
+    }
+
+    /** For a cluster that has never started. */
+    static void shortenKeys(LocalCluster made) throws IOException {
             for (int node : made.nodes()) {
                 Path file = made.directory(node).firstMap();
                 JsonNode map = Json.MAPPER.readTree(file);
                 map.withObjectProperty("rules").put("window_micros", 5_000_000).put("retention_micros", 1_000_000)
                         .put("pending_micros", 1_000_000);
                 Json.MAPPER.writeValue(file, map);
-            }
-        }
-        return TestCluster.start(dir);
+}
     }
 
     private static long recordsVerified(TestCluster cluster, String... options) {

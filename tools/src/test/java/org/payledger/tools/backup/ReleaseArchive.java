@@ -40,19 +40,27 @@ record ReleaseArchive(List<Balance> balances, List<Payment> payments, Recital re
     }
 
     static ReleaseArchive unpack(Path archive, Path into) throws IOException {
+        return unpack(archive, into, ReleaseArchive.class);
+    }
+
+    static <T> T unpack(Path archive, Path into, Class<T> expected) throws IOException {
         try (FileSystem zip = FileSystems.newFileSystem(archive)) {
             copyTree(zip.getPath("/"), into);
         }
-        return Json.MAPPER.readValue(into.resolve(EXPECTED), ReleaseArchive.class);
+        return Json.MAPPER.readValue(into.resolve(EXPECTED), expected);
     }
 
     void pack(LocalCluster stopped, Path from, Path archive) throws IOException {
+        pack(this, stopped, from, archive);
+    }
+
+    static void pack(Object expected, LocalCluster stopped, Path from, Path archive) throws IOException {
         assertThat(archive).doesNotExist();
         for (int node : stopped.nodes()) {
-            Files.delete(stopped.log(node));
+            Files.deleteIfExists(stopped.log(node));
             Files.deleteIfExists(stopped.directory(node).pid());
         }
-        Json.MAPPER.writeValue(from.resolve(EXPECTED), this);
+        Json.MAPPER.writeValue(from.resolve(EXPECTED), expected);
         try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
             copyTree(from, zip.getPath("/"));
         }

@@ -1,5 +1,6 @@
 package org.payledger.tools.cluster;
 
+import java.net.URI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -75,11 +76,16 @@ public record TestCluster(LocalCluster nodes) implements AutoCloseable {
 
     /** Signs one of Stripe's events, delivers it, and returns the answer's body. */
     public String sendFromStripe(String event) throws IOException, InterruptedException {
+        return sendFromStripe(nodes.urls().getFirst(), event);
+    }
+
+    /** The same, to a node that need not be at its recorded address. */
+    public String sendFromStripe(URI node, String event) throws IOException, InterruptedException {
         byte[] body = event.getBytes(UTF_8);
         long second = Instant.now().getEpochSecond();
         byte[] signature = new Hmac(nodes.webhookSecret().getBytes(UTF_8)).of(second + ".", body);
         try (var http = HttpClient.newHttpClient()) {
-            return http.send(HttpRequest.newBuilder(nodes.urls().getFirst().resolve("/v1/notifications/stripe"))
+            return http.send(HttpRequest.newBuilder(node.resolve("/v1/notifications/stripe"))
                     .header("Stripe-Signature", "t=" + second + ",v1=" + HexFormat.of().formatHex(signature))
                     .POST(HttpRequest.BodyPublishers.ofByteArray(body)).build(), HttpResponse.BodyHandlers.ofString())
                     .body();
