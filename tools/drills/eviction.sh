@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Measures what stays on a node whose history leaves for the archive. It runs the standard mix with keys that last 30 s,
-# refunds the oldest payments, and then times verify, a new replica and a restore.
+# beside STRIPE_RATE payments a second that Stripe confirms. It then refunds the oldest payments, and times verify, a new
+# replica and a restore.
 # Usage: eviction.sh [RATE [SECONDS [NODES [BENCH OPTION...]]]], from the root of the checkout.
 set -euo pipefail
 
@@ -35,36 +36,63 @@ timed() {
   "${@:2}" >"$dir/timed.log" 2>&1 || { cat "$dir/timed.log" >&2 && exit 1; }
   echo "$1: $(($(date +%s%3N) - began)) ms"
 }
+load() {
+  ./payledger bench --dir "$dir/old" --batch 200 --warm-up 0 --seconds "$seconds" "${@:2}" >"$dir/$1.log" 2>&1 &
+  pids[$1]=$!
+}
+call() { curl -sS --fail-with-body -H "Authorization: Bearer $key" "http://${hosts[0]}/v1/$1" "${@:2}"; }
+from_stripe() {
+  local now event='{"id": "evt", "type": "'"$1"'", "data": {"object": {"currency": "gbp", "status": "succeeded", '"$2"'}}}'
+  now=$(date +%s)
+  call notifications/stripe --json "$event" \
+    -H "Stripe-Signature: t=$now,v1=$(printf %s "$now.$event" | openssl dgst -r -sha256 -hmac "$secret" | cut -d' ' -f1)" |
+    grep -q '"applied"'
+}
 
 ./payledger init --dir "$dir/old" --shards 2 --archive "$dir/archive" --hot-days 0 "${hosts[@]}" >/dev/null
 grep -rl retention_micros "$dir/old" | xargs sed -i -E 's/("(window|retention|pending)_micros" *: *)[0-9]+/\110000000/g'
 for options in "$dir"/old/node-*/jvm.options; do printf '%s\n' -Xms512m -Xmx512m >>"$options"; done
 for ((node = 0; node < nodes; node++)); do start old $node; done
 await_health old
-./payledger bench --dir "$dir/old" --batch 200 --customers 200000 --rate "$rate" --warm-up 0 --seconds "$seconds" "${@:4}" \
-  >"$dir/bench.log" 2>&1 &
-pids[bench]=$!
-until (($(metric 0 'payledger_payments_total.*applied') > 0)); do sleep 0.2; done
-first=$(date -u +%FT%T.%6NZ)
+key=$(grep -oE 'plk_[0-9a-f]+' "$dir/old/cluster.json" | head -1)
+secret=$(grep -oE 'whsec_[^"]+' "$dir/old/cluster.json")
+call accounts --json '{"id": "ann", "kind": "customer", "currency": "GBP", "opening_balance": 20000}' >/dev/null
+call accounts --json '{"id": "shop", "kind": "merchant", "currency": "GBP"}' >/dev/null
+oldest=()
+for number in {0..19}; do
+  oldest+=("$(call payments -H "Idempotency-Key: old-$number" \
+    --json '{"customer": "ann", "merchant": "shop", "amount": 1000, "fee": 0, "currency": "GBP"}' | grep -oE 'pay_[0-9a-f]+')")
+  from_stripe charge.succeeded '"id": "ch_'"$number"'", "amount": 1000, "captured": true, "amount_captured": 1000,
+    "metadata": {"payledger_payment": "'"${oldest[number]}"'"}'
+done
+load bench --customers 200000 --rate "$rate" "${@:4}"
+load stripe --customers 1000 --merchants 100 --currency EUR --stripe --rate "${STRIPE_RATE:-500}"
 while kill -0 "${pids[bench]}" 2>/dev/null; do
   sleep 30
   sample
   # The archive shares this disk, and would keep its log for a month.
   find "$dir"/archive/cluster-* -path '*/log/*' -mmin +1 -delete 2>/dev/null || true
 done
-wait "${pids[bench]}" || { tail -20 "$dir/bench.log" >&2 && exit 1; }
-tail -12 "$dir/bench.log"
+for name in bench stripe; do
+  wait "${pids[$name]}" || { tail -20 "$dir/$name.log" >&2 && exit 1; }
+  tail -12 "$dir/$name.log"
+done
 
 sleep 45
 sample
 echo "$(du -sb "$dir"/archive/ledger-* | cut -f1) B of volumes"
-key=$(grep -oE 'plk_[0-9a-f]+' "$dir/old/cluster.json" | head -1)
-call() { curl -sS --fail-with-body -H "Authorization: Bearer $key" "http://${hosts[0]}/v1/$1" "${@:2}"; }
-for payment in $(call 'feed/0?limit=200&from='"$first" | grep -oE 'pay_[0-9a-f]+' | sort -u | head -20); do
-  call "payments/$payment" -o /dev/null -w 'look-up %{time_total} s, '
-  call refunds -H "Idempotency-Key: old-$payment" --json '{"payment": "'"$payment"'", "amount": 1, "allow_owed": true}' \
-    -o /dev/null -w 'refund %{time_total} s\n'
+for number in "${!oldest[@]}"; do
+  payment=${oldest[number]}
+  call "payments/$payment" -o /dev/null -w 'look-up %{time_total} s'
+  if ((number % 2)); then
+    from_stripe refund.created '"id": "re_'"$number"'", "amount": 7, "charge": "ch_'"$number"'"'
+    echo ', refund by Stripe'
+  else
+    call refunds -H "Idempotency-Key: back-$number" --json '{"payment": "'"$payment"'", "amount": 7}' \
+      -o /dev/null -w ', refund %{time_total} s\n'
+  fi
 done
+call accounts/ann | grep -q '"balance":140,' || { echo 'The oldest payments were not refunded.' >&2 && exit 1; }
 timed verify ./payledger verify --dir "$dir/old"
 timed 'verify --history' ./payledger verify --history --dir "$dir/old"
 if ((nodes > 1)); then
