@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures what stays on a node whose history leaves for the archive. It runs the standard mix with keys that last 30 s,
+# Measures what stays on a node whose history leaves for the archive. It runs the standard mix with keys that last 3 minutes,
 # beside STRIPE_RATE payments a second that Stripe confirms. It then refunds the oldest payments, and times verify, a new
 # replica and a restore.
 # Usage: eviction.sh [RATE [SECONDS [NODES [BENCH OPTION...]]]], from the root of the checkout.
@@ -37,7 +37,7 @@ timed() {
   echo "$1: $(($(date +%s%3N) - began)) ms"
 }
 load() {
-  ./payledger bench --dir "$dir/old" --batch 200 --warm-up 0 --seconds "$seconds" "${@:2}" >"$dir/$1.log" 2>&1 &
+  ./payledger bench --dir "$dir/old" --warm-up 0 --seconds "$seconds" "${@:2}" >"$dir/$1.log" 2>&1 &
   pids[$1]=$!
 }
 call() { curl -sS --fail-with-body -H "Authorization: Bearer $key" "http://${hosts[0]}/v1/$1" "${@:2}"; }
@@ -50,8 +50,10 @@ from_stripe() {
 }
 
 ./payledger init --dir "$dir/old" --shards 2 --archive "$dir/archive" --hot-days 0 "${hosts[@]}" >/dev/null
-grep -rl retention_micros "$dir/old" | xargs sed -i -E 's/("(window|retention|pending)_micros" *: *)[0-9]+/\110000000/g'
+grep -rl retention_micros "$dir/old" | xargs sed -i -E 's/("(window|retention|pending)_micros" *: *)[0-9]+/\160000000/g'
 for options in "$dir"/old/node-*/jvm.options; do printf '%s\n' -Xms512m -Xmx512m >>"$options"; done
+# Filters and indexes would otherwise grow until the whole machine's memory was short.
+sed -i '1s/{/{"tuning": {"index_memory_mb": 64},/' "$dir"/old/node-*/node.json
 for ((node = 0; node < nodes; node++)); do start old $node; done
 await_health old
 key=$(grep -oE 'plk_[0-9a-f]+' "$dir/old/cluster.json" | head -1)
@@ -65,8 +67,10 @@ for number in {0..19}; do
   from_stripe charge.succeeded '"id": "ch_'"$number"'", "amount": 1000, "captured": true, "amount_captured": 1000,
     "metadata": {"payledger_payment": "'"${oldest[number]}"'"}'
 done
-load bench --customers 200000 --rate "$rate" "${@:4}"
-load stripe --customers 1000 --merchants 100 --currency EUR --stripe --rate "${STRIPE_RATE:-500}"
+load bench --client --customers 200000 --rate "$rate" "${@:4}"
+# At a lower rate, it would retry keys that have expired.
+load stripe --stripe --batch 200 --linger 20 --threads 1 --connections 256 --customers 1000 --merchants 100 --currency EUR \
+  --rate "${STRIPE_RATE:-800}"
 while kill -0 "${pids[bench]}" 2>/dev/null; do
   sleep 30
   sample
@@ -78,7 +82,7 @@ for name in bench stripe; do
   tail -12 "$dir/$name.log"
 done
 
-sleep 45
+sleep 220
 sample
 echo "$(du -sb "$dir"/archive/ledger-* | cut -f1) B of volumes"
 for number in "${!oldest[@]}"; do

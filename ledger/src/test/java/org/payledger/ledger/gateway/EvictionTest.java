@@ -1,7 +1,5 @@
 package org.payledger.ledger.gateway;
 
-import org.payledger.ledger.gateway.history.TrialBalance;
-import org.payledger.ledger.gateway.calls.Page;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,8 +16,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.accounts.Balance;
+import org.payledger.ledger.gateway.calls.Page;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.gateway.history.Range;
+import org.payledger.ledger.gateway.history.TrialBalance;
 import org.payledger.ledger.gateway.janitor.Evictor;
 import org.payledger.ledger.gateway.notices.ChargeStore;
 import org.payledger.ledger.model.Case;
@@ -273,8 +273,10 @@ final class EvictionTest extends CardScript {
     void aPageOfLargeRecordsTakesAFewRoundsAndReadsLittleMoreThanItShows(int labels) {
         Recorded middle = payLarge(1500, labels).get(750);
         List<Supplier<Page<Recorded>>> lists = List.of(
-                () -> world.await(gateway.statement(shop, new Range(null, null, false), null, 1000)).orElseThrow().page(),
-                () -> world.await(gateway.statement(shop, new Range(null, null, true), null, 1000)).orElseThrow().page(),
+                () -> world.await(gateway.statement(shop, new Range(null, null, false), null, 1000)).orElseThrow()
+                        .page(),
+                () -> world.await(gateway.statement(shop, new Range(null, null, true), null, 1000)).orElseThrow()
+                        .page(),
                 () -> world.await(gateway.searches().transactions("large", null, 1000)),
                 () -> world.await(gateway.feed(0, middle.time(), null, 1000)));
         List<List<Recorded>> before = lists.stream().map(list -> list.get().data()).toList();
@@ -304,7 +306,8 @@ final class EvictionTest extends CardScript {
     /** Each is confirmed a hundred payments later. */
     private List<Recorded> payLarge(int count, int labels) {
         var metadata = new Metadata(IntStream.range(0, labels)
-                .mapToObj(label -> new Metadata.Label("label-" + (char) ('a' + label), "x".repeat(500))).toList(), "large");
+                .mapToObj(label -> new Metadata.Label("label-" + (char) ('a' + label), "x".repeat(500))).toList(),
+                "large");
         List<Recorded> paid = new ArrayList<>();
         for (int i = 0; i < count; i++) {
             paid.add(applied(new Order.Sale(List.of(new Split(shop, 10, 0)), false, null, ann, USD, metadata)));

@@ -1,15 +1,15 @@
 package org.payledger.ledger.gateway;
 
-import java.util.IdentityHashMap;
-import java.util.Collections;
-import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -58,7 +58,8 @@ final class HeapArchive implements VolumePort {
         if (isDown) return CompletableFuture.failedFuture(Unavailable.ofArchive("it is down"));
         return completedFuture(wanted.apply(position -> {
             Volume volume = sources.stream().filter(any -> any.era().covers(position)).findFirst().orElseThrow();
-            Subject found = Objects.requireNonNull(volumes.get(volume.digest())).get((int) (position - volume.era().first()));
+            Subject found = Objects.requireNonNull(volumes.get(volume.digest()))
+                    .get((int) (position - volume.era().first()));
             bytes += found.record().length;
             return found;
         }));

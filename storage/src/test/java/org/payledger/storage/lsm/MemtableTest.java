@@ -64,7 +64,8 @@ class MemtableTest {
             Changes now = table.changes();
             for (int limit : new int[]{1, 50, 300, 1 << random.nextInt(14)}) {
                 byte[] from = key(random, sharedBytes, byteValues);
-                assertScan(new MemtableCursor(then.changes, then.mark, from, false), then.rows.tailMap(from, true), limit);
+                assertScan(new MemtableCursor(then.changes, then.mark, from, false), then.rows.tailMap(from, true),
+                        limit);
                 assertScan(new MemtableCursor(now, UndoLog.LATEST, from, false), table.rows.tailMap(from, true), limit);
             }
         }
@@ -81,7 +82,8 @@ class MemtableTest {
             if (round % 5 == 4) memtable.changed().sorted(memtable.changed().size());
             for (int scans = random.nextInt(40); scans > 0; scans--) {
                 byte[] from = key(random, 0, 256);
-                assertScan(new MergingCursor(MemtableCursor.forView(then.changes, then.mark, from)), then.rows.tailMap(from, true),
+                assertScan(new MergingCursor(MemtableCursor.forView(then.changes, then.mark, from)),
+                        then.rows.tailMap(from, true),
                         1 << random.nextInt(12));
             }
         }

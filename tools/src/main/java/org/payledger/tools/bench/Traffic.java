@@ -248,7 +248,8 @@ final class Traffic {
                 matched = matches(payment, answer.body(), facts);
             }
             if (answer.status() != 200 || !matched) {
-                mismatches.add("expected " + payment + " with at least " + leastFacts + " of those facts by its " + (byId ? "id" : "key"), answer);
+                mismatches.add("expected " + payment + " with at least " + leastFacts + " of those facts by its "
+                        + (byId ? "id" : "key"), answer);
             }
             meter.answered(Kind.LOOK_UP, dueNanos);
         };

@@ -141,13 +141,13 @@ class EvictedHistoryTest {
 
     /** For a cluster that has never started. */
     static void shortenKeys(LocalCluster made) throws IOException {
-            for (int node : made.nodes()) {
-                Path file = made.directory(node).firstMap();
-                JsonNode map = Json.MAPPER.readTree(file);
-                map.withObjectProperty("rules").put("window_micros", 5_000_000).put("retention_micros", 1_000_000)
-                        .put("pending_micros", 1_000_000);
-                Json.MAPPER.writeValue(file, map);
-}
+        for (int node : made.nodes()) {
+            Path file = made.directory(node).firstMap();
+            JsonNode map = Json.MAPPER.readTree(file);
+            map.withObjectProperty("rules").put("window_micros", 5_000_000).put("retention_micros", 1_000_000)
+                    .put("pending_micros", 1_000_000);
+            Json.MAPPER.writeValue(file, map);
+        }
     }
 
     private static long recordsVerified(TestCluster cluster, String... options) {

@@ -21,16 +21,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.Outcome;
-import org.payledger.client.model.Capture;
 import org.payledger.client.model.NewAccount;
-import org.payledger.client.model.NewHold;
 import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.NewRefund;
 import org.payledger.client.model.Payment;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.TestCluster;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Upgrades a node of each release whose keys last for seconds, has all that it recorded leave for the archive, and then reads
@@ -54,7 +51,8 @@ class EvictionAfterUpgradeTest {
 
         String run(String... arguments) {
             TestCluster.Run run = TestCluster.command(Stream
-                    .concat(Stream.of(arguments), Stream.of("--url", url.toString(), "--dir", cluster.root().toString()))
+                    .concat(Stream.of(arguments),
+                            Stream.of("--url", url.toString(), "--dir", cluster.root().toString()))
                     .toArray(String[]::new));
             assertThat(run.status()).as("%s", run).isZero();
             return run.out();

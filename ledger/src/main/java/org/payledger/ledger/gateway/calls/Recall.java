@@ -2,7 +2,6 @@ package org.payledger.ledger.gateway.calls;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -12,10 +11,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.LongFunction;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.payledger.codec.Decoder;
 import org.payledger.codec.Encoder;
 import org.payledger.ledger.protocol.Command;
@@ -24,7 +19,6 @@ import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Subject;
 import org.payledger.ledger.protocol.Volume;
-import org.payledger.ledger.protocol.Walk;
 
 /**
  * Sees one call through that a shard has answered with {@link Reply.Archived}. A command's transaction is thawed, through the
