@@ -114,6 +114,13 @@ public final class Raft {
         return log.members().all().stream().filter(node -> node != self && !hears(node)).toList();
     }
 
+    /** How far each of the other active voters is known to have synced the log. Followers know too, since any may lead next. */
+    public List<Long> heldByActiveVoters() {
+        Membership members = log.members();
+        return members.voters().stream().filter(node -> node != self && members.isActive(node)).map(holdings::of)
+                .toList();
+    }
+
     /** Whether a node has been heard from lately. */
     public boolean hears(int node) {
         return hasHeardWithin(node, timing.solitude());

@@ -40,7 +40,7 @@ final class Checkpointer {
     private static final int INDEX_BYTES = 128;
     /** While a peer copies a checkpoint, the log after it is kept, up to this many times its usual length. */
     private static final int GROWTH_DURING_A_COPY = 32;
-    /** See {@link StateMachine#logWantedAfter}. */
+    /** The same for the log that a voter lacks, or that {@linkplain StateMachine#logWantedAfter the state machine wants}. */
     private static final int GROWTH_WHILE_WANTED = 8;
 
     private final Site site;
@@ -112,15 +112,21 @@ final class Checkpointer {
     /**
      * Starts whatever is due.
      *
-     * @param offered the indexes from which followers are catching up
+     * @param offered the indexes from which followers are catching up by a copy
+     * @param held how far each active voter is known to have the log. A copy confirms no answer until it has been compared, so
+     *        a short absence must not end in one
      */
-    void tend(List<Long> offered) {
+    void tend(List<Long> offered, List<Long> held) {
         long floor = Math.min(previousIndex, applier.applied());
         for (long index : offered) {
             long limit = GROWTH_DURING_A_COPY * site.options().checkpointLogBytes();
             if (disk.bytesAfter(index) < limit) floor = Math.min(floor, index);
         }
-        log.compact(Math.max(keepingWanted(floor), unreadableIndex));
+        for (long index : held) {
+            if (index >= log.base().index()) floor = keeping(index, floor);
+        }
+        floor = keeping(Math.max(machine.logWantedAfter(), log.base().index()), floor);
+        log.compact(Math.max(floor, unreadableIndex));
         long firstKept = log.base().index();
         if (!tidying && disk.isUntidy(firstKept)) {
             tidying = true;
@@ -183,8 +189,7 @@ final class Checkpointer {
     }
 
     /** Entries that are wanted are of no use once the first of them has gone, so either all are kept or none. */
-    private long keepingWanted(long floor) {
-        long wantedAfter = Math.max(machine.logWantedAfter(), log.base().index());
+    private long keeping(long wantedAfter, long floor) {
         boolean keeps = wantedAfter < floor
                 && disk.bytesAfter(wantedAfter) < GROWTH_WHILE_WANTED * site.options().checkpointLogBytes()
                 && (applier.applied() - wantedAfter) * INDEX_BYTES / GROWTH_WHILE_WANTED < machine.logCacheBytes();

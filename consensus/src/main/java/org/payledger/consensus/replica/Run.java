@@ -127,7 +127,7 @@ final class Run<A> {
             soleVoter.tend(this, now);
             lookout.tend(this, now);
             copy.tend(caughtUp);
-            checkpointer.tend(leader == null ? List.of() : leader.offeredCheckpoints());
+            checkpointer.tend(leader == null ? List.of() : leader.offeredCheckpoints(), raft.heldByActiveVoters());
         });
     }
 

@@ -185,10 +185,12 @@ class ComingBackTest {
     void aCopiedCheckpointSurvivesAKillAtAnyPointAndALaterPowerLoss() {
         for (int seed = 0; seed < 200; seed++) {
             Group small = new Group(seed, 3);
+            small.checkpointLogBytes = 64 << 10;
             small.startAll();
             small.awaitAgreement();
             small.kill(2);
             small.runFor(1_500);
+            small.outgrowKeptLog();
             for (int round = 0; round < 2; round++) {
                 small.write(3);
                 small.await(small.replica(small.leader()).checkpoint());

@@ -330,6 +330,12 @@ final class Group {
         }
     }
 
+    /** Writes more than is kept for a voter that is absent. */
+    void outgrowKeptLog() {
+        for (int stretch = 0; stretch < 8; stretch++)
+            assertThat(await(propose(leader(), Math.toIntExact(checkpointLogBytes)))).isTrue();
+    }
+
     /** Waits until every running node that is meant to has caught up, and checks that nothing acknowledged is lost. */
     void awaitAgreement() {
         await("agreement", () -> leaders().size() == 1 && running().stream().filter(hint::contains)
@@ -340,6 +346,10 @@ final class Group {
         for (int node : running()) {
             if (hint.contains(node)) assertThat(node(node).diary.lines()).isEqualTo(node(leader).diary.lines());
         }
+    }
+
+    void awaitBenched(int node) {
+        await("the benching", () -> leaders().stream().anyMatch(leader -> status(leader).benched().contains(node)));
     }
 
     void awaitProblem(int node, String text) {

@@ -180,6 +180,7 @@ class HaltTest {
         small.awaitAgreement();
         int laggard = small.followers().getFirst();
         small.kill(laggard);
+        small.outgrowKeptLog();
         small.write(60);
         small.runFor(500);
         int sender = small.leader();
@@ -261,6 +262,7 @@ class HaltTest {
         int damaged = (behind + 1) % 3;
         int sound = (behind + 2) % 3;
         small.kill(behind);
+        small.outgrowKeptLog();
         small.write(60);
         small.runFor(2_000);
         small.losePower(0, 1, 2);
@@ -287,6 +289,7 @@ class HaltTest {
                     }
                     return true;
                 });
+        small.outgrowKeptLog();
         small.write(60);
         small.start(laggard);
         small.awaitProblem(sender, "fails its own checksum");

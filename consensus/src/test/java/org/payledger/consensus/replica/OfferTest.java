@@ -20,12 +20,13 @@ class OfferTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void noLogIsKeptForAFollowerThatCopiesNothing(boolean killed) {
+    void noLogIsKeptForABenchedFollowerThatCopiesNothing(boolean killed) {
         int absent = group.followers().getFirst();
         int leader = group.leader();
         if (killed) group.kill(absent);
         else
             group.lost = letter -> letter.from() == absent || letter.to() == absent;
+        group.awaitBenched(absent);
         for (int i = 0; i < 100; i++) {
             assertThat(group.await(group.propose(leader, 4 << 10))).isTrue();
             group.runFor(100);
@@ -44,6 +45,7 @@ class OfferTest {
         int absent = group.followers().getFirst();
         int leader = group.leader();
         group.kill(absent);
+        group.outgrowKeptLog();
         group.write(60);
         group.runFor(1_000);
         group.write(1);

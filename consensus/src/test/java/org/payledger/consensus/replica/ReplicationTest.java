@@ -220,7 +220,7 @@ class ReplicationTest {
         int laggard = group.followers().getFirst();
         group.await(group.replica(laggard).checkpoint());
         group.kill(laggard);
-        group.runFor(2_000);
+        group.awaitBenched(laggard);
         for (int round = 0; round < 3; round++) {
             group.write(Diary.LINES_PER_FILE);
             group.await(group.replica(group.leader()).checkpoint());
@@ -242,6 +242,7 @@ class ReplicationTest {
         int laggard = group.followers().getFirst();
         group.simulation.network().cut(laggard, leader);
         group.runFor(3_000);
+        group.outgrowKeptLog();
         for (int round = 0; round < 3; round++) {
             for (int entry = 0; entry < 4; entry++)
                 group.await(group.propose(leader, 400_000));
@@ -265,7 +266,7 @@ class ReplicationTest {
         int leader = group.leader();
         int laggard = group.followers().getFirst();
         group.kill(laggard);
-        group.runFor(2_000);
+        group.awaitBenched(laggard);
         for (int round = 0; round < 2; round++) {
             group.write(3);
             group.await(group.replica(leader).checkpoint());

@@ -33,6 +33,7 @@ class TracelessRestoreTest {
         group.kill(leader, witness);
         rewind(leader, disk, memory);
         group.start(behind);
+        group.outgrowKeptLog();
         for (int round = 0; round < 3; round++) {
             group.write(50);
             group.await(group.replica(group.leader()).checkpoint());

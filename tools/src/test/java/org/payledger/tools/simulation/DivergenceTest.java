@@ -293,6 +293,7 @@ final class DivergenceTest {
 
     private void copyFromTheLeader(int node) {
         cluster.machine(node).kill();
+        cluster.demand("the benching", () -> host(leader).replica().status().benched().contains(node));
         for (int i = 0; i < 3; i++) {
             cluster.scheduler.runFor(Duration.ofSeconds(3));
             cluster.demand("a checkpoint", host(leader).replica().checkpoint()::isDone);
