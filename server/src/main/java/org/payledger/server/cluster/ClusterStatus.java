@@ -59,7 +59,7 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
         Map<Integer, NodeReport> byNode = reports.stream().collect(toMap(NodeReport::node, report -> report));
         List<String> problems = new ArrayList<>();
         List<Node> nodes = map.present().stream()
-                .map(member -> node(map, member, byNode.get(member.id()), clockMicros, problems)).toList();
+                .map(member -> node(map, member, byNode, clockMicros, problems)).toList();
         int[] slots = SlotMove.counts(map.slots(), map.placements().size());
         List<Shard> shards = IntStream.range(0, slots.length)
                 .mapToObj(shard -> shard(shard, map, slots[shard], byNode, problems)).toList();
@@ -107,8 +107,9 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
                         + ", so dropped events are not made up for while one of them leads shard 0.");
     }
 
-    private static Node node(ClusterMap map, Member member, @Nullable NodeReport report, long clockMicros,
+    private static Node node(ClusterMap map, Member member, Map<Integer, NodeReport> reports, long clockMicros,
             List<String> problems) {
+        NodeReport report = reports.get(member.id());
         String membership = member.state().name().toLowerCase(Locale.ROOT);
         if (report == null) {
             if (!map.isVacated(member)) {
@@ -131,7 +132,11 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
         }
         if (!report.ready() && report.replicas().stream().allMatch(NodeReport.Replica::isCaughtUp))
             problems.add("Node " + member.id() + " does not take requests: it is starting, stopping or cut off.");
-        return new Node(member.id(), member.url(), member.zone(), report.ready() ? "up" : "catching_up", membership,
+        // A comparison may need every replica, and nothing that waits for this node should wait for a dead one.
+        boolean up = report.ready() && report.replicas().stream()
+                .noneMatch(replica -> replica.awaitsComparison() && replica.shard() < map.placements().size()
+                        && reports.keySet().containsAll(map.holdersOf(replica.shard())));
+        return new Node(member.id(), member.url(), member.zone(), up ? "up" : "catching_up", membership,
                 report.version(), report.supports(),
                 report.paymentsPerSecond(), report.replicas().stream().mapToLong(NodeReport.Replica::diskBytes).sum());
     }

@@ -86,13 +86,17 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
             @Since(value = 5, ignorable = true) @Nullable Integer forcedQuorums,
             @Since(value = 6, ignorable = true) @Nullable List<Integer> benched,
             @Since(value = 6, ignorable = true) @Nullable List<Integer> unheard) {
+        private static final String UNCOMPARED = "it is a new copy, and has yet to be compared with the other replicas";
+
         /** The shard may not outlast another replica's loss yet, so a follower does not count as caught up. */
         public Replica asUncomparedCopy() {
             if (!isCaughtUp()) return this;
             return new Replica(shard, leads() ? phase : Phase.CATCHING_UP, appliedIndex, diskBytes,
-                    requireNonNullElse(problem,
-                            "it is a new copy, and has yet to be compared with the other replicas"),
-                    voters, forcedQuorums, benched, unheard);
+                    requireNonNullElse(problem, UNCOMPARED), voters, forcedQuorums, benched, unheard);
+        }
+
+        boolean awaitsComparison() {
+            return UNCOMPARED.equals(problem);
         }
 
         boolean hears(int voter) {

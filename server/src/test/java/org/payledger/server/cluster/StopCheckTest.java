@@ -43,6 +43,21 @@ class StopCheckTest {
     }
 
     @Test
+    void aNodeIsCatchingUpWhileItsNewCopyIsBeingCompared() {
+        assertThat(with(2, Replica::asUncomparedCopy).nodes()).extracting(ClusterStatus.Node::state)
+                .containsExactly("up", "up", "catching_up");
+        assertThat(with(0, Replica::asUncomparedCopy).nodes().getFirst().state()).isEqualTo("catching_up");
+    }
+
+    @Test
+    void aNodeIsUpIfItsNewCopyHasToWaitForAPeerThatIsDown() {
+        NodeReport copy = Clusters.report(1, 0,
+                List.of(replica(0, Phase.FOLLOWING, List.of(0, 1, 2)).asUncomparedCopy()));
+        assertThat(status(THREE, List.of(reports(THREE).getFirst(), copy)).nodes())
+                .extracting(ClusterStatus.Node::state).containsExactly("up", "up", "down");
+    }
+
+    @Test
     void aReplicaThatTheLeaderDoesNotCountCountsForNothing() {
         assertThat(check(with(0, _ -> replica(0, Phase.LEADING, List.of(0, 1))), 1).safe()).isFalse();
     }
