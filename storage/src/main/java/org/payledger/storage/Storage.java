@@ -38,6 +38,9 @@ public interface Storage {
      */
     DurableStore open(Path directory, Loop loop);
 
+    /** Opens a store and {@linkplain DurableStore#restore restores} it, without first loading the state that it had. */
+    DurableStore openAt(Path checkpoint, Path directory, Loop loop);
+
     /** Opens a store for a program that has no loop. Each call does the slow work that it causes before it returns. */
     DurableStore open(Path directory);
 

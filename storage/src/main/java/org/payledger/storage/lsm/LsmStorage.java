@@ -115,12 +115,17 @@ public final class LsmStorage implements Storage {
 
     @Override
     public DurableStore open(Path directory, Loop loop) {
-        return open(directory, Workers.of(loop));
+        return open(directory, Workers.of(loop), null);
+    }
+
+    @Override
+    public DurableStore openAt(Path checkpoint, Path directory, Loop loop) {
+        return open(directory, Workers.of(loop), checkpoint);
     }
 
     @Override
     public DurableStore open(Path directory) {
-        return open(directory, Workers.INLINE);
+        return open(directory, Workers.INLINE, null);
     }
 
     @Override
@@ -135,9 +140,9 @@ public final class LsmStorage implements Storage {
         return CheckpointJournal.read(checkpoint, position);
     }
 
-    private LsmStore open(Path directory, Workers workers) {
+    private LsmStore open(Path directory, Workers workers, @Nullable Path checkpoint) {
         try {
-            return new LsmStore(this, directory, workers);
+            return new LsmStore(this, directory, workers, checkpoint);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -27,20 +27,29 @@ final class LsmStore implements DurableStore {
     private boolean sharesSummaries;
     private boolean closed;
 
-    LsmStore(LsmStorage storage, Path home, Workers workers) throws IOException {
+    /** @param checkpoint null for the store's own last one */
+    LsmStore(LsmStorage storage, Path home, Workers workers, @Nullable Path checkpoint) throws IOException {
         this.storage = storage;
         this.workers = workers;
         this.home = home;
         directory = new StoreDirectory(home, storage, workers);
-        Manifest manifest = directory.recover();
-        List<Run> runs = directory.openAll(manifest, home);
+        Manifest own = directory.recover();
+        Manifest manifest = checkpoint == null ? own : Manifest.ofCheckpoint(checkpoint);
+        List<Run> runs = directory.openAll(manifest, checkpoint == null ? home : checkpoint);
         try {
+            if (checkpoint != null) directory.adopt(manifest, checkpoint);
             forest = new Forest(storage, workers, home, directory, manifest, runs);
         } finally {
             runs.forEach(Run::release);
         }
         storage.openStores.incrementAndGet();
         checkpointIndex = manifest.logIndex();
+        try {
+            if (checkpoint != null) forest.sealWhatDoesNotFit();
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
     }
 
     @Override
@@ -161,8 +170,7 @@ final class LsmStore implements DurableStore {
             List<Run> runs = directory.openAll(manifest, source);
             try {
                 forest.stop();
-                directory.summaries.adopt(source);
-                directory.commit(manifest);
+                directory.adopt(manifest, source);
                 checkpointIndex = manifest.logIndex();
                 // The old resident tables make room for the new.
                 forest.close();

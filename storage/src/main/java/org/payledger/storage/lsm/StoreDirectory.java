@@ -125,6 +125,12 @@ final class StoreDirectory {
         manifest.write(target.resolve(storage.newName() + Manifest.SUFFIX));
     }
 
+    /** Has the store open at a checkpoint whose runs are in use. */
+    void adopt(Manifest manifest, Path checkpoint) throws IOException {
+        summaries.adopt(checkpoint);
+        commit(manifest);
+    }
+
     /** Makes a manifest of runs that are in use the one at which the store opens. */
     void commit(Manifest manifest) throws IOException {
         Set<String> files = manifest.files();

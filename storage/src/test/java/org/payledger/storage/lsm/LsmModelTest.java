@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -21,7 +23,7 @@ import org.payledger.storage.files.Disk;
 /** Any sequence of writes, views, checkpoints, restarts, restores and damage to summaries leaves the store equal to sorted maps. */
 class LsmModelTest {
     enum Action {
-        WRITE_FEW, WRITE_MANY, VIEW, CHECKPOINT, RESTART, RESTORE, ROT_A_SUMMARY
+        WRITE_FEW, WRITE_MANY, VIEW, CHECKPOINT, RESTART, RESTORE, RESTART_AT_A_CHECKPOINT, ROT_A_SUMMARY
     }
 
     private record Saved(long index, Model model) {}
@@ -62,6 +64,15 @@ class LsmModelTest {
                     assertThat(store.checkpointIndex()).isEqualTo(durable.index());
                     model = durable.model().copy();
                 }
+                case RESTART_AT_A_CHECKPOINT -> {
+                    if (checkpoints.isEmpty()) continue;
+                    closeViews(node, background, closers);
+                    store.close();
+                    durable = checkpoints.get(random.nextInt(checkpoints.size()));
+                    store = node.openAt("at" + durable.index(), "store");
+                    assertThat(store.checkpointIndex()).isEqualTo(durable.index());
+                    model = durable.model().copy();
+                }
                 case RESTORE -> {
                     if (checkpoints.isEmpty()) continue;
                     background.forEach(node::await);
@@ -83,6 +94,27 @@ class LsmModelTest {
     void matchesTheModelWithMemoryToKeepWhatItHasFlushed(@ForAll @Size(min = 8, max = 24) List<Action> actions,
             @ForAll long seed, @ForAll @IntRange(min = 6, max = 17) int indexBits) {
         matchesTheModel(actions, seed, 30, indexBits);
+    }
+
+    @Example
+    void aStoreThatOpensAtACheckpointReadsNoneOfItsLaterRuns() throws IOException {
+        Random random = new Random(1);
+        SimulatedStore node = new SimulatedStore(1, 1 << 22);
+        Model first = new Model();
+        try (LsmStore store = node.open("store")) {
+            first.exercise(store, random, 500);
+            node.await(store.checkpoint(1, node.path("first")));
+            first.copy().exercise(store, random, 500);
+            node.await(store.checkpoint(2, node.path("later")));
+        }
+        for (Path file : Disk.list(node.path("store"))) {
+            if (file.toString().endsWith(RunInfo.SUFFIX)
+                    && Files.notExists(node.path("first").resolve(file.getFileName())))
+                Files.delete(file);
+        }
+        try (LsmStore store = node.openAt("first", "store")) {
+            first.assertHeldBy(store);
+        }
     }
 
     @Example

@@ -50,6 +50,10 @@ final class SimulatedStore {
         return (LsmStore) storage.open(path(name), loop);
     }
 
+    LsmStore openAt(String checkpoint, String name) {
+        return (LsmStore) storage.openAt(path(checkpoint), path(name), loop);
+    }
+
     /** @param offloaded hears which workers get each piece of the store's work */
     LsmStore open(String name, Consumer<Loop.Workers> offloaded) {
         Loop watched = (Loop) Proxy.newProxyInstance(Loop.class.getClassLoader(), new Class<?>[]{Loop.class},

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.StateMachine;
 import org.payledger.ledger.shard.Shard;
@@ -67,9 +68,9 @@ public final class ShardState {
         if (checkpoint == null) Disk.deleteTree(directory);
         Open old = open;
         open = null;
-        DurableStore store = old == null ? openStore() : old.store();
+        DurableStore store = old == null ? openStore(checkpoint) : old.store();
         try {
-            if (checkpoint != null) store.restore(checkpoint);
+            if (old != null && checkpoint != null) store.restore(checkpoint);
             Shard shard = shards.apply(store);
             shard.countWith(count -> onWorker(store, count));
             open = new Open(shard, store);
@@ -141,13 +142,16 @@ public final class ShardState {
         });
     }
 
-    private DurableStore openStore() throws IOException {
+    private DurableStore openStore(@Nullable Path checkpoint) throws IOException {
+        Supplier<DurableStore> opening = () -> checkpoint == null
+                ? storage.open(directory, loop)
+                : storage.openAt(checkpoint, directory, loop);
         try {
-            return storage.open(directory, loop);
+            return opening.get();
         } catch (DamagedStore _) {
             // These are only working copies. If the checkpoint is damaged too, restoring it says so.
             Disk.deleteTree(directory);
-            return storage.open(directory, loop);
+            return opening.get();
         }
     }
 }
