@@ -438,3 +438,10 @@ These lines have no such test.
 |---|---|
 | A key pays again after its retention, most disks are lost, or a restore lacks something | They are the terms of the promises, and ordinary tests demand that behaviour |
 | A flood on one core, a shard that fell behind on 24 machines, and the wait after all nodes lose power | They are matters of speed, which no test asserts |
+
+## 0.6.0: the log is kept for an absent voter
+
+| Test | Change |
+|---|---|
+| `OfferTest.noLogIsKeptForABenchedFollowerThatCopiesNothing` | Its bound of three stretches now starts at the benching, in step with [the rule](kept-log.md). `KeptLogTest` bounds the time before |
+| Nine tests of copies in `ComingBackTest`, `HaltTest`, `OfferTest`, `ReplicationTest` and `TracelessRestoreTest`, and the copies in `DivergenceTest` | They write more, or wait for the benching, so that a copy is still needed. No assertion changed |
