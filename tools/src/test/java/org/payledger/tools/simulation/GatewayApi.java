@@ -203,20 +203,39 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
             var charge = new Charge(notify.payment() == null ? Operation.Channel.Stripe.STRANGER : "", event.charge(),
                     event.currency(), event.amount(), event.captured(),
                     event.created() * 1_000_000, notify.payment() != null);
-            notice = switch (fact.type()) {
-                case PAYMENT_SUCCEEDED ->
-                    said.type().endsWith("processing") ? new Notice.Processing(charge) : new Notice.Captured(charge);
-                case PAYMENT_FAILED -> new Notice.Failed(charge);
-                case REFUND_SUCCEEDED, REFUND_FAILED -> new Notice.Refund(charge, fact, event.label(), 0);
-                case DISPUTE_OPENED, DISPUTE_LOST, DISPUTE_WON ->
-                    new Notice.Dispute(charge, fact, event.reinstated(), 0);
-            };
+            notice = said.type().endsWith("processing")
+                    ? new Notice.Processing(charge)
+                    : notice(charge, fact, event.label(), event.reinstated());
+        } else if (notify.channel() instanceof Operation.Channel.OwnCharge own) {
+            notice = notice(Charge.own(own.charge(), own.captured()), fact, "", own.reinstated());
+        } else if (notify.channel() instanceof Operation.Channel.DisputeTurn turn) {
+            notice = report(turn, fact);
         }
+        gateway.requireSwitchedOn(Notice.class, notice);
         if (notify.paymentKey() != null) return gateway.notifyByKey(notify.paymentKey(), notice, wanted);
         TransactionId payment = gateway.ids().parse(Ids.PAYMENT, requireNonNull(notify.payment()));
         return payment == null
                 ? gateway.notifyUnknown(notify.payment(), notice)
                 : gateway.notify(payment, notice, wanted);
+    }
+
+    private static Notice notice(Charge charge, Fact fact, String label, long reinstated) {
+        return switch (fact.type()) {
+            case PAYMENT_SUCCEEDED -> new Notice.Captured(charge);
+            case PAYMENT_FAILED -> new Notice.Failed(charge);
+            case REFUND_SUCCEEDED, REFUND_FAILED -> new Notice.Refund(charge, fact, label, 0);
+            case DISPUTE_OPENED, DISPUTE_LOST, DISPUTE_WON -> new Notice.Dispute(charge, fact, reinstated, 0);
+        };
+    }
+
+    /** As Stripe's adapter gives it, with the sums of all that was withdrawn and returned. */
+    private static Notice report(Operation.Channel.DisputeTurn turn, Fact fact) {
+        var event = turn.capture();
+        var charge = new Charge("", event.charge(), event.currency(), event.amount(), event.captured(), event.created() * 1_000_000, true);
+        long withdrawn = turn.moves().stream().mapToLong(move -> Math.max(0, -move)).sum();
+        long returned = turn.moves().stream().mapToLong(move -> Math.max(0, move)).sum();
+        return new Notice.Dispute(charge, new Fact(fact.type(), fact.id(), Math.max(fact.amount(), withdrawn)),
+                fact.type() == Fact.Type.DISPUTE_WON ? 0 : returned, turn.second() * 1_000_000, turn.moves().size());
     }
 
     private CompletableFuture<Map<String, Object>> page(URI target, GatewayViews views) {

@@ -71,7 +71,13 @@ final class KeyHolders {
         }
 
         /** As the HTTP server does before it lets a request in. */
-        CompletableFuture<?> admit(String secret) {
+        CompletableFuture<?> admit(String secret, Permission needed) {
+            return recognize(secret).thenRun(() -> {
+                if (!keys.permissionOf(secret).includes(needed)) throw new Problem(403, "forbidden", "not its role");
+            });
+        }
+
+        private CompletableFuture<?> recognize(String secret) {
             if (keys.isCurrent() && keys.permissionOf(secret) != Permission.PUBLIC) return completedFuture(true);
             return keys.lookFor(secret).thenRunAsync(() -> {
                 if (keys.permissionOf(secret) == Permission.PUBLIC) throw Problem.unauthorized("not valid");
@@ -142,6 +148,7 @@ final class KeyHolders {
     private final List<Node> nodes = new ArrayList<>();
     private int created;
     private int revoked;
+    private int uses;
 
     KeyHolders(Simulation simulation, BareShards ledger, Recorder recorder) {
         this.simulation = simulation;
@@ -172,8 +179,9 @@ final class KeyHolders {
     private void rotate() {
         if (created == KEYS) return;
         String secret = secret(++created);
-        var key = new ApiKey(Secrets.hash(secret), "holder", Permission.ADMIN, 1);
-        insist(new CreateApiKey(secret, "admin"), node -> node.keys.add(ROOT, key),
+        boolean checkout = created % 2 == 0;
+        var key = new ApiKey(Secrets.hash(secret), "holder", checkout ? Permission.PAYMENTS : Permission.ADMIN, 1);
+        insist(new CreateApiKey(secret, checkout ? "payments" : "admin"), node -> node.keys.add(ROOT, key),
                 () -> later(1000, () -> insist(new RevokeApiKey(key.id(), secret),
                         node -> node.keys.revoke(ROOT, key.id()), () -> {
                             revoked++;
@@ -185,7 +193,9 @@ final class KeyHolders {
 
     private void use(Node node) {
         String secret = secret(random.nextInt(Math.max(1, created - 1), created + 1));
-        attempt(node, new UseApiKey(secret, Purpose.READ), _ -> node.admit(secret));
+        boolean reads = ++uses % 2 == 0;
+        attempt(node, new UseApiKey(secret, reads ? Purpose.READ : Purpose.PAY_OUT),
+                _ -> node.admit(secret, reads ? Permission.READ : Permission.WRITE));
     }
 
     private void disturb(Node node) {

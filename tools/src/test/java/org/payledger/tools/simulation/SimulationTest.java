@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.payledger.tools.chaos.history.Listing;
+import org.payledger.tools.chaos.history.Operation.Channel;
+import org.payledger.tools.chaos.history.Operation.Notify;
+import org.payledger.tools.chaos.load.Clients;
 
 /** A quick share of the seeds. {@link Seeds} runs more. */
 final class SimulationTest {
@@ -62,6 +67,16 @@ final class SimulationTest {
         assertThat(listings).hasAtLeastOneElementOfType(Listing.ByReference.class)
                 .hasAtLeastOneElementOfType(Listing.ByCharge.class)
                 .hasAtLeastOneElementOfType(Listing.TrialBalance.class);
+    }
+
+    @Test
+    void keepsEveryPromiseWithChargesInItsOwnNoticesAndDisputesThatTurn() {
+        Set<Class<?>> channels = ConcurrentHashMap.newKeySet();
+        LongStream.range(0, 6).parallel().forEach(turn -> Run.of(Clients.FIRST_SEED_WITH_ACQUIRERS + turn, _ -> {},
+                history -> history.exchanges().forEach(exchange -> {
+                    if (exchange.operation() instanceof Notify notify) channels.add(notify.channel().getClass());
+                })));
+        assertThat(channels).contains(Channel.OwnCharge.class, Channel.DisputeTurn.class);
     }
 
     @Test

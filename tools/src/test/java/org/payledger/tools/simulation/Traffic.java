@@ -16,8 +16,10 @@ import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.ReadAccount;
 import org.payledger.tools.chaos.history.Operation.Transfer;
 import org.payledger.tools.chaos.history.Views;
+import org.payledger.tools.chaos.load.Acquirers;
 import org.payledger.tools.chaos.load.BackOffice;
 import org.payledger.tools.chaos.load.Cards;
+import org.payledger.tools.chaos.load.Clients;
 import org.payledger.tools.chaos.load.Population;
 import org.payledger.tools.chaos.load.Processors;
 import org.payledger.tools.chaos.load.Races;
@@ -101,6 +103,7 @@ final class Traffic {
         if (withOffice || (seed >= FIRST_SEED_WITH_CARDS && ledger.rules().finalized()))
             stories.addAll(new Cards(callers, people, random).stories());
         if (withOffice) stories.addAll(new BackOffice(callers, people, readers, random, this::watch).stories());
+        if (seed >= Clients.FIRST_SEED_WITH_ACQUIRERS) stories.addAll(new Acquirers(callers, people, random).stories());
     }
 
     void openAccounts() {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Listed.Matter;
 import org.payledger.tools.chaos.history.Fact;
 import org.payledger.tools.chaos.history.Operation;
+import org.payledger.tools.chaos.history.Operation.Channel.DisputeTurn;
+import org.payledger.tools.chaos.history.Operation.Channel.OfCharge;
+import org.payledger.tools.chaos.history.Operation.Channel.OwnCharge;
 import org.payledger.tools.chaos.history.Operation.Channel.Stripe;
 import org.payledger.tools.chaos.history.Operation.Notify;
 import org.payledger.tools.chaos.history.Operation.Refund;
@@ -26,15 +30,25 @@ import org.payledger.tools.chaos.history.Window;
  */
 final class Charges {
     private static final class Charge {
-        final Stripe first;
-        final boolean trusted;
+        final String id;
         final Set<Fact> facts = new HashSet<>();
         final Map<String, Long> reinstated = new HashMap<>();
+        /** Its one dispute that has dated turns, by their seconds. Only the last counts. */
+        final NavigableMap<Long, Fact> turns = new TreeMap<>();
+        String currency;
+        boolean trusted = true;
+        long created;
         long captured;
 
-        Charge(Stripe first, boolean trusted) {
-            this.trusted = trusted;
-            this.first = first;
+        Charge(String id, String currency) {
+            this.id = id;
+            this.currency = currency;
+        }
+
+        void add(Fact fact, long total, long givenBack) {
+            facts.add(fact);
+            captured = Math.max(captured, total);
+            if (fact.dispute() != null) reinstated.merge(fact.dispute(), givenBack, Math::max);
         }
 
         boolean failed() {
@@ -57,12 +71,22 @@ final class Charges {
         this.terms = terms;
     }
 
-    void add(Notify notify, Stripe stripe, Window window) {
-        Charge charge = charges.computeIfAbsent(stripe.charge(), _ -> new Charge(stripe, notify.paymentKey() == null));
+    void add(Notify notify, OfCharge event, Window window) {
+        Charge charge = charges.computeIfAbsent(event.charge(), id -> new Charge(id, terms.currency()));
         Fact fact = notify.fact();
-        charge.facts.add(fact);
-        charge.captured = Math.max(charge.captured, stripe.captured());
-        if (fact.dispute() != null) charge.reinstated.merge(fact.dispute(), stripe.reinstated(), Math::max);
+        switch (event) {
+            case Stripe stripe -> {
+                charge.trusted = notify.paymentKey() == null;
+                charge.currency = stripe.currency();
+                charge.created = stripe.created();
+                charge.add(fact, stripe.captured(), stripe.reinstated());
+            }
+            case OwnCharge own -> {
+                charge.add(fact, own.captured(), own.reinstated());
+                if (fact.confirms()) charge.facts.add(Fact.SUCCEEDED);
+            }
+            case DisputeTurn turn -> charge.turns.put(turn.second(), fact);
+        }
         sent.merge(notify, window, Window::firstOf);
     }
 
@@ -84,8 +108,8 @@ final class Charges {
         sent.forEach((event, window) -> {
             if (!arrived.contains(event)) return;
             if (event instanceof Refund request) part.add(request, window);
-            if (event instanceof Notify notify && notify.channel() instanceof Stripe stripe)
-                part.add(notify, stripe, window);
+            if (event instanceof Notify notify && notify.channel() instanceof OfCharge named)
+                part.add(notify, named, window);
         });
         return part;
     }
@@ -102,15 +126,19 @@ final class Charges {
         return sent.values().stream().allMatch(each -> each.before(window));
     }
 
-    /** The oldest charge that collected the payment counts, and each of its refunds stands in for one request. */
     PaymentState state() {
+        return state(bound());
+    }
+
+    /** Only one charge counts, and each of its refunds stands in for one request. */
+    private PaymentState state(@Nullable Charge bound) {
         var state = new PaymentState();
-        List<Long> unpaired = unpaired();
-        Charge bound = bound();
+        List<Long> unpaired = unpaired(bound);
         if (bound == null) {
             if (believed().anyMatch(Charge::failed)) state.join(Fact.FAILED);
         } else {
             state.leaveUncaptured(terms.amount() - bound.captured);
+            if (!bound.turns.isEmpty()) state.join(bound.turns.sequencedValues().getLast());
             for (Fact fact : bound.facts) {
                 if (fact.equals(Fact.PROCESSING)) continue;
                 state.join(new Fact(fact.type(), fact.refund(), fact.dispute(),
@@ -125,12 +153,13 @@ final class Charges {
     /** How many refunds stand in for requests with no id. */
     long presumed() {
         Predicate<Long> unnamed = amount -> !namedAmounts.contains(amount);
-        return requests.stream().filter(unnamed).count() - unpaired().stream().filter(unnamed).count();
+        return requests.stream().filter(unnamed).count() - unpaired(bound()).stream().filter(unnamed).count();
     }
 
-    private List<Long> unpaired() {
+    /** A request that a failed charge carried out has ended with it, and takes nothing from the next. */
+    private List<Long> unpaired(@Nullable Charge charge) {
         List<Long> unpaired = new ArrayList<>(requests);
-        Stream.ofNullable(bound()).flatMap(bound -> bound.facts.stream()).filter(fact -> fact.refund() != null)
+        Stream.concat(Stream.ofNullable(charge), believed().filter(Charge::failed)).flatMap(bound -> bound.facts.stream()).filter(fact -> fact.refund() != null)
                 .collect(Collectors.toMap(Fact::refund, Fact::amount, Math::max)).values().forEach(unpaired::remove);
         return unpaired;
     }
@@ -148,8 +177,8 @@ final class Charges {
     List<Matter> matters() {
         List<Matter> matters = new ArrayList<>(state().excess(terms));
         charges.forEach((id, charge) -> {
-            if (!charge.first.currency().equals(terms.currency())) {
-                matters.add(Matter.of("contradiction", charge.first.currency(), id));
+            if (!charge.currency.equals(terms.currency())) {
+                matters.add(Matter.of("contradiction", charge.currency, id));
             } else if (!charge.trusted) {
                 matters.add(Matter.of("unmatched", id));
             } else if (charge.stands() && !charge.equals(bound())) {
@@ -161,11 +190,13 @@ final class Charges {
 
     private Stream<Charge> believed() {
         return charges.values().stream()
-                .filter(charge -> charge.trusted && charge.first.currency().equals(terms.currency()));
+                .filter(charge -> charge.trusted && charge.currency.equals(terms.currency()));
     }
 
+    /** The oldest that collected the payment. Those in the ledger's own format have no age, so it is the one with most left. */
     private @Nullable Charge bound() {
-        return believed().filter(Charge::stands).min(Comparator.comparingLong(charge -> charge.first.created()))
+        return believed().filter(Charge::stands).min(Comparator.comparingLong((Charge charge) -> charge.created)
+                .thenComparingLong(charge -> state(charge).beyond(terms)).thenComparing(charge -> charge.id))
                 .orElse(null);
     }
 

@@ -56,7 +56,7 @@ public final class Checker {
                 case Operation.TakeSnapshot _ -> listings.snapshot(exchange);
                 case Operation.ReadPage _ ->
                     findings.expect(Promise.LISTS, exchange.reply().succeeded(), exchange::toString);
-                case Operation.Keyed _,Operation.OpenAccount _,Operation.CreateApiKey _,Operation.RevokeApiKey _,Operation.UseApiKey _,Operation.CloseException _ ->
+                case Operation.Keyed _,Operation.OpenAccount _,Operation.CreateApiKey _,Operation.RevokeApiKey _,Operation.UseApiKey _,Operation.AtCheckout _,Operation.CloseException _ ->
                     {
                     }
             }

@@ -16,6 +16,7 @@ import org.payledger.tools.chaos.history.Fact;
 import org.payledger.tools.chaos.history.History;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.Capture;
+import org.payledger.tools.chaos.history.Operation.Channel.OfCharge;
 import org.payledger.tools.chaos.history.Operation.Channel.Stripe;
 import org.payledger.tools.chaos.history.Operation.Notify;
 import org.payledger.tools.chaos.history.Operation.Pay;
@@ -84,7 +85,7 @@ final class Payments {
         return byId.values();
     }
 
-    /** Null unless the payment's charges are dated, which they must be if there may be several. */
+    /** Null if the payment has no charge, or only an undated one of Stripe's. */
     @Nullable
     Charges chargesOf(Known payment) {
         return charged.get(payment.id());
@@ -151,8 +152,8 @@ final class Payments {
         Window window = exchange.window();
         if (notify.channel() instanceof Operation.Channel.Dated(Instant time))
             times.merge(List.of(payment.id(), notify.fact()), time, BinaryOperator.maxBy(Instant::compareTo));
-        if (notify.channel() instanceof Stripe stripe && stripe.created() > 0) {
-            charged.computeIfAbsent(payment.id(), _ -> new Charges(payment.terms())).add(notify, stripe, window);
+        if (notify.channel() instanceof OfCharge event && !(event instanceof Stripe stripe && stripe.created() == 0)) {
+            charged.computeIfAbsent(payment.id(), _ -> new Charges(payment.terms())).add(notify, event, window);
         } else if (exchange.reply().status() != 200 && listed.isUnmatched(notify)) {
             if (rules.mustLapse(exchange.answered(), payment.made().start())) return;
             inDoubt.add(payment.id());

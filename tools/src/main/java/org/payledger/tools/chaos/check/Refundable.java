@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Payments.Known;
 import org.payledger.tools.chaos.history.Fact;
 import org.payledger.tools.chaos.history.Operation;
-import org.payledger.tools.chaos.history.Operation.Channel.Stripe;
+import org.payledger.tools.chaos.history.Operation.Channel.OfCharge;
 import org.payledger.tools.chaos.history.Operation.Notify;
 import org.payledger.tools.chaos.history.Operation.Refund;
 import org.payledger.tools.chaos.history.Views;
@@ -90,8 +90,8 @@ record Refundable(Known payment, @Nullable Charges charges, Refund refund) {
     }
 
     private static String chargeOf(Operation event) {
-        return event instanceof Notify notify && notify.channel() instanceof Stripe stripe
-                ? stripe.charge()
+        return event instanceof Notify notify && notify.channel() instanceof OfCharge named
+ ? named.charge()
                 : NO_CHARGE;
     }
 }

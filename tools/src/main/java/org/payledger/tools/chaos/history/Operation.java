@@ -31,6 +31,25 @@ public sealed interface Operation {
         /** The same, with the processor's time. */
         record Dated(Instant timestamp) implements Channel {}
 
+        sealed interface OfCharge extends Channel {
+            String charge();
+        }
+
+        /** Pushed in the ledger's own format, with a charge. */
+        record OwnCharge(String charge, long captured, long reinstated) implements OfCharge {}
+
+        /**
+         * Stripe's dated event about a dispute of a captured charge.
+         *
+         * @param moves the dispute's balance transactions so far. A withdrawal is negative
+         */
+        record DisputeTurn(Stripe capture, long second, List<Long> moves) implements OfCharge {
+            @Override
+            public String charge() {
+                return capture.charge();
+            }
+        }
+
         /**
          * Pushed as Stripe's event about a charge. A number that the event leaves out is 0.
          *
@@ -38,7 +57,7 @@ public sealed interface Operation {
          * @param label the id of the request that a refund carries out, or empty
          */
         record Stripe(String charge, long created, long amount, long captured, long reinstated, String currency,
-                String label) implements Channel {
+                String label) implements OfCharge {
             /** An event that names a key comes from this connected account, which the ledger has no reason to trust. */
             public static final String STRANGER = "acct_stranger";
 
@@ -166,6 +185,18 @@ public sealed interface Operation {
     record UseApiKey(String secret, Purpose purpose) implements Operation {
         public enum Purpose {
             READ, PAY_OUT, CREATE_KEY
+        }
+    }
+
+    /** A write that bears a key of the role {@code payments}, and may be the only item of a batch. */
+    record AtCheckout(String secret, Write write, boolean batched) implements Operation {
+        public boolean isPermitted() {
+            return switch (write) {
+                case Pay _, PlaceHold _, Capture _, VoidHold _, Notify _ -> true;
+                case Refund refund -> refund.funds() == Funds.REFUSE;
+                case OpenAccount open -> open.kind().equals("customer") && open.openingBalance() == 0 && open.creditLimit() == 0;
+                case Transfer _, MultiLeg _, Reverse _, SetStatus _ -> false;
+            };
         }
     }
 

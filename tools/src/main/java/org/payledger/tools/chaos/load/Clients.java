@@ -32,9 +32,14 @@ import org.payledger.tools.load.LoadSettings;
 
 /** All the clients of a run, through its phases: open accounts, send traffic, settle, and read everything back. */
 public final class Clients implements AutoCloseable {
+    /** Only the seeds from this one on have {@link Acquirers} and {@link Checkouts}, so that earlier ones stay what they were. */
+    public static final long FIRST_SEED_WITH_ACQUIRERS = 10_000_000_000L;
+
     private static final int PAYMENTS_PER_SECOND_AND_LOOP = 4000;
     private static final int PROCESSOR_STORIES_PER_SECOND = 10;
     private static final int OFFICE_STORIES_PER_SECOND = 5;
+    private static final int ACQUIRER_STORIES_PER_SECOND = 3;
+    private static final int CHECKOUT_STORIES_PER_SECOND = 5;
     private static final int TANGLES_PER_SECOND = 5;
     private static final int USES_OF_KEYS_PER_SECOND = 30;
     private static final int BATCH = 500;
@@ -51,6 +56,9 @@ public final class Clients implements AutoCloseable {
     private final Queue<CompletableFuture<?>> officeReads = new ConcurrentLinkedQueue<>();
     private final Readers readers;
     private final HttpCaller keylessCaller;
+    /** It has no key of its own either, but writes, and is no more patient than the other callers. */
+    private final HttpCaller checkoutCaller;
+    private final boolean withAcquirers;
     private @Nullable Processors processors;
     private final List<Future<?>> pacers = new ArrayList<>();
     private final List<CompletableFuture<?>> reading = new ArrayList<>();
@@ -72,6 +80,9 @@ public final class Clients implements AutoCloseable {
         readers = new Readers(readersCaller::call, people, recorder);
         keylessCaller = new HttpCaller(readersCaller.loop(), HttpCaller.withoutKey(settings), requests, recorder,
                 seeds.split());
+        checkoutCaller = new HttpCaller(callers.getFirst().loop(), HttpCaller.withoutKey(settings.withConnections(16, 1)), requests, recorder,
+                new SplittableRandom(~seed));
+        withAcquirers = seed >= FIRST_SEED_WITH_ACQUIRERS;
     }
 
     /** Whether nothing was ever posted to the ledger. The checks account for all that it holds. */
@@ -123,6 +134,11 @@ public final class Clients implements AutoCloseable {
         if (list != null)
             pace(first, OFFICE_STORIES_PER_SECOND,
                     new BackOffice(first, people, onLoop, seeds.split(), officeReads::add)::next);
+        if (list != null && withAcquirers) {
+            pace(first, ACQUIRER_STORIES_PER_SECOND, new Acquirers(first, people, seeds.split())::next);
+            pace(first, CHECKOUT_STORIES_PER_SECOND,
+                    new Checkouts(first, checkoutCaller, newKey("payments"), people, seeds.split())::next);
+        }
     }
 
     /** See {@link HttpCaller#beginOutage}. */
@@ -133,6 +149,7 @@ public final class Clients implements AutoCloseable {
     /** Sends these nodes only reads, until the next call. */
     public void keepWritesFrom(List<Integer> nodes) {
         readersCaller.keepWritesFrom(nodes);
+        checkoutCaller.keepWritesFrom(nodes);
         callers.forEach(caller -> caller.keepWritesFrom(nodes));
     }
 
@@ -159,7 +176,11 @@ public final class Clients implements AutoCloseable {
 
     /** Creates an API key that can only read, and returns its secret. */
     public String newReadOnlyKey() {
-        Operation.CreateApiKey create = Operation.CreateApiKey.random("read-only");
+        return newKey("read-only");
+    }
+
+    private String newKey(String role) {
+        Operation.CreateApiKey create = Operation.CreateApiKey.random(role);
         readersCaller.call(create).join();
         return create.secret();
     }
@@ -238,7 +259,7 @@ public final class Clients implements AutoCloseable {
 
     private void awaitAnswers(Duration patience) throws InterruptedException, TimeoutException {
         long deadline = recorder.now() + patience.toNanos();
-        List<HttpCaller> all = Stream.concat(callers.stream(), Stream.of(readersCaller, keylessCaller)).toList();
+        List<HttpCaller> all = Stream.concat(callers.stream(), Stream.of(checkoutCaller, readersCaller, keylessCaller)).toList();
         for (HttpCaller caller : all) {
             caller.loop().submit(() -> {}).sync();
             while (caller.unfinished() > 0) {

@@ -151,7 +151,10 @@ final class HttpCaller implements Caller {
         }
         whenRoom(mayWrite(call.operation()), node -> {
             long sent = recorder.now();
-            transmit(node, requests.of(call.operation()), response -> answered(call, node, sent, reply(response)));
+            transmit(node, requests.of(call.operation()), response -> answered(call, node, sent,
+                    call.operation() instanceof Operation.AtCheckout checkout && checkout.batched() && response.status() == 200
+                            ? reply(JSON.readTree(response.body()).at("/results/0"))
+                            : reply(response)));
         });
     }
 
@@ -210,7 +213,7 @@ final class HttpCaller implements Caller {
             case Operation.ReadPayment _,Operation.ReadKey _,Operation.ReadHold _ -> false;
             // Any use of a key but a read should be refused before it reaches a shard.
             case Operation.UseApiKey _ -> false;
-            case Write _,Operation.TakeSnapshot _,Operation.CloseException _,Operation.ReadPage _,Operation.CreateApiKey _,Operation.RevokeApiKey _ ->
+            case Write _,Operation.AtCheckout _,Operation.TakeSnapshot _,Operation.CloseException _,Operation.ReadPage _,Operation.CreateApiKey _,Operation.RevokeApiKey _ ->
                 true;
         };
     }

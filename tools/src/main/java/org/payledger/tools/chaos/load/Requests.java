@@ -44,8 +44,11 @@ record Requests(WebhookSigner signer, StripeWebhooks stripe) {
                 case Operation.Channel.Stripe charge -> stripe.of(notify, charge);
                 case Operation.Channel.Astray(var charge, String other) ->
                     stripe.of(new Notify(notify.event(), other, null, notify.fact()), charge);
+                case Operation.Channel.DisputeTurn turn -> stripe.of(notify, turn.capture());
                 default -> signed(notify);
             };
+            case Operation.AtCheckout(String secret, Write write, boolean batched) ->
+                (batched ? batch(List.of(write)) : of(write)).withHeader("Authorization", "Bearer " + secret);
             case Operation.CreateApiKey create -> Request.post("/v1/api_keys",
                     JSON.writeValueAsBytes(Map.of("name", "chaos", "role", create.role(), "secret", create.secret())));
             case Operation.RevokeApiKey revoke -> new Request("DELETE", "/v1/api_keys/" + revoke.id(), "", new byte[0]);
@@ -165,6 +168,11 @@ record Requests(WebhookSigner signer, StripeWebhooks stripe) {
         if (notify.payment() != null) body.put("payment", notify.payment());
         if (notify.paymentKey() != null) body.put("payment_key", notify.paymentKey());
         if (notify.channel() instanceof Operation.Channel.Dated(Instant time)) body.put("timestamp", time.toString());
+        if (notify.channel() instanceof Operation.Channel.OwnCharge own) {
+            body.put("charge", own.charge());
+            if (own.captured() > 0) body.put("amount_captured", own.captured());
+            if (own.reinstated() > 0) body.put("amount_reinstated", own.reinstated());
+        }
         if (fact.refund() != null) body.put("refund", fact.refund()).put("amount", fact.amount());
         if (fact.dispute() != null) body.put("dispute", fact.dispute()).put("amount", fact.amount());
         return body;

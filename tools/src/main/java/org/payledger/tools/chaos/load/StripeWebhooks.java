@@ -4,6 +4,7 @@ import static org.payledger.tools.chaos.history.Views.JSON;
 
 import java.util.Locale;
 import org.payledger.tools.chaos.history.Fact;
+import org.payledger.tools.chaos.history.Operation.Channel.DisputeTurn;
 import org.payledger.tools.chaos.history.Operation.Channel.Stripe;
 import org.payledger.tools.chaos.history.Operation.Notify;
 import org.payledger.tools.load.Request;
@@ -33,7 +34,11 @@ record StripeWebhooks(String secret) {
             event.put("type", opened ? "charge.dispute.created" : "charge.dispute.closed");
             object.put("object", "dispute").put("id", fact.dispute()).put("charge", chargeId)
                     .put("amount", fact.amount()).put("status", opened ? "needs_response" : outcome);
-            if (charge.reinstated() > 0) {
+            if (notify.channel() instanceof DisputeTurn turn) {
+                event.put("created", turn.second());
+                var moves = object.putArray("balance_transactions");
+                turn.moves().forEach(amount -> moves.addObject().put("amount", amount));
+            } else if (charge.reinstated() > 0) {
                 var moves = object.putArray("balance_transactions");
                 moves.addObject().put("amount", -fact.amount());
                 moves.addObject().put("amount", charge.reinstated());
