@@ -30,8 +30,8 @@ Only the last was built.
 | The latest event wins, by its time | Times are whole seconds, and a fetched object has none of its own |
 | **A report is the dispute's whole state, ordered by its number of balance transactions and then by time** | Chosen. The order is a function of the report alone, so the ledger needs no help from the file |
 
-The dispute's row keeps the latest report beside the old join, so the result is still the same in any order. The join still decides if the dispute is known to have ended after the latest report,
-as by a notice in the ledger's own format or one from before the upgrade. A loss stays a loss while only the status goes back, and only a withdrawal undoes a win.
+The dispute's row keeps the latest report beside the old join, so the result is still the same in any order. A later end still counts if it is no report,
+such as a notice in the ledger's own format or one from before the upgrade. At first the whole join then decided, and a reviewer, also a model, saw that such a loss brought back an earlier win or a larger amount. A loss stays a loss while only the status goes back, and only a withdrawal undoes a win.
 
 The journal records how the dispute stands after a report, and not the report itself. Otherwise every reader of the feed would need the order, since a stale report can still turn an open dispute into a lost one.
 

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
 import org.payledger.server.api.Notification;
@@ -225,6 +226,26 @@ class StripeDisputesTest extends StripeScript {
     void aConvertedDisputeThatIsLoweredCostsOnlyTheLowerAmount() {
         rig.send(tell("3000 needs_response -2400g, 2000 lost 800g", 0));
         assertThat(rig.node.balance("order-0")).as("the balance after a lowered dispute").isEqualTo(8_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            3000 needs_response -3000, 3000 won 3000, 3000 needs_response -3000 |    0 | 7000
+            3000 needs_response, 2000 needs_response -2000                      |    0 | 8000
+            3000 needs_response, 3000 prevented, 3000 under_review -3000        |    0 | 7000
+            3000 needs_response, 3000 prevented                                 |    0 | 7000
+            3000 needs_response -3000                                           | 1000 | 8000
+            """)
+    void aLaterLossThatIsNoWholeReportTakesWhatWasStillWithdrawn(String steps, long reinstated, long kept) {
+        Sale sale = sale().pay();
+        rig.send(tell(sale, steps));
+        String dispute = rig.node.get("/v1/payments/" + id).json().at("/disputes/0/id").asString();
+        var lost = new Notice.Dispute(Charge.own(sale.charge.getId(), 10_000),
+                new Fact(Fact.Type.DISPUTE_LOST, dispute, 3_000),
+                reinstated, (rig.account.second + 1) * 1_000_000);
+        rig.background.call(new Notification(id, false, lost)::deliver).join();
+        expect("succeeded " + kept);
+        assertThat(rig.node.balance("disputes:USD")).isZero();
     }
 
     /** The events of a new payment's dispute, which any seed but 0 shuffles. */

@@ -231,7 +231,8 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
     /** As Stripe's adapter gives it, with the sums of all that was withdrawn and returned. */
     private static Notice report(Operation.Channel.DisputeTurn turn, Fact fact) {
         var event = turn.capture();
-        var charge = new Charge("", event.charge(), event.currency(), event.amount(), event.captured(), event.created() * 1_000_000, true);
+        var charge = new Charge("", event.charge(), event.currency(), event.amount(), event.captured(),
+                event.created() * 1_000_000, true);
         long withdrawn = turn.moves().stream().mapToLong(move -> Math.max(0, -move)).sum();
         long returned = turn.moves().stream().mapToLong(move -> Math.max(0, move)).sum();
         return new Notice.Dispute(charge, new Fact(fact.type(), fact.id(), Math.max(fact.amount(), withdrawn)),

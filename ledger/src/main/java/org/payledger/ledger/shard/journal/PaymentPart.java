@@ -245,8 +245,9 @@ public sealed interface PaymentPart {
 
         public static Dispute of(int attempt, Fact fact, long reinstated, long time, @Nullable DisputeReport report) {
             long at = Math.max(0, time);
-            boolean lost = fact.type() == Fact.Type.DISPUTE_LOST && (report == null || !report.isDismissal());
-            return new Dispute(attempt, fact, false, reinstated, lost ? at : NEVER,
+            if (report != null && report.isDismissal())
+                return new Dispute(attempt, fact, false, 0, NEVER, NEVER, report);
+            return new Dispute(attempt, fact, false, reinstated, fact.type() == Fact.Type.DISPUTE_LOST ? at : NEVER,
                     fact.type() == Fact.Type.DISPUTE_WON ? at : NEVER, report);
         }
 
@@ -271,7 +272,11 @@ public sealed interface PaymentPart {
 
         public long reinstated() {
             DisputeReport report = standing();
-            return report == null ? mostReinstated : report.reinstated();
+            if (report == null) return mostReinstated;
+            // A later loss may have given back more of the same amount.
+            return report.isBefore(lostAt) && report.amount() == furthest.amount()
+                    ? mostReinstated
+                    : report.reinstated();
         }
 
         /** Whether it counts as won, although nothing shows that its win came after its loss. */
@@ -281,10 +286,10 @@ public sealed interface PaymentPart {
             return paidBack ? wonAt < lostAt : lostAt == 0 || wonAt <= lostAt;
         }
 
-        /** The latest report, unless the dispute is known to have ended since. */
+        /** The latest report, unless a win outlasts it. */
         private @Nullable DisputeReport standing() {
             if (latest == null || latest.type() == Fact.Type.DISPUTE_WON) return latest;
-            return latest.isBefore(lostAt) || (wonAt != NEVER && !latest.undoesWin(wonAt)) ? null : latest;
+            return wonAt == NEVER || latest.undoesWin(wonAt) ? latest : null;
         }
     }
 

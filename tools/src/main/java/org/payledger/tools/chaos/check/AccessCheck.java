@@ -55,7 +55,8 @@ final class AccessCheck {
                 findings.expect(ACCESS, !revocation.before(window),
                         () -> "a key that was revoked in " + revocation + " was let in: " + exchange);
                 boolean forbidden = checkouts.contains(use.secret()) && use.purpose() != UseApiKey.Purpose.READ;
-                findings.expect(ACCESS, forbidden == (reply.status() == 403), () -> "a key had another role: " + exchange);
+                findings.expect(ACCESS, forbidden == (reply.status() == 403),
+                        () -> "a key had another role: " + exchange);
             }
         }
     }

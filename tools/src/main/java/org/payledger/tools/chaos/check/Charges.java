@@ -159,7 +159,8 @@ final class Charges {
     /** A request that a failed charge carried out has ended with it, and takes nothing from the next. */
     private List<Long> unpaired(@Nullable Charge charge) {
         List<Long> unpaired = new ArrayList<>(requests);
-        Stream.concat(Stream.ofNullable(charge), believed().filter(Charge::failed)).flatMap(bound -> bound.facts.stream()).filter(fact -> fact.refund() != null)
+        Stream.concat(Stream.ofNullable(charge), believed().filter(Charge::failed))
+                .flatMap(bound -> bound.facts.stream()).filter(fact -> fact.refund() != null)
                 .collect(Collectors.toMap(Fact::refund, Fact::amount, Math::max)).values().forEach(unpaired::remove);
         return unpaired;
     }

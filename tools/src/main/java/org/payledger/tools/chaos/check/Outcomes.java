@@ -102,7 +102,8 @@ final class Outcomes {
             case 0, 200, 201, 202 -> true;
             case 401 ->
                 exchange.operation() instanceof Operation.Notify || exchange.operation() instanceof Operation.UseApiKey;
-            case 403 -> exchange.operation() instanceof Operation.AtCheckout || exchange.operation() instanceof Operation.UseApiKey;
+            case 403 -> exchange.operation() instanceof Operation.AtCheckout
+                    || exchange.operation() instanceof Operation.UseApiKey;
             case 402, 404, 422 -> !reply.as(Problem.class).retryable();
             case 429, 503 -> reply.as(Problem.class).retryable();
             default -> false;

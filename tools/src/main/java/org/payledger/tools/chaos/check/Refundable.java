@@ -91,7 +91,7 @@ record Refundable(Known payment, @Nullable Charges charges, Refund refund) {
 
     private static String chargeOf(Operation event) {
         return event instanceof Notify notify && notify.channel() instanceof OfCharge named
- ? named.charge()
+                ? named.charge()
                 : NO_CHARGE;
     }
 }

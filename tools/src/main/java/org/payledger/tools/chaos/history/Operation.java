@@ -192,10 +192,11 @@ public sealed interface Operation {
     record AtCheckout(String secret, Write write, boolean batched) implements Operation {
         public boolean isPermitted() {
             return switch (write) {
-                case Pay _, PlaceHold _, Capture _, VoidHold _, Notify _ -> true;
+                case Pay _,PlaceHold _,Capture _,VoidHold _,Notify _ -> true;
                 case Refund refund -> refund.funds() == Funds.REFUSE;
-                case OpenAccount open -> open.kind().equals("customer") && open.openingBalance() == 0 && open.creditLimit() == 0;
-                case Transfer _, MultiLeg _, Reverse _, SetStatus _ -> false;
+                case OpenAccount open ->
+                    open.kind().equals("customer") && open.openingBalance() == 0 && open.creditLimit() == 0;
+                case Transfer _,MultiLeg _,Reverse _,SetStatus _ -> false;
             };
         }
     }

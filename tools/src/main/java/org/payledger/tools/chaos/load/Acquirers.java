@@ -121,7 +121,8 @@ public record Acquirers(Caller caller, Population people, RandomGenerator random
 
     private void addDispute(List<Event> events, String charge) {
         for (String outcome : List.of("opened", random.nextBoolean() ? "lost" : "won").subList(0, random.nextInt(1, 3)))
-            events.add(new Event(Fact.ofDispute(outcome, "dp_" + charge, 400), collected(charge, 100L * random.nextInt(4))));
+            events.add(new Event(Fact.ofDispute(outcome, "dp_" + charge, 400),
+                    collected(charge, 100L * random.nextInt(4))));
     }
 
     private Channel collected(String charge, long reinstated) {

@@ -44,9 +44,12 @@ record Checkouts(Caller admin, Caller holder, String secret, Population people, 
     }
 
     private void authorisation() {
-        var hold = new PlaceHold(newId(random), people.shopper(random), people.smallMerchant(random), PRICE, CONTENDED, 86_400);
+        var hold = new PlaceHold(newId(random), people.shopper(random), people.smallMerchant(random), PRICE, CONTENDED,
+                86_400);
         holder.whenApplied(own(hold), id -> holder.send(
-                own(random.nextBoolean() ? new Capture(newId(random), id, PRICE, 0) : new VoidHold(newId(random), id))));
+                own(random.nextBoolean()
+                        ? new Capture(newId(random), id, PRICE, 0)
+                        : new VoidHold(newId(random), id))));
     }
 
     /** The forbidden account leaves its id free. */
@@ -65,7 +68,8 @@ record Checkouts(Caller admin, Caller holder, String secret, Population people, 
         String shopper = people.shopper(random);
         Write forbidden = switch (random.nextInt(3)) {
             case 0 -> new Transfer(key, FUNDING, shopper, PRICE, CONTENDED);
-            case 1 -> new MultiLeg(key, List.of(new Entry(FUNDING, -PRICE, CONTENDED), new Entry(shopper, PRICE, CONTENDED)));
+            case 1 ->
+                new MultiLeg(key, List.of(new Entry(FUNDING, -PRICE, CONTENDED), new Entry(shopper, PRICE, CONTENDED)));
             default -> new SetStatus(key, shopper, true);
         };
         holder.send(own(forbidden),

@@ -80,7 +80,8 @@ public final class Clients implements AutoCloseable {
         readers = new Readers(readersCaller::call, people, recorder);
         keylessCaller = new HttpCaller(readersCaller.loop(), HttpCaller.withoutKey(settings), requests, recorder,
                 seeds.split());
-        checkoutCaller = new HttpCaller(callers.getFirst().loop(), HttpCaller.withoutKey(settings.withConnections(16, 1)), requests, recorder,
+        checkoutCaller = new HttpCaller(callers.getFirst().loop(),
+                HttpCaller.withoutKey(settings.withConnections(16, 1)), requests, recorder,
                 new SplittableRandom(~seed));
         withAcquirers = seed >= FIRST_SEED_WITH_ACQUIRERS;
     }
@@ -259,7 +260,8 @@ public final class Clients implements AutoCloseable {
 
     private void awaitAnswers(Duration patience) throws InterruptedException, TimeoutException {
         long deadline = recorder.now() + patience.toNanos();
-        List<HttpCaller> all = Stream.concat(callers.stream(), Stream.of(checkoutCaller, readersCaller, keylessCaller)).toList();
+        List<HttpCaller> all = Stream.concat(callers.stream(), Stream.of(checkoutCaller, readersCaller, keylessCaller))
+                .toList();
         for (HttpCaller caller : all) {
             caller.loop().submit(() -> {}).sync();
             while (caller.unfinished() > 0) {

@@ -152,9 +152,10 @@ final class HttpCaller implements Caller {
         whenRoom(mayWrite(call.operation()), node -> {
             long sent = recorder.now();
             transmit(node, requests.of(call.operation()), response -> answered(call, node, sent,
-                    call.operation() instanceof Operation.AtCheckout checkout && checkout.batched() && response.status() == 200
-                            ? reply(JSON.readTree(response.body()).at("/results/0"))
-                            : reply(response)));
+                    call.operation() instanceof Operation.AtCheckout checkout && checkout.batched()
+                            && response.status() == 200
+                                    ? reply(JSON.readTree(response.body()).at("/results/0"))
+                                    : reply(response)));
         });
     }
 
