@@ -75,7 +75,7 @@ its test. Those that are still open say so.
 | [Parked notices](parked-notices.md) | One shard decides about each |
 | [Stripe](stripe.md) | Follow the money that Stripe says it moved |
 | [Stripe's charges](charge-files.md) | Each one's file lies among its payment's rows, behind a small index |
-| [Lowered and reopened disputes](whole-dispute-reports.md) | A report is a dispute's whole state, ordered by its balance transactions |
+| [Lowered disputes](whole-dispute-reports.md) | A report is a dispute's whole state, ordered by its balance transactions |
 | [Stripe's objects](objects-describe-themselves.md) | Each is described only by itself, and events are told apart by id |
 | [Old keys leave memory](sealed-keys.md) | Indexes are paged, and one page of a summary answers for all sealed runs |
 | [Reused keys](reused-keys.md) | A key that has been used before names no payment, and what the search costs |

@@ -17,7 +17,7 @@ No live account was used.
 | `alphagov/pay-connector`, pull request 5011 | In production a lost dispute had a further transaction, for a conversion. So the documented pair of a withdrawal and its return is not the whole truth |
 | Stripe's changelog for 2026-10-28 | Disputes can now go to arbitration, with the statuses `appeal_needs_response` and `appeal_under_review` |
 
-So neither case is documented for cards, lowering is not ruled out, and "final" has already changed once. We follow both, and the two new statuses count as chargebacks.
+So neither case is documented for cards, lowering is not ruled out, and "final" has already changed once. We follow a lowered dispute, and the two new statuses count as chargebacks.
 
 ## Options
 
@@ -25,13 +25,12 @@ Only the last was built.
 
 | Option | Why not |
 |---|---|
-| The adapter gives a difference back as reinstated, as it did for dismissals | Each later report needs the same offset, which only the charge's file knows, and a forced quorum can take that back. It cannot undo a win |
-| A withdrawal after a win becomes a second dispute with an invented id | `reconcile` and callers join by Stripe's id |
+| The adapter gives a difference back as reinstated, as it did for dismissals | Each later report needs the same offset, which only the charge's file knows, and a forced quorum can take that back. |
 | The latest event wins, by its time | Times are whole seconds, and a fetched object has none of its own |
 | **A report is the dispute's whole state, ordered by its number of balance transactions and then by time** | Chosen. The order is a function of the report alone, so the ledger needs no help from the file |
 
-The dispute's row keeps the latest report beside the old join, so the result is still the same in any order. A later end still counts if it is no report,
-such as a notice in the ledger's own format or one from before the upgrade. At first the whole join then decided, and a reviewer, also a model, saw that such a loss brought back an earlier win or a larger amount. A loss stays a loss while only the status goes back, and only a withdrawal undoes a win.
+The dispute's row keeps the latest report beside the old join, so the result is still the same in any order. The state comes from the join, and the amounts from the report.
+At first a later loss in the ledger's own format brought back the largest amount, which a reviewer, also a model, found by reading.
 
 The journal records how the dispute stands after a report, and not the report itself. Otherwise every reader of the feed would need the order, since a stale report can still turn an open dispute into a lost one.
 
@@ -42,4 +41,6 @@ Reports begin with cluster version 6. Until then the adapter sends what 0.5.0 di
 In another currency, the largest withdrawal stands for the disputed amount. If that amount then changes, the report no longer says what the withdrawal was worth, so this is still an exception, and now also when the amount rises.
 Dividing by the stated rate would mend most such cases. It would also change every ordinary converted dispute on an assumption about rates that we could not check.
 
-A win with no time, as 0.3.0 stored them, is never undone. The amounts then differ, which is listed.
+A withdrawal after a win is still an exception too. Commit c435965f followed it, by letting a later report with more balance transactions undo the win. The money was right in every order, but a look-up
+then saw a won dispute open again, and the ledger promises that state only moves forward. That promise would hold if each further withdrawal were a dispute of its own. Its id would have to be invented, and stay the same
+whichever wins have been heard of, while `reconcile` and callers join by Stripe's ids. We did not pay that for a case which Stripe's documentation excludes.

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import java.util.Comparator;
 
 /**
- * The whole state of a dispute at one moment. Unlike a fact, which adds to the others, a report replaces those before it.
+ * The whole state of a dispute at one moment. Its amounts replace those of earlier reports, where a fact's only grow.
  *
  * @param movements how often the processor had withdrawn or returned money for the dispute
  * @param second the processor's time, which is no finer
@@ -15,8 +15,6 @@ public record DisputeReport(int movements, long second, Fact.Type type, long amo
     public static final Comparator<DisputeReport> ORDER = Comparator.comparingInt(DisputeReport::movements)
             .thenComparingLong(DisputeReport::second).thenComparing(DisputeReport::type)
             .thenComparingLong(DisputeReport::amount).thenComparingLong(DisputeReport::reinstated);
-
-    private static final int MOVEMENTS_OF_A_WIN = 2;
 
     public static DisputeReport of(Fact fact, long reinstated, int movements, long micros) {
         return new DisputeReport(movements, MICROSECONDS.toSeconds(micros), fact.type(), fact.amount(), reinstated);
@@ -34,15 +32,5 @@ public record DisputeReport(int movements, long second, Fact.Type type, long amo
 
     public boolean isBefore(long micros) {
         return second < MICROSECONDS.toSeconds(micros);
-    }
-
-    /**
-     * Whether it shows that money was withdrawn after a win.
-     *
-     * @param wonAt in microseconds, or 0 if the win has no time
-     */
-    public boolean undoesWin(long wonAt) {
-        long won = MICROSECONDS.toSeconds(wonAt);
-        return movements > 0 && net() > 0 && (second == won ? movements > MOVEMENTS_OF_A_WIN : won > 0 && second > won);
     }
 }

@@ -15,16 +15,15 @@ import org.payledger.ledger.model.Notice;
 import org.payledger.server.stripe.Adjustment.Booked;
 
 /**
- * All that events have said of one dispute. The ledger follows the latest report. Before cluster version 6 it keeps the largest
- * amount, and a win is final, so it cannot follow a dispute that is lowered, or whose money is withdrawn after a win.
+ * All that events have said of one dispute. A win is final in the ledger, so it cannot follow a withdrawal after one. It takes the
+ * amounts of the latest report, but before cluster version 6 it keeps the largest, and cannot follow a dispute that is lowered.
  */
 record DisputeReports(List<Adjustment> reports) {
     private static final String PREFIX = "the dispute ";
 
     /** One text for each dispute that the ledger does not follow. */
     static List<String> contradictions(List<Adjustment> all, boolean version6) {
-        return each(all).flatMap(dispute -> (version6 ? dispute.unconvertible() : dispute.contradiction()).stream())
-                .sorted().toList();
+        return each(all).flatMap(dispute -> dispute.contradiction(version6).stream()).sorted().toList();
     }
 
     static Stream<DisputeReports> each(List<Adjustment> all) {
@@ -42,8 +41,7 @@ record DisputeReports(List<Adjustment> reports) {
     /** What Stripe has withdrawn for it, and has not given back. */
     long withdrawn() {
         DisputeReport latest = reports.stream().map(this::whole).max(DisputeReport.ORDER).orElseThrow();
-        boolean won = reports.stream()
-                .anyMatch(one -> one.type() == Fact.Type.DISPUTE_WON && !latest.undoesWin(one.time()));
+        boolean won = reports.stream().anyMatch(one -> one.type() == Fact.Type.DISPUTE_WON);
         return won || latest.movements() == 0 ? 0 : latest.net();
     }
 
@@ -67,7 +65,7 @@ record DisputeReports(List<Adjustment> reports) {
     private Optional<String> unconvertible() {
         LongSummaryStatistics amounts = reports.stream().map(Adjustment::booked).filter(Objects::nonNull)
                 .mapToLong(Booked::convertedFrom).filter(amount -> amount > 0).summaryStatistics();
-        if (amounts.getMin() >= amounts.getMax() || withdrawn() == 0) return Optional.empty();
+        if (amounts.getMin() >= amounts.getMax()) return Optional.empty();
         Adjustment any = reports.getFirst();
         return Optional.of(PREFIX + any.id() + " was for both " + amounts.getMin() + " and " + amounts.getMax() + " "
                 + any.currency() + " while its money was withdrawn in another currency, so its sums may be wrong");
@@ -77,9 +75,10 @@ record DisputeReports(List<Adjustment> reports) {
         return complaint.startsWith(PREFIX);
     }
 
-    private Optional<String> contradiction() {
+    private Optional<String> contradiction(boolean version6) {
         List<Adjustment> wins = reports.stream().filter(one -> one.type() == Fact.Type.DISPUTE_WON).toList();
-        return wins.isEmpty() ? lowered() : withdrawnAfter(wins);
+        if (!wins.isEmpty()) return withdrawnAfter(wins);
+        return version6 ? unconvertible() : lowered();
     }
 
     private Optional<String> withdrawnAfter(List<Adjustment> wins) {
@@ -87,10 +86,16 @@ record DisputeReports(List<Adjustment> reports) {
                 .filter(one -> one.type() != Fact.Type.DISPUTE_WON && one.isWithdrawn()
                         && one.amount() > one.reinstated())
                 .filter(one -> wins.stream()
-                        .allMatch(win -> win.isWithdrawn() ? one.amount() > win.amount() : one.time() > win.time()))
+                        .allMatch(win -> win.isWithdrawn() ? hasMovedMore(one, win) : one.time() > win.time()))
                 .max(Comparator.comparingLong(Adjustment::amount))
                 .map(one -> PREFIX + one.id() + " counts as won, but Stripe has withdrawn money for it since, making "
                         + one.amount() + " " + one.currency() + " in all");
+    }
+
+    private static boolean hasMovedMore(Adjustment one, Adjustment other) {
+        return (one.booked() == null || other.booked() == null)
+                ? one.amount() > other.amount()
+                : one.booked().movements() > other.booked().movements();
     }
 
     private Optional<String> lowered() {

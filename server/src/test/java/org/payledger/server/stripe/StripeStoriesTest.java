@@ -107,7 +107,7 @@ class StripeStoriesTest {
         void dispute() {
             Dispute dispute = sale.inquire(upTo(sale.gross));
             long whole = dispute.getAmount();
-            switch (random.nextInt(15)) {
+            switch (random.nextInt(13)) {
                 case 0 -> sale.close(dispute, "warning_closed", 0);
                 case 1 -> sale.close(dispute, "prevented", 0);
                 case 2 -> sale.withdraw(dispute, "prevented");
@@ -117,12 +117,6 @@ class StripeStoriesTest {
                     sale.step(dispute, "updated", "needs_response");
                     dispute.setAmount(upTo(whole));
                     sale.withdraw(dispute, random.nextBoolean() ? "lost" : "under_review");
-                }
-                case 13, 14 -> {
-                    sale.close(sale.withdraw(dispute, "needs_response"), "won", whole);
-                    dispute.setAmount(upTo(whole));
-                    sale.withdraw(dispute, random.nextBoolean() ? "lost" : "appeal_needs_response");
-                    if (random.nextBoolean()) sale.close(dispute, "won", upTo(dispute.getAmount()));
                 }
                 case 5 -> sale.close(sale.withdraw(dispute, "under_review"), "won", upTo(whole));
                 case 6 -> {

@@ -176,8 +176,6 @@ final class Story {
             return;
         }
         // The sums here only grow, so a whole state counts on top of whatever it takes back.
-        if (undone) reinstated = amount;
-        undone = false;
         boolean dismissed = movements == 0 && fact.reinstated() == fact.amount();
         long base = Math.max(dismissed ? 0 : dismissedAmount,
                 Math.max(amount - fact.amount(), reinstated - fact.reinstated()));

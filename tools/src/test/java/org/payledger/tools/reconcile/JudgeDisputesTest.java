@@ -65,14 +65,6 @@ class JudgeDisputesTest {
     }
 
     @Test
-    void aWithdrawalAfterAWinNeedsItsOwnRow() {
-        List<Clue> heard = List.of(OLD, charged(2, 2), disputeIs(News.DISPUTE_OPENED, 300, 0, 1, 300, 120),
-                disputeIs(News.DISPUTE_WON, 300, 0, 2, -300, 130), disputeIs(News.DISPUTE_LOST, 600, 300, 3, 300, 140));
-        assertThat(judge(heard, dispute(-300), dispute(300), dispute(-300))).isEmpty();
-        assertThat(judge(heard, dispute(-300), dispute(300))).isEqualTo("dispute differs");
-    }
-
-    @Test
     void aWithdrawalAfterADismissalNeedsItsOwnRow() {
         List<Clue> heard = List.of(OLD, charged(2, 2), disputeIs(News.DISPUTE_OPENED, 300, 0, 0, 300, 120),
                 disputeIs(News.DISPUTE_LOST, 300, 300, 0, -300, 130),

@@ -232,8 +232,7 @@ public sealed interface PaymentPart {
     }
 
     /**
-     * A dispute's amounts are those of its latest whole report, if it has one. Its state only moves forward, except that a later
-     * withdrawal undoes a win.
+     * A dispute's amounts are those of its latest whole report, if it has one. Its state only moves forward.
      *
      * @param furthest the furthest state and the largest amount of all its notices
      * @param lostAt the latest time at which the processor said so, 0 if it gave none, or {@link #NEVER}
@@ -245,9 +244,8 @@ public sealed interface PaymentPart {
 
         public static Dispute of(int attempt, Fact fact, long reinstated, long time, @Nullable DisputeReport report) {
             long at = Math.max(0, time);
-            if (report != null && report.isDismissal())
-                return new Dispute(attempt, fact, false, 0, NEVER, NEVER, report);
-            return new Dispute(attempt, fact, false, reinstated, fact.type() == Fact.Type.DISPUTE_LOST ? at : NEVER,
+            long givenBack = report != null && report.isDismissal() ? 0 : reinstated;
+            return new Dispute(attempt, fact, false, givenBack, fact.type() == Fact.Type.DISPUTE_LOST ? at : NEVER,
                     fact.type() == Fact.Type.DISPUTE_WON ? at : NEVER, report);
         }
 
@@ -264,32 +262,15 @@ public sealed interface PaymentPart {
 
         @Override
         public Fact fact() {
-            DisputeReport report = standing();
-            if (report == null) return furthest;
-            boolean staysLost = report.type() == Fact.Type.DISPUTE_OPENED && lostAt > wonAt;
-            return new Fact(staysLost ? Fact.Type.DISPUTE_LOST : report.type(), furthest.id(), report.amount());
+            return latest == null ? furthest : new Fact(furthest.type(), furthest.id(), latest.amount());
         }
 
         public long reinstated() {
-            DisputeReport report = standing();
-            if (report == null) return mostReinstated;
-            // A later loss may have given back more of the same amount.
-            return report.isBefore(lostAt) && report.amount() == furthest.amount()
+            if (latest == null) return mostReinstated;
+            // A later loss that is no report may have given back more of the same amount.
+            return latest.isBefore(lostAt) && latest.amount() == furthest.amount()
                     ? mostReinstated
-                    : report.reinstated();
-        }
-
-        /** Whether it counts as won, although nothing shows that its win came after its loss. */
-        public boolean isWonAndLost() {
-            if (lostAt == NEVER || wonAt == NEVER || fact().type() != Fact.Type.DISPUTE_WON) return false;
-            boolean paidBack = latest != null && latest.type() == Fact.Type.DISPUTE_WON && latest.movements() > 0;
-            return paidBack ? wonAt < lostAt : lostAt == 0 || wonAt <= lostAt;
-        }
-
-        /** The latest report, unless a win outlasts it. */
-        private @Nullable DisputeReport standing() {
-            if (latest == null || latest.type() == Fact.Type.DISPUTE_WON) return latest;
-            return wonAt == NEVER || latest.undoesWin(wonAt) ? latest : null;
+                    : latest.reinstated();
         }
     }
 

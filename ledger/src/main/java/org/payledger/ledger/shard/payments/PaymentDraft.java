@@ -286,7 +286,8 @@ final class PaymentDraft {
             }
             case Dispute dispute -> {
                 if (dispute.varied()) matters.add(PaymentCase.amountsDiffer(dispute.fact()));
-                if (dispute.isWonAndLost()) {
+                boolean both = dispute.lostAt() != Dispute.NEVER && dispute.wonAt() != Dispute.NEVER;
+                if (both && (dispute.lostAt() == 0 || dispute.wonAt() <= dispute.lostAt())) {
                     matters.add(new PaymentCase(Case.Kind.CONTRADICTION, "dispute " + dispute.fact().id()
                             + " was reported as both won and lost, and counts as won"));
                 }

@@ -64,7 +64,7 @@ public record Acquirers(Caller caller, Population people, RandomGenerator random
         });
     }
 
-    /** It may be lowered before its money is withdrawn, and withdrawn again after each win. */
+    /** Its amount may change until its money is withdrawn. */
     private void turningDispute() {
         caller.whenApplied(sale(true), id -> {
             var charge = new Channel.Stripe("ch_" + id, Cards.CHARGED_AT, PRICE, PRICE, 0, CONTENDED);
@@ -76,15 +76,12 @@ public record Acquirers(Caller caller, Population people, RandomGenerator random
     private List<Event> turns(Channel.Stripe charge) {
         List<Event> turns = new ArrayList<>();
         List<Long> moves = new ArrayList<>();
-        long amount = 100L * random.nextInt(1, 5);
-        turns.add(turn(charge, 0, "opened", 400, moves));
-        String state = "";
-        for (int left = random.nextInt(1, 7); left > 0; left--) {
-            state = switch (state) {
-                case "opened" -> random.nextBoolean() ? "lost" : "won";
-                case "lost" -> "won";
-                default -> "opened";
-            };
+        long amount = 0;
+        for (int left = random.nextInt(1, 4); left > 0; left--) {
+            amount = 100L * random.nextInt(1, 5);
+            turns.add(turn(charge, turns.size(), "opened", amount, moves));
+        }
+        for (String state : List.of("opened", "lost", "won").subList(0, random.nextInt(4))) {
             if (!state.equals("lost")) moves.add(state.equals("won") ? amount : -amount);
             turns.add(turn(charge, turns.size(), state, amount, moves));
         }
