@@ -424,8 +424,8 @@ A reviewer that wrote none of them, a model, read the changes to existing tests,
 | The operator withdrew its request for the archive's copy from a dead node (751f3a74) | Undone, since the command dies with its machine. The node was right to serve the request and to void the order, but the judge did not know that reason. It now accepts it once, and only if that replica has taken the archive's copy for such a request. Losses seed 2000000105 passes with that on the commit where it failed |
 | The operator left out a copy that had been declined as outdated (feaf980d) | Undone, and [the product is fixed](bugs/outdated-copy-holds-back-its-peer.md) |
 | `PacingTest` allowed 2,100 writes for 1,050 (7bd0576c) | A node that also makes calls is held to 1,050 again, and makes 1,029. One that only answers still has 2,100, and makes 2,041, since that price was [chosen on real machines](small-machines.md#choice). Its callers' longest wait must now be 15 ms, where it was 30. It handles 5,179 packets in all, where the first limits allowed 4,550 |
-| The operator took no copy from an archive that might hold a rival with a later date (cf8b237c) | Undone, and it now always asks there. **This had hidden [a loss](bugs/archived-rival-replaces-the-survivor.md)**, which is fixed as far as it can be told apart |
-| The operator emptied an earlier survivor before any loss of power could meet it | Survivors now reboot and are forced again, and all nodes lose power while such a survivor runs. The shard waits until the operator empties it, and every check of money follows. `ReturningNodesTest` pins the wait |
+| The operator took no copy from an archive that might hold a rival with a later date (cf8b237c) | Undone, and it now always asks there. **This had hidden [a loss](bugs/archived-rival-replaces-the-survivor.md)**, which is fixed for an order on the survivor |
+| The operator emptied an earlier survivor before any loss of power could meet it | Survivors now reboot and are forced again, and all nodes lose power while such a survivor runs. The shard waits until the operator empties it, and every check of money follows. `ReturningNodesTest` pins the wait. **These seeds found two more losses,** through [an empty replica](bugs/empty-replica-claims-more-log.md) and [a misleading refusal](bugs/refusal-points-to-abandoned-survivor.md). The judge accepts the new refusal only beside such a rival, or a peer that has since been emptied |
 
 We did not end that last wait. The shard would have to elect beside a lineage that was forced more often, on the strength of its own later date. One wrong clock would then let returning nodes serve beside the true survivor.
 

@@ -8,12 +8,12 @@ the archive's copy, which looked like the later lineage. With one shard the orde
 **Cause.** The archive ranks lineages by when they took it over, which needs no clock. But the replica was shown only the highest lineage that had a checkpoint, and compared the dates of the two orders.
 A large shard's first checkpoint takes far longer than its first chunk.
 
-**Fix.** A replica keeps its copy if its own lineage ranks highest in the archive, with or without a checkpoint.
+**Fix.** A forced copy gives way only if the archive ranks its lineage lower. A survivor that has shipped nothing has no rank. It cannot tell this story from the one in which it was the earlier survivor,
+and the other then served for weeks. We first left that as a limit, but a reviewer, a model, pointed out that the operator knows. So the command now stops there, and asks for `--prefer`.
 
-**What stays.** A survivor that has shipped nothing cannot tell this story from the one in which it was the earlier survivor, and the other then served for weeks. Its disk and the archive are the same in both,
-and the second story needs no wrong clock. So it is a case of [the limit on lost nodes that return](../indistinguishable-histories.md#lost-nodes-that-return-with-their-data), and the manual now lists it there.
-Both stories need a node that an order took for gone to run again with its data, which the runbook forbids.
+**What stays.** An order on a third node takes the rival's copy, which then overrules the survivor by its date. That is [the limit on lost nodes that return](../indistinguishable-histories.md#lost-nodes-that-return-with-their-data),
+and the manual lists it there. It needs a wrong clock, and a node that an order took for gone to run again with its data, which the runbook forbids.
 
 **Not chosen.** The store's own dates would expose the rival's clock, but not the survivor's. Never taking a rival's copy would lose the weeks of the second story.
 
-**Tests.** `RivalInTheArchiveTest`. Its second case is what stays.
+**Tests.** `RivalInTheArchiveTest`, whose last case is what stays, and `ArchiveCopiesTest`.

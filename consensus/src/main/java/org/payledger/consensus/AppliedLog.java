@@ -22,8 +22,8 @@ public interface AppliedLog {
     /** Whether the replica has no leader, and lacks something that was committed up to a mark. */
     CompletableFuture<Boolean> lacks(LogMark mark);
 
-    /** Whether the replica's log is of a lineage, and goes on beyond the forced quorum that began it. */
-    CompletableFuture<Boolean> holdsLineage(int forcedQuorums, long lineageId);
+    /** Where it ends, if the replica's log goes on beyond a forced quorum. */
+    CompletableFuture<Optional<LogMark>> endIfForced();
 
     /**
      * Has the replica go on from a state that was rebuilt from a copy of the log, as it would from a leader's checkpoint. That

@@ -185,13 +185,19 @@ final class ForcedQuorum {
         if (decided) return Verdict.of(site, Answer.HAS_ORDER);
         boolean overruled = run != null && claim.lineage().overrules(run.lineage);
         // A sole voter's inquiry goes on to its lookout, which says what is wrong.
-        if (run != null && claim.purpose() != Purpose.INQUIRE && claim.lineage().disputes(run.lineage)
-                && run.raft.leader() != Raft.NOBODY)
-            return Verdict.of(site, Answer.HAS_LEADER);
+        if (run != null && claim.purpose() != Purpose.INQUIRE
+                && (claim.lineage().disputes(run.lineage) || run.lineage.disputes(claim.lineage()))) {
+            if (run.raft.leader() != Raft.NOBODY) return Verdict.of(site, Answer.HAS_LEADER);
+            if (run.raft.log().last().index() > 0) {
+                return Verdict.objecting(site,
+                        "holds the shard from another forced quorum. Stop whichever nodes the latest"
+                                + " order took for gone, and give the order on one of the others");
+            }
+        }
         if (run != null && !overruled) {
             Position own = run.raft.log().last();
             if (run.raft.leader() != Raft.NOBODY) return Verdict.of(site, Answer.HAS_LEADER);
-            if (outranks(run, claim) || claim.last().isBehind(own)) {
+            if (run.lineage.overrules(claim.lineage()) || claim.last().isBehind(own)) {
                 return Verdict.of(site, Answer.HAS_MORE);
             }
             if (claim.purpose() != Purpose.INQUIRE && notice != null && notice.since <= clock.advance()
@@ -211,12 +217,6 @@ final class ForcedQuorum {
             if (run != null) run.handle(run.raft::doubt);
         }
         return Verdict.of(site, run == null || run.raft.log().last().index() == 0 ? Answer.HAS_NOTHING : Answer.AGREED);
-    }
-
-    /** A replica that has taken a lineage from a survivor that was given up, and holds nothing of it, holds up no order. */
-    private static boolean outranks(Run<?> run, Request.Claim claim) {
-        boolean isStray = run.lineage.disputes(claim.lineage()) && run.raft.log().last().index() == 0;
-        return run.lineage.overrules(claim.lineage()) && (!isStray || claim.purpose() == Purpose.INQUIRE);
     }
 
     private void refuse(String why) {

@@ -61,12 +61,10 @@ final class LocalLog implements AppliedLog {
     }
 
     @Override
-    public CompletableFuture<Boolean> holdsLineage(int forcedQuorums, long lineageId) {
-        return CompletableFuture.supplyAsync(() -> {
-            Run<?> run = runs.get();
-            return run != null && run.lineage.forcedQuorums() == forcedQuorums && run.lineage.id() == lineageId
-                    && !order.lacksOwnForcing(run);
-        }, loop);
+    public CompletableFuture<Optional<LogMark>> endIfForced() {
+        return CompletableFuture.supplyAsync(() -> Optional.ofNullable(runs.get())
+                .filter(run -> run.lineage.forcedQuorums() > 0 && !order.lacksOwnForcing(run))
+                .map(run -> run.reader.end()), loop);
     }
 
     @Override

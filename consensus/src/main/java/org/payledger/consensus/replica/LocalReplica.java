@@ -269,14 +269,10 @@ final class LocalReplica<A> implements Replica<A> {
             jobs.halt(new Halt(Remedy.RESTART, "a forced quorum has overruled it"));
         } else if (lineage.overrules(packet.lineage())) {
             boolean led = running.raft.leader() != Raft.NOBODY;
-            if (!led && packet.isFromLeader() && lineage.disputes(packet.lineage())
-                    && running.raft.log().last().index() == 0) {
-                // It took its lineage from a survivor that has been given up, and holds nothing of it.
-                plan = new Plan.Join(packet.lineage());
-                jobs.halt(new Halt(Remedy.RESTART, "a later forced quorum wants it"));
-            } else if (message != null) {
+            if (packet.isFromLeader() && joinIfStray(running, packet.lineage())) return;
+            // Hearsay does not set a survivor's copy aside, since nobody may hold that lineage any more.
+            if (message != null && !(hasOnlyHearsay(running) && packet.lineage().forcedQuorums() > 0))
                 site.send(from, Wire.Packet.overruling(lineage, led));
-            }
         } else if (message != null) {
             running.handle(() -> running.raft.step(from, message));
         }
@@ -305,6 +301,9 @@ final class LocalReplica<A> implements Replica<A> {
 
     /** Says whether a peer may go on alone, as far as this replica's own files go. */
     Verdict judge(int from, Request.Claim claim, Claims.Found found) {
+        if (run != null && claim.purpose() != Request.Purpose.INQUIRE && !order.isDecided() && !found.leftovers()
+                && joinIfStray(run, claim.lineage()))
+            return Verdict.of(site, Request.Answer.NOT_YET);
         Halt why = halt;
         if (run != null || order.isDecided() || (why != null && why.remedy == Remedy.FILL && !found.log())) {
             return order.judge(from, claim, run, found.leftovers());
@@ -312,6 +311,19 @@ final class LocalReplica<A> implements Replica<A> {
         return why == null || why.remedy == Remedy.RESTART
                 ? Verdict.of(site, Request.Answer.NOT_YET)
                 : Claims.unreadable(site, why.reason());
+    }
+
+    /** Gives up a lineage that it took from a survivor which has itself been given up, if it holds nothing of it. */
+    private boolean joinIfStray(Run<A> running, Lineage later) {
+        if (!hasOnlyHearsay(running) || !lineage.disputes(later)) return false;
+        plan = new Plan.Join(later);
+        jobs.halt(new Halt(Remedy.RESTART, "a later forced quorum wants it"));
+        return true;
+    }
+
+    /** Whether it has neither an entry nor a leader of its lineage. */
+    private static boolean hasOnlyHearsay(Run<?> running) {
+        return running.raft.leader() == Raft.NOBODY && running.raft.log().last().index() == 0;
     }
 
     private static CompletableFuture<byte[]> answer(Request.Answer answer) {

@@ -19,6 +19,11 @@ public final class LastState {
     /** The place in the log, and the ledger time, that a state is as of. */
     public record Rebuilt(LogMark mark, long timeMicros) {}
 
+    /** How its lineage compares with a replica's. */
+    public enum Age {
+        EARLIER, NOT_EARLIER, UNKNOWN
+    }
+
     private final ShardArchive archive;
     private final Extent extent;
     private final Chunk.Head last;
@@ -41,10 +46,12 @@ public final class LastState {
                         .thenComparingLong(state -> state.last.last()));
     }
 
-    /** The forced lineage that has since taken the archive over, if one has, and that has no checkpoint there yet. */
-    public Optional<Stretch> successor() {
-        return all.stream().map(Extent::stretch).max(Stretch.BY_RANK)
-                .filter(top -> top.forcedQuorums() > 0 && Stretch.BY_LINEAGE.compare(top, extent.stretch()) != 0);
+    /** It goes by the order in which lineages took the archive over, which no wrong clock changes. */
+    public Age ageBeside(LogMark replica) {
+        if (extent.stretch().isInLineageOf(replica)) return Age.NOT_EARLIER;
+        return all.stream().map(Extent::stretch).filter(stretch -> stretch.isInLineageOf(replica)).max(Stretch.BY_RANK)
+                .map(own -> Stretch.BY_RANK.compare(own, extent.stretch()) > 0 ? Age.EARLIER : Age.NOT_EARLIER)
+                .orElse(Age.UNKNOWN);
     }
 
     /** Where its log ends, but for the group's members and for where its lineage began. */

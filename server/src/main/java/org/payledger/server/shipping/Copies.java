@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.AppliedLog;
@@ -17,12 +18,13 @@ import org.payledger.consensus.ReplicaStatus;
 import org.payledger.runtime.Loop;
 import org.payledger.server.api.Times;
 import org.payledger.server.archive.LastState;
-import org.payledger.server.cluster.Chore;
+import org.payledger.server.archive.LastState.Age;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
+import org.payledger.server.shipping.CopyRequest.Stage;
 import org.payledger.storage.files.Disk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +38,7 @@ final class Copies {
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     /** How often it looks for a replica that the request's map has yet to make the node open. */
     private static final int POLLS = 25;
+    private static final CompletableFuture<Stage> DONE = CompletableFuture.completedFuture(Stage.DONE);
 
     private record Found(LastState state, LogMark end) {}
 
@@ -69,16 +72,19 @@ final class Copies {
         var request = new CopyRequest(directory, shard);
         Path work = directory.archiveCopy(shard);
         List<String> news = new CopyOnWriteArrayList<>();
-        loop.offload(Loop.Workers.URGENT, request::take).thenAccept(maps::learn).thenCompose(_ -> opened(shard, POLLS))
-                .thenCompose(host -> host.map(open -> compare(open, request, work, news)).orElse(Chore.DONE))
-                .handle((_, failure) -> failure == null || news.add("The archive of shard " + shard
-                        + " cannot be used: " + Destination.reasonOf(failure) + "."))
-                .thenCompose(_ -> loop.offload(Loop.Workers.URGENT, () -> {
-                    news.forEach(LOG::warn);
-                    request.answer(new CopyRequest.Answer(CopyRequest.Stage.DONE, news));
-                    Disk.deleteTree(work);
-                    return true;
-                })).whenComplete((_, _) -> busy.remove(shard));
+        loop.offload(Loop.Workers.URGENT, request::take).thenCompose(terms -> {
+            maps.learn(terms.map());
+            return opened(shard, POLLS).thenCompose(host -> host
+                    .map(open -> compare(open, terms, state -> fetch(open, state, request, work, news))).orElse(DONE));
+        }).exceptionally(failure -> {
+            news.add("The archive of shard " + shard + " cannot be used: " + Destination.reasonOf(failure) + ".");
+            return Stage.DONE;
+        }).thenComposeAsync(stage -> loop.offload(Loop.Workers.URGENT, () -> {
+            news.forEach(LOG::warn);
+            request.answer(new CopyRequest.Answer(stage, news));
+            Disk.deleteTree(work);
+            return true;
+        }), loop).whenComplete((_, _) -> busy.remove(shard));
     }
 
     private CompletableFuture<Optional<ShardHost>> opened(int shard, int polls) {
@@ -88,23 +94,27 @@ final class Copies {
                 : loop.after(POLL_NANOS).thenCompose(_ -> opened(shard, polls - 1));
     }
 
-    private CompletableFuture<Void> compare(ShardHost host, CopyRequest request, Path work, List<String> news) {
+    private CompletableFuture<Stage> compare(ShardHost host, CopyRequest.Terms terms,
+            Function<LastState, CompletableFuture<?>> fetch) {
         Destination destination = destinations.get();
-        if (destination == null || host.replica().status().leader() != ReplicaStatus.NO_LEADER) return Chore.DONE;
+        if (destination == null || host.replica().status().leader() != ReplicaStatus.NO_LEADER) return DONE;
         return loop.offload(Loop.Workers.URGENT, () -> {
             Optional<LastState> state = LastState.in(destination.archive.shard(host.number()));
             return state.isEmpty() ? Optional.<Found>empty() : Optional.of(new Found(state.get(), state.get().end()));
-        }).thenCompose(found -> found.isEmpty()
-                ? Chore.DONE
-                : lacks(host.replica().appliedLog(), found.get()).thenComposeAsync(
-                        lacks -> lacks ? fetch(host, found.get().state, request, work, news) : Chore.DONE, loop));
+        }).thenCompose(
+                found -> found.map(there -> choose(host.replica().appliedLog(), there, terms, fetch)).orElse(DONE));
     }
 
-    /** The archive knows which of two lineages came later, even where a wrong clock has dated them the other way. */
-    private static CompletableFuture<Boolean> lacks(AppliedLog log, Found found) {
-        return found.state.successor().map(next -> log.holdsLineage(next.forcedQuorums(), next.lineageId()))
-                .orElse(CompletableFuture.completedFuture(false))
-                .thenCombine(log.lacks(found.end), (isLater, lacks) -> lacks && !isLater);
+    /** A replica goes by the dates of orders, which a wrong clock can reverse. So a forced copy gives way only on better evidence. */
+    private CompletableFuture<Stage> choose(AppliedLog log, Found found, CopyRequest.Terms terms,
+            Function<LastState, CompletableFuture<?>> fetch) {
+        return log.lacks(found.end).thenCompose(lacks -> log.endIfForced().thenComposeAsync(forced -> {
+            Age age = forced.map(found.state::ageBeside).orElse(Age.NOT_EARLIER);
+            if (!lacks || age == Age.EARLIER) return DONE;
+            return age == Age.UNKNOWN && !terms.prefersArchive()
+                    ? CompletableFuture.completedFuture(Stage.UNDECIDED)
+                    : fetch.apply(found.state).thenCompose(_ -> DONE);
+        }, loop));
     }
 
     private CompletableFuture<Void> fetch(ShardHost host, LastState state, CopyRequest request, Path work,

@@ -1,7 +1,6 @@
 package org.payledger.server.shipping;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,11 +18,16 @@ import org.payledger.storage.files.Disk;
 public record CopyRequest(NodeDirectory directory, int shard) {
     /** How far the node has got. */
     public enum Stage {
-        LOOKING, FETCHING, DONE
+        LOOKING, FETCHING, DONE,
+        /** It has kept its copy, since it cannot tell whether that or the archive's is from the later forced quorum. */
+        UNDECIDED
     }
 
     /** @param news sentences for the operator */
     public record Answer(Stage stage, List<String> news) {}
+
+    /** @param prefersArchive whether the operator has said that the archive's copy is the later */
+    record Terms(String map, boolean prefersArchive) {}
 
     private static final String REQUEST = "archive-request-";
 
@@ -35,9 +39,9 @@ public record CopyRequest(NodeDirectory directory, int shard) {
     }
 
     /** @param map the latest that the operator has, since a node with a new disk may know of no archive */
-    public void make(ClusterMap map) throws IOException {
+    public void make(ClusterMap map, boolean prefersArchive) throws IOException {
         Files.deleteIfExists(answerFile());
-        Disk.replace(requestFile(), Maps.text(map).getBytes(StandardCharsets.UTF_8));
+        Disk.replace(requestFile(), ConfigFiles.MAPPER.writeValueAsBytes(new Terms(Maps.text(map), prefersArchive)));
     }
 
     /** Takes back a request that the node has not taken, and deletes any answer. */
@@ -53,12 +57,11 @@ public record CopyRequest(NodeDirectory directory, int shard) {
                 : Optional.empty();
     }
 
-    /** Returns the request's map. */
-    String take() throws IOException {
-        String map = Disk.readText(requestFile());
+    Terms take() throws IOException {
+        byte[] terms = Disk.read(requestFile());
         answer(new Answer(Stage.LOOKING, List.of()));
         Files.delete(requestFile());
-        return map;
+        return ConfigFiles.MAPPER.readValue(terms, Terms.class);
     }
 
     void answer(Answer answer) throws IOException {

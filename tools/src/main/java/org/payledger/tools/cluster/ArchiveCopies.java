@@ -2,13 +2,13 @@ package org.payledger.tools.cluster;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.config.NodeDirectory;
-import org.payledger.server.process.PidFile;
 import org.payledger.server.shipping.CopyRequest;
 import org.payledger.tools.cli.CommandFailure;
 
@@ -17,23 +17,38 @@ import org.payledger.tools.cli.CommandFailure;
  * answer holds no order up, since it may have been lost with the other nodes.
  */
 final class ArchiveCopies {
+    /** Which copy the operator says is from the later forced quorum. */
+    enum Preference {
+        REPLICA, ARCHIVE
+    }
+
     private static final Duration TO_TAKE = Duration.ofSeconds(4);
     private static final Duration TO_LOOK = Duration.ofSeconds(30);
     private static final Duration POLL = Duration.ofMillis(50);
 
     private ArchiveCopies() {}
 
-    static void fetch(NodeDirectory directory, ClusterMap map, List<Integer> shards, Consumer<String> say)
+    /** @param runs whether the node still does */
+    static void fetch(NodeDirectory directory, ClusterMap map, List<Integer> shards, @Nullable Preference preference,
+            BooleanSupplier runs, Consumer<String> say)
             throws IOException, InterruptedException {
-        Optional<ProcessHandle> node = PidFile.holder(directory);
         List<CopyRequest> requests = shards.stream().distinct().map(shard -> new CopyRequest(directory, shard))
                 .toList();
         for (CopyRequest request : requests)
-            request.make(map);
+            request.make(map, preference == Preference.ARCHIVE);
         long start = System.nanoTime();
+        List<Integer> undecided = new ArrayList<>();
         for (CopyRequest request : requests) {
-            await(request, start, () -> node.filter(ProcessHandle::isAlive).isPresent(), say);
+            await(request, start, runs, say);
+            if (request.answer().filter(answer -> answer.stage() == CopyRequest.Stage.UNDECIDED).isPresent())
+                undecided.add(request.shard());
             request.withdraw();
+        }
+        if (!undecided.isEmpty() && preference == null) {
+            throw new CommandFailure("the archive holds the shards " + undecided
+                    + " from another forced quorum than this"
+                    + " node does, and cannot show which came later. No order has been given. Add `--prefer replica` if this"
+                    + " node's copy served last, or else `--prefer archive`");
         }
     }
 
@@ -42,7 +57,7 @@ final class ArchiveCopies {
         for (boolean isFetching = false;; Thread.sleep(POLL)) {
             CopyRequest.Answer answer = request.answer().orElse(null);
             CopyRequest.Stage stage = answer == null ? null : answer.stage();
-            if (answer != null && stage == CopyRequest.Stage.DONE) {
+            if (answer != null && (stage == CopyRequest.Stage.DONE || stage == CopyRequest.Stage.UNDECIDED)) {
                 answer.news().forEach(say);
                 return;
             }

@@ -71,7 +71,7 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
      * @param mapFile the operator's copy of the cluster map, if it is not to be looked for beside the node's directory
      */
     static void give(NodeDirectory directory, List<Integer> shards, List<Integer> named, @Nullable Path mapFile,
-            Consumer<String> say)
+            ArchiveCopies.@Nullable Preference preference, Consumer<String> say)
             throws IOException, InterruptedException {
         int node = directory.readConfig().node();
         ClusterMap own = Maps.load(directory).current();
@@ -88,7 +88,8 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
                 Stream.concat(Stream.concat(map.shardsOn(node).stream(), map.newShardsFor(node).stream()),
                         directory.shardsHeld().stream().filter(shard -> !map.holdersOf(shard).isEmpty())));
         if (!held.containsAll(shards)) throw new CommandFailure("node " + node + " holds only the shards " + held);
-        if (PidFile.holder(directory).isEmpty()) {
+        ProcessHandle process = PidFile.holder(directory).orElse(null);
+        if (process == null) {
             throw new CommandFailure(
                     "node " + node + " is not running. Start it and every other survivor first, so that"
                             + " it can check that the shards have no leader and that no peer has more of their logs");
@@ -98,7 +99,7 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
                     "--gone takes the numbers of other nodes, from 0 to " + (map.members().size() - 1));
         }
         if (RollCall.mayPassBy(map, node)) makeReachable(directory, map.member(node), say);
-        if (map.archive() != null) ArchiveCopies.fetch(directory, map, shards, say);
+        if (map.archive() != null) ArchiveCopies.fetch(directory, map, shards, preference, process::isAlive, say);
         var orders = new ForcedQuorumOrders(directory, node, map, operators.map(Maps::text).orElse(null), shards,
                 named);
         List<Integer> gone = orders.gone();

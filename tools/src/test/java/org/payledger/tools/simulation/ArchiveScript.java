@@ -83,13 +83,17 @@ final class ArchiveScript implements AutoCloseable {
 
     /** Has a node bring its replica up to the archive, as {@code force-quorum} does, and returns what it says. */
     List<String> fetchCopy(int node, int shard) throws IOException {
+        return ask(node, shard, false).news();
+    }
+
+    CopyRequest.Answer ask(int node, int shard, boolean prefersArchive) throws IOException {
         var request = new CopyRequest(NodeProcess.directoryOn(cluster.machine(node).disk()), shard);
-        request.make(script.recorded);
+        request.make(script.recorded, prefersArchive);
         for (int second = 0; second < 60; second++) {
             script.runFor(1);
             Optional<CopyRequest.Answer> answer = request.answer()
-                    .filter(found -> found.stage() == CopyRequest.Stage.DONE);
-            if (answer.isPresent()) return answer.get().news();
+                    .filter(found -> found.stage().compareTo(CopyRequest.Stage.DONE) >= 0);
+            if (answer.isPresent()) return answer.get();
         }
         throw new AssertionError("node " + node + " does not answer the request");
     }

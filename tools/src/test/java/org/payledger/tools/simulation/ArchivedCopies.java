@@ -32,13 +32,18 @@ final class ArchivedCopies {
                 else if (random.nextBoolean()) return true;
                 NodeProcess node = cluster.process(copies.get(random.nextInt(copies.size())).node());
                 var request = new CopyRequest(NodeProcess.directoryOn(node.machine.disk()), shard);
-                request.make(cluster.map());
+                request.make(cluster.map(), false);
                 asked.put(shard, new Asked(node, request));
                 return false;
             }
             if (open.node.isUp()) {
                 CopyRequest.Answer answer = open.request.answer().orElse(null);
-                if (answer == null || answer.stage() != CopyRequest.Stage.DONE) return false;
+                if (answer == null || answer.stage().compareTo(CopyRequest.Stage.DONE) < 0) return false;
+                if (answer.stage() == CopyRequest.Stage.UNDECIDED
+                        && !cluster.lineages.isOfTheLatest(new Holder(open.node.id, shard))) {
+                    open.request.make(cluster.map(), true);
+                    return false;
+                }
                 if (wasTaken(answer)) cluster.diary.reached.add(Rare.COPY_FROM_THE_ARCHIVE);
                 // The command dies with its machine, and its request then stays.
                 open.request.withdraw();

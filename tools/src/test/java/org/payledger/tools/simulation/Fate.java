@@ -8,13 +8,14 @@ import org.jspecify.annotations.Nullable;
 enum Fate {
     OBEYED(null),
     /** Its node was restarted or lost first, or its copy was set aside. */
-    VOID("has overruled it"),
+    VOID("has overruled it|wants it"),
     LACKS_A_HANDOVER("lacks the handover"), LACKS_AN_ARRIVAL("lacks the arrival"),
     LACKS_A_FORCING("lacks an earlier forced quorum, which"), IS_HALF_REBUILT("since it was still being rebuilt"),
     ANOTHER_SHARD_LACKS("runs without"),
     SHARD_IS_GONE("no replica of shard"), HOLDS_NOTHING("holds nothing"),
     PEER_HAS_MORE("has more of its log"), PEER_IS_REBUILT("being rebuilt"), PEER_HAS_THE_ORDER("a better claim"),
-    HAS_A_LEADER("leads it|knows a leader"), NODE_IS_SILENT("do not answer"), NODE_IS_BACK("taken for gone"),
+    RIVAL_RUNS("from another forced quorum. Stop"), HAS_A_LEADER("leads it|knows a leader"),
+    NODE_IS_SILENT("do not answer"), NODE_IS_BACK("taken for gone"),
     PAUSED("pause"), TOOK_THE_ARCHIVES_COPY("loading a checkpoint|before it started");
 
     private final @Nullable String words;

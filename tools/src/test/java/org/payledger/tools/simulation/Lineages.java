@@ -212,6 +212,17 @@ final class Lineages {
                 || branchOf(copy, log.lineage()).equals(latest.get(copy.shard())));
     }
 
+    boolean isOfTheLatest(Holder copy) {
+        return branchOf(copy, logOf(copy).lineage()).equals(latest.get(copy.shard()));
+    }
+
+    /** Whether the count of forced quorums favours one copy, and the date the other. */
+    boolean areAtOdds(Holder one, Holder other) {
+        Lineage own = logOf(one).lineage();
+        Lineage theirs = logOf(other).lineage();
+        return own.disputes(theirs) || theirs.disputes(own);
+    }
+
     boolean wasForced(int node) {
         return branches.values().stream().anyMatch(branch -> branch.survivor == node);
     }

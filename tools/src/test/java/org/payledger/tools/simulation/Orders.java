@@ -154,6 +154,8 @@ final class Orders {
             case SHARD_IS_GONE -> shardGoneNanos >= order.givenNanos || silentNanos > order.givenNanos;
             case HOLDS_NOTHING -> log.last().isFounding();
             case PEER_HAS_MORE -> peers.map(truth::logOf).anyMatch(log::isBehind);
+            case RIVAL_RUNS -> peers.anyMatch(peer -> truth.areAtOdds(copy, peer)
+                    || (silentNanos > order.givenNanos && cluster.invariants.hasForgotten(peer.node())));
             case PEER_IS_REBUILT -> peers.anyMatch(peer -> cluster.invariants.hasForgotten(peer.node()));
             case PEER_HAS_THE_ORDER -> Stream
                     .concat(all.stream().map(other -> Map.entry(other.copy, other.endedNanos)),

@@ -32,6 +32,8 @@ final class Rescue {
     private final Set<Holder> declined = new HashSet<>();
     /** The copies that lack a forced quorum. No node's return changes that, so they are not tried while others may come. */
     private final Set<Holder> outdated = new HashSet<>();
+    /** The shards whose last order was declined beside a copy from another forced quorum. */
+    private final Set<Integer> atOdds = new HashSet<>();
     private final Map<Integer, Long> retryNanos = new HashMap<>();
     /** When each node that may still hold an abandoned copy was started. */
     private final Map<Integer, Long> returnedNanos = new TreeMap<>();
@@ -164,11 +166,29 @@ final class Rescue {
         if (fate.lasts()) declined.add(copy);
         else if (fate != Fate.OBEYED && fate != Fate.VOID) retryLater(copy.shard());
         if (fate == Fate.NODE_IS_SILENT) heal();
+        if (fate == Fate.RIVAL_RUNS) atOdds.add(copy.shard());
+    }
+
+    private void eraseRivals(int shard) {
+        List<Holder> copies = orders.copiesOf(shard).toList();
+        List<Holder> rivals = copies.stream().filter(copy -> !cluster.lineages.isOfTheLatest(copy)
+                && copies.stream().anyMatch(other -> cluster.lineages.areAtOdds(copy, other))).toList();
+        for (Holder rival : rivals) {
+            cluster.diary.note("node " + rival.node() + " loses " + rival);
+            cluster.machine(rival.node()).kill();
+            cluster.invariants.excuseLoss(rival.node());
+            cluster.erase(rival);
+            cluster.start(rival.node());
+        }
     }
 
     private void tend(int shard) {
         if (orders.isOpen(shard) || cluster.scheduler.nowNanos() < retryNanos.getOrDefault(shard, 0L)) return;
         if (cluster.running().size() + cluster.stopped().size() < cluster.ids().size()) return;
+        if (atOdds.remove(shard)) {
+            eraseRivals(shard);
+            return;
+        }
         List<Holder> copies = new ArrayList<>(orders.copiesOf(shard).filter(copy -> !declined.contains(copy)).toList());
         if (copies.stream().anyMatch(this::mayYetServe)) return;
         if (!archived.areFetched(shard, copies)) return;

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
@@ -135,7 +137,20 @@ final class ReturningNodesTest {
     }
 
     @Test
-    void aNodeThatHoldsNothingButSuchASurvivorsLineageHoldsUpNoOrder() {
+    void neitherSuchASurvivorNorThePresentOneIsForcedWhileTheOtherRuns() {
+        losePowerBesideAnEarlierSurvivor();
+        for (int node : List.of(0, 2)) {
+            script.orderWithMap(node, 0);
+            script.assertDeclined(node, 0, "Stop whichever nodes the latest order took for gone");
+        }
+        script.kill(0);
+        script.forceWithMap(2, 0);
+        assertKept(List.of(deposit("order")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "-1, false", "-1, true"})
+    void aNodeThatHoldsNothingButSuchASurvivorsLineageHoldsUpNoOrderAndUndoesNone(int clockDays, boolean missesIt) {
         forceOneNodeTwiceAndThenAnother();
         script.callers.await(deposit("order"));
         cluster.simulation.network().cut(1, 2);
@@ -147,8 +162,12 @@ final class ReturningNodesTest {
         assertThat(cluster.status(1, 0).orElseThrow().forcedQuorums()).isEqualTo(2);
 
         cluster.invariants.forgetStates(0, 1);
+        cluster.machine(2).shiftClock(Duration.ofDays(clockDays));
+        if (missesIt) script.kill(1);
         script.start(2);
         script.forceWithMap(2, 0);
+        script.start(1);
+        script.runFor(20);
         assertKept(List.of(deposit("order")));
     }
 

@@ -7,6 +7,9 @@ import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.payledger.server.shipping.CopyRequest.Stage;
 import org.payledger.testkit.KnownIssue;
 
 /** Node 0 is forced and ships its log. It is given up for node 2, whose clock is behind, so that node 0's order looks the later. */
@@ -36,17 +39,36 @@ final class RivalInTheArchiveTest {
         Set<String> before = Set.copyOf(archive.store.objects.keySet());
         serveAndLosePower();
         archive.store.objects.keySet().removeIf(name -> !before.contains(name) && !name.contains("/log/"));
-        assertKeptByTheNextOrder();
+        assertThat(ask(2, false)).isEqualTo(Stage.DONE);
+        assertBalanceAfterAnOrder(2, 3);
     }
 
-    /** It cannot tell that from having been the earlier survivor, whose copy must give way to the archive's. */
+    @ParameterizedTest
+    @CsvSource({"false, 3", "true, 2"})
+    void aSurvivorThatHasShippedNothingGivesWayToTheArchiveOnlyIfTheOperatorSaysSo(boolean saysSo, long balance)
+            throws IOException {
+        serveUnshipped();
+        assertThat(ask(2, false)).isEqualTo(Stage.UNDECIDED);
+        if (saysSo) assertThat(ask(2, true)).isEqualTo(Stage.DONE);
+        assertBalanceAfterAnOrder(2, balance);
+    }
+
+    /** The survivor cannot tell that from having been the earlier one, whose copy must give way. */
     @Test
     @KnownIssue(symptom = "the balance after the next order] expected: 3L but was: 2L")
-    void aSurvivorThatHasShippedNothingKeepsItsCopyBesideARivalThatLooksLater() throws IOException {
+    void aSurvivorKeepsItsCopyThoughAnotherNodeIsForcedWithARivalsThatLooksLater() throws IOException {
+        serveUnshipped();
+        script.start(1);
+        script.runFor(2);
+        ask(1, false);
+        script.start(2);
+        assertBalanceAfterAnOrder(1, 3);
+    }
+
+    private void serveUnshipped() {
         archive.bucket.failing.put(2, 1.0);
         serveAndLosePower();
         archive.bucket.failing.clear();
-        assertKeptByTheNextOrder();
     }
 
     private void serveAndLosePower() {
@@ -58,12 +80,15 @@ final class RivalInTheArchiveTest {
         cluster.machine(2).losePower();
     }
 
-    private void assertKeptByTheNextOrder() throws IOException {
-        script.start(2);
+    private Stage ask(int node, boolean prefersArchive) throws IOException {
+        script.start(node);
         script.runFor(2);
         cluster.invariants.forgetStates(0, 1);
-        archive.fetchCopy(2, 0);
-        script.forceWithMap(2, 0);
-        assertThat(script.balance("ann")).as("the balance after the next order").isEqualTo(3);
+        return archive.ask(node, 0, prefersArchive).stage();
+    }
+
+    private void assertBalanceAfterAnOrder(int node, long balance) {
+        script.forceWithMap(node, 0);
+        assertThat(script.balance("ann")).as("the balance after the next order").isEqualTo(balance);
     }
 }

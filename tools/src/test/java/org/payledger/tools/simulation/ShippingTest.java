@@ -276,7 +276,7 @@ final class ShippingTest {
             archive.script.start(2);
             archive.script.runFor(8);
             NodeDirectory directory = NodeProcess.directoryOn(archive.cluster.machine(2).disk());
-            new CopyRequest(directory, 0).make(archive.script.recorded);
+            new CopyRequest(directory, 0).make(archive.script.recorded, false);
             assertThat(archive.cluster.scheduler.runUntil(
                     () -> archive.cluster.status(2, 0).orElseThrow().phase() == Phase.CATCHING_UP,
                     Duration.ofSeconds(10))).isTrue();
