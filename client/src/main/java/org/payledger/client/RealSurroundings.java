@@ -4,7 +4,7 @@ import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -78,11 +78,22 @@ final class RealSurroundings implements Surroundings {
                 HttpRequest.BodyPublishers.ofByteArray(request.body()));
         if (request.body().length > 0) sent.header("Content-Type", "application/json");
         request.headers().forEach(sent::header);
-        // A future that is derived from the JDK client's cancels its exchange too.
-        return addresses.send(target, request,
-                () -> http.sendAsync(sent.build(), HttpResponse.BodyHandlers.ofByteArray()).thenApply(
-                        answer -> new Answer(answer.statusCode(), answer.headers().firstValue("Retry-After").orElse(""),
-                                answer.body())));
+        return addresses.send(target, request, () -> exchange(sent.build()));
+    }
+
+    /** The JDK completes its own future on the common pool, which the application may keep full. So an answer goes around it. */
+    private CompletableFuture<Answer> exchange(HttpRequest request) {
+        var answer = new CompletableFuture<Answer>();
+        CompletableFuture<?> sent = http.sendAsync(request, head -> BodySubscribers.mapping(BodySubscribers.ofByteArray(),
+                body -> answer.complete(
+                        new Answer(head.statusCode(), head.headers().firstValue("Retry-After").orElse(""), body))));
+        sent.whenComplete((response, failure) -> {
+            if (failure != null) answer.completeExceptionally(failure);
+        });
+        answer.whenComplete((given, failure) -> {
+            if (answer.isCancelled()) sent.cancel(true);
+        });
+        return answer;
     }
 
     @Override
