@@ -133,7 +133,7 @@ final class Endings {
         stuckLooks = overdue > 0 && begun == 0 ? stuckLooks + 1 : 0;
         if (overdue == 0) {
             allowed = Math.min(MOST_THREADS, threads + USUAL_THREADS);
-        } else if (threads < MOST_THREADS && begun < (long) QUICK_CALLBACKS * threads && !keepCoresBusy()) {
+        } else if (threads < MOST_THREADS && begun < (long) QUICK_CALLBACKS * threads && !mayKeepCoresBusy()) {
             for (int more = Math.min(overdue, Math.min(threads, MOST_THREADS - threads)); more > 0; more--)
                 addThread(false);
         } else if (stuckLooks >= LOOKS_IN_DEADLOCK) {
@@ -147,17 +147,19 @@ final class Endings {
         if (!waiting.isEmpty()) watch();
     }
 
-    /** Whether the callbacks have had half of the cores since this was last asked. */
-    private boolean keepCoresBusy() {
+    /** Whether the callbacks have had half of the cores since this was last asked, or none of their threads ran by then. */
+    private boolean mayKeepCoresBusy() {
+        boolean measured = false;
         long usedNanos = 0;
         for (Map.Entry<Thread, Long> thread : cpuNanos.entrySet()) {
-            long total = cpuClock.applyAsLong(thread.getKey());
+            long total = Math.max(0, cpuClock.applyAsLong(thread.getKey()));
             long before = thread.setValue(total);
             if (before >= 0) usedNanos += total - before;
+            measured |= before >= 0;
         }
         long sinceNanos = measuredNanos;
         measuredNanos = surroundings.nanoTime();
-        return usedNanos > 0 && 2 * usedNanos >= CORES * (measuredNanos - sinceNanos);
+        return !measured || (usedNanos > 0 && 2 * usedNanos >= CORES * (measuredNanos - sinceNanos));
     }
 
     private static long cpuNanosOf(Thread thread) {

@@ -106,7 +106,7 @@ class BoundsTest {
             endings.add(call);
         }
         Thread.sleep(1_000);
-        assertThat(begun.get()).isLessThanOrEqualTo(MOST_CALLBACKS / 2 + secondsSoFar());
+        assertThat(begun.get()).isLessThanOrEqualTo(MOST_CALLBACKS / 8 + secondsSoFar());
     }
 
     @Test
