@@ -84,7 +84,8 @@ final class RealSurroundings implements Surroundings {
     /** The JDK completes its own future on the common pool, which the application may keep full. So an answer goes around it. */
     private CompletableFuture<Answer> exchange(HttpRequest request) {
         var answer = new CompletableFuture<Answer>();
-        CompletableFuture<?> sent = http.sendAsync(request, head -> BodySubscribers.mapping(BodySubscribers.ofByteArray(),
+        CompletableFuture<?> sent = http.sendAsync(request, head -> BodySubscribers.mapping(
+                BodySubscribers.ofByteArray(),
                 body -> answer.complete(
                         new Answer(head.statusCode(), head.headers().firstValue("Retry-After").orElse(""), body))));
         sent.whenComplete((response, failure) -> {

@@ -75,6 +75,11 @@ public final class MemoryStore implements Store {
         });
     }
 
+    /** The position of the last record that has been evicted, or 0. */
+    public long floor() {
+        return floor;
+    }
+
     private boolean live(Table table, Row row) {
         return !table.expires() || row.putMicros >= expiredBeforeMicros;
     }

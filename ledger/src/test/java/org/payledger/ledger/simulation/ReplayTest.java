@@ -34,7 +34,6 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.MemoryStore;
-import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
 /**
@@ -136,7 +135,7 @@ final class ReplayTest {
         assertThat(hashes(store)).as("shard %d of seed %d", then.shard, then.seed).containsAll(then.hashes);
     }
 
-    static List<String> hashes(Store store) {
+    static List<String> hashes(MemoryStore store) {
         List<String> hashes = new ArrayList<>();
         MessageDigest sha256 = Hashes.sha256();
         for (Table table : Table.values()) {
@@ -147,7 +146,7 @@ final class ReplayTest {
             });
             hashes.add(table + " " + HexFormat.of().formatHex(sha256.digest(), 0, 8));
         }
-        for (long position = 1; position <= store.lastPosition(); position++) {
+        for (long position = store.floor() + 1; position <= store.lastPosition(); position++) {
             sha256.update(store.read(position));
         }
         hashes.add("journal " + HexFormat.of().formatHex(sha256.digest(), 0, 8));
