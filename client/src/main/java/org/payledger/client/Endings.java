@@ -132,7 +132,8 @@ final class Endings {
             countBegun(waiting.removeFirst());
         stuckLooks = overdue > 0 && begun == 0 ? stuckLooks + 1 : 0;
         if (overdue == 0) {
-            allowed = Math.min(MOST_THREADS, threads + USUAL_THREADS);
+            boolean enough = threads >= USUAL_THREADS && mayKeepCoresBusy();
+            allowed = Math.min(MOST_THREADS, enough ? threads : threads + USUAL_THREADS);
         } else if (threads < MOST_THREADS && begun < (long) QUICK_CALLBACKS * threads && !mayKeepCoresBusy()) {
             for (int more = Math.min(overdue, Math.min(threads, MOST_THREADS - threads)); more > 0; more--)
                 addThread(false);
