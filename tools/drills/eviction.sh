@@ -69,7 +69,7 @@ for number in {0..19}; do
 done
 load bench --client --customers 200000 --rate "$rate" "${@:4}"
 # At a lower rate, it would retry keys that have expired.
-load stripe --stripe --batch 200 --linger 20 --threads 1 --connections 256 --customers 1000 --merchants 100 --currency EUR \
+load stripe --stripe --batch 200 --linger 20 --threads 1 --connections 1024 --customers 1000 --merchants 100 --currency EUR \
   --rate "${STRIPE_RATE:-800}"
 while kill -0 "${pids[bench]}" 2>/dev/null; do
   sleep 30
