@@ -33,6 +33,38 @@ record RowRange(Table table, byte[] from, byte @Nullable [] before) {
 
     record Row(byte[] key, long hash) {}
 
+    /** Most rows of an old ledger are a few bytes, for which a call to the digest costs more than the hashing. So they wait for company. */
+    private static final class RowDigest {
+        private final MessageDigest digest = Hashes.sha256();
+        private final ByteBuffer waiting = ByteBuffer.allocate(8192);
+
+        void add(byte[] key, byte[] value) {
+            if (waiting.remaining() < 2 * Integer.BYTES) flush();
+            waiting.putInt(key.length).putInt(value.length);
+            add(key);
+            add(value);
+        }
+
+        byte[] finish() {
+            flush();
+            return digest.digest();
+        }
+
+        private void add(byte[] bytes) {
+            if (bytes.length <= waiting.remaining()) {
+                waiting.put(bytes);
+            } else {
+                flush();
+                digest.update(bytes);
+            }
+        }
+
+        private void flush() {
+            digest.update(waiting.flip());
+            waiting.clear();
+        }
+    }
+
     /**
      * Leaves out expired keys and evicted rows, since each replica drops those when it likes.
      *
@@ -40,9 +72,8 @@ record RowRange(Table table, byte[] from, byte @Nullable [] before) {
      */
     Summary summarize(StoreReader view, LedgerRules rules, boolean countExpired, boolean eachRow) {
         long horizon = Header.keyHorizon(view, rules);
-        MessageDigest all = Hashes.sha256();
+        var all = new RowDigest();
         MessageDigest one = Hashes.sha256();
-        ByteBuffer lengths = ByteBuffer.allocate(2 * Integer.BYTES);
         List<Row> rows = new ArrayList<>();
         byte[][] next = {null};
         int[] count = {0};
@@ -54,13 +85,11 @@ record RowRange(Table table, byte[] from, byte @Nullable [] before) {
                 return false;
             }
             if (expired) return true;
-            all.update(lengths.putInt(0, key.length).putInt(Integer.BYTES, value.length).array());
-            all.update(key);
-            all.update(value);
+            all.add(key, value);
             if (eachRow) rows.add(new Row(key, ByteBuffer.wrap(one.digest(value)).getLong()));
             return true;
         });
-        return new Summary(all.digest(), next[0], rows);
+        return new Summary(all.finish(), next[0], rows);
     }
 
     private boolean hasExpired(byte[] key, byte[] value, long horizon) {
