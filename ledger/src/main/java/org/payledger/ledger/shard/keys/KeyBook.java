@@ -187,6 +187,14 @@ public final class KeyBook {
         return results.get(RowKeys.result(resultRow, claimTime, keyHigh, keyLow));
     }
 
+    /** The key's row, if it was claimed and posted here within the window before another claim, and so for the same use. */
+    public @Nullable ClaimRow postedShortlyBefore(KeyedCommand command, long claimTime) {
+        ClaimRow row = ownedSlots.tenure().mayHaveOwned(command.slot, claimTime) ? claims.get(claimRow(command)) : null;
+        if (row == null || row.position() == 0 || forgotten(row.claim().time())) return null;
+        long apart = claimTime - row.claim().time();
+        return apart > 0 && apart <= rules.windowMicros() ? row : null;
+    }
+
     public void putResult(KeyedCommand command, long claimTime, KeyResult result) {
         results.put(resultRow(command, claimTime), result);
     }

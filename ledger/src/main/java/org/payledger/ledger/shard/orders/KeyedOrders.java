@@ -179,6 +179,12 @@ public final class KeyedOrders {
         if (first instanceof KeyResult.Refused(Refusal refusal, _)) return new Reply.Refused(refusal, true);
         if (first != null) return new Reply.Located(first.position(), true);
         Reply reply = executeFirst(command, claimTime);
+        if (reply instanceof Reply.Lapsed && header.follows(RuleVersion.V0_6)) {
+            // An older release may have kept a deposed leader's result, while another shard kept the claim that had replaced it.
+            ClaimRow kept = keys.postedShortlyBefore(command, claimTime);
+            if (kept != null && kept.claim().fingerprint().equals(fingerprintOf(command)))
+                reply = new Reply.Located(kept.position(), true);
+        }
         if (positionOf(reply) != 0) posted(command, claimTime, positionOf(reply));
         return reply;
     }
@@ -214,8 +220,12 @@ public final class KeyedOrders {
 
     private KeyResult.@Nullable Origin originOf(KeyedCommand command) {
         if (!header.follows(RuleVersion.V0_5) || ownedSlots.owns(command.slot)) return null;
-        return new KeyResult.Origin(command.slot, Objects.requireNonNullElseGet(asSent(command),
-                () -> Fingerprints.of(sha256, command.other != null ? command.other : command.payment.order())));
+        return new KeyResult.Origin(command.slot, fingerprintOf(command));
+    }
+
+    private Digest fingerprintOf(KeyedCommand command) {
+        return Objects.requireNonNullElseGet(asSent(command),
+                () -> Fingerprints.of(sha256, command.other != null ? command.other : command.payment.order()));
     }
 
     /** The fingerprint of the order that the key is bound to, if that is not the command's. */
