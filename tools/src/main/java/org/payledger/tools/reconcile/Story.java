@@ -171,6 +171,11 @@ final class Story {
     /** Takes in news of this refund or dispute, in the order in which the ledger had it. */
     void learn(Learned fact) {
         Long movements = fact.movements();
+        if (movements != null && undone && fact.amount() > amount) {
+            // More was withdrawn after a win. The win stands, so the ledger expects that to come back too.
+            reinstated = amount;
+            undone = false;
+        }
         if (movements == null || fact.news() == News.DISPUTE_WON) {
             learn(fact, fact.amount(), fact.reinstated());
             return;

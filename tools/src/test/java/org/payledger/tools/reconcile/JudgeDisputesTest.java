@@ -65,6 +65,17 @@ class JudgeDisputesTest {
     }
 
     @Test
+    void aDisputeThatIsWonTwiceNeedsTheRowsOfBothRounds() {
+        for (long reinstated : List.of(0L, 300L)) {
+            List<Clue> heard = List.of(OLD, charged(2, 2), disputeIs(News.DISPUTE_OPENED, 300, 0, 1, 300, 120),
+                    disputeIs(News.DISPUTE_WON, 300, 0, 2, -300, 130),
+                    disputeIs(News.DISPUTE_WON, 600, reinstated, reinstated == 0 ? 4 : 3, 0, 140));
+            assertThat(judge(heard, dispute(-300), dispute(300), dispute(-300), dispute(300))).isEmpty();
+            assertThat(judge(heard, dispute(-300), dispute(300), dispute(-300))).isEqualTo("dispute differs");
+        }
+    }
+
+    @Test
     void aWithdrawalAfterADismissalNeedsItsOwnRow() {
         List<Clue> heard = List.of(OLD, charged(2, 2), disputeIs(News.DISPUTE_OPENED, 300, 0, 0, 300, 120),
                 disputeIs(News.DISPUTE_LOST, 300, 300, 0, -300, 130),
