@@ -30,5 +30,5 @@ for _ in 1 2 3; do
   in_python urllib 64 5
   in_python http 64 5
   in_python blocking 64 5
-  in_python pay 300 5
+  in_python pay 1000 5
 done

@@ -3,6 +3,7 @@ import functools
 import os
 import threading
 from collections.abc import Callable, Coroutine, Mapping
+from queue import SimpleQueue
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from ._ledger import Ledger
@@ -20,8 +21,24 @@ class _Worker:
         self.ledger = ledger
         self.loop = asyncio.new_event_loop()
         self._stop = asyncio.Event()
+        self._arrivals: SimpleQueue[tuple[Coroutine[Any, Any, Any], Callable[[asyncio.Task[Any]], None]]]
+        self._arrivals = SimpleQueue()
+        self._is_woken = False
         self._thread = threading.Thread(target=self._run, name="payledger-client", daemon=True)
         self._thread.start()
+
+    def start(self, call: Coroutine[Any, Any, T], when_done: Callable[[asyncio.Task[T]], None]) -> None:
+        """Calls that arrive together wake the loop once."""
+        self._arrivals.put((call, when_done))
+        if not self._is_woken:
+            self._is_woken = True
+            self.loop.call_soon_threadsafe(self._admit)
+
+    def _admit(self) -> None:
+        self._is_woken = False
+        while not self._arrivals.empty():
+            call, when_done = self._arrivals.get()
+            self.loop.create_task(call).add_done_callback(when_done)
 
     def close(self) -> None:
         self.loop.call_soon_threadsafe(self._stop.set)
@@ -42,10 +59,11 @@ def _blocking(
 ) -> Callable[Concatenate["BlockingLedger", P], T]:
     @functools.wraps(method)
     def call(self: "BlockingLedger", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        done: SimpleQueue[asyncio.Task[T]] = SimpleQueue()
         with self._lock():
             worker = self._worker()
-            result = asyncio.run_coroutine_threadsafe(method(worker.ledger, *args, **kwargs), worker.loop)
-        return result.result()
+            worker.start(method(worker.ledger, *args, **kwargs), done.put)
+        return done.get().result()
     return call
 
 

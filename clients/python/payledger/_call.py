@@ -17,15 +17,8 @@ class Call:
     `read` reads the body of a yes, or gives None if that is not the ledger's.
     """
 
-    # The attempts that ended with neither a yes nor a no.
-    failures = 0
-    # How often its present attempt has been taken from a silent node.
-    copies = 0
-    # The link on which its last attempt failed.
-    failed_on: object = None
-    # URLs. All the addresses of a name are taken to be one cluster's.
-    rejected_by: tuple[str, ...] = ()
-    _problem: Problem | None = None
+    __slots__ = ("line", "_target", "_read", "timeout", "outcome", "failures", "copies", "failed_on", "rejected_by",
+                 "_problem")
 
     def __init__(self, line: str | Callable[[], str], target: int | str, read: Callable[[Json], Any], timeout: float,
                  outcome: asyncio.Future[Outcome[Any]]) -> None:
@@ -34,6 +27,15 @@ class Call:
         self._read = read
         self.timeout = timeout
         self.outcome = outcome
+        # The attempts that ended with neither a yes nor a no.
+        self.failures = 0
+        # How often its present attempt has been taken from a silent node.
+        self.copies = 0
+        # The link on which its last attempt failed.
+        self.failed_on: object = None
+        # URLs. All the addresses of a name are taken to be one cluster's.
+        self.rejected_by: tuple[str, ...] = ()
+        self._problem: Problem | None = None
 
     def target(self) -> int:
         return key_target(self._target) if isinstance(self._target, str) else self._target

@@ -5,14 +5,17 @@ import json
 import re
 import ssl
 from collections.abc import AsyncIterator
+from time import monotonic
 from typing import NamedTuple, Protocol
 from urllib.parse import urlsplit
 
-from ._call import Json
 from ._outcome import Problem, read_problem
 
 _BUFFER_BYTES = 256 * 1024
 _MOST_LINE_BYTES = 16 << 20
+_LINES_IN_TURN = 16
+# A slow turn of the event loop earns more, so that other tasks do not throttle the answers.
+_LEAST_LINES_IN_SECOND = 8000
 _decode = json.JSONDecoder().raw_decode
 
 
@@ -25,8 +28,8 @@ class Endpoint(NamedTuple):
 
 
 class Listener(Protocol):
-    def receive(self, line: Json) -> None:
-        """Takes a line of the answer."""
+    def receive(self, lines: list[object]) -> None:
+        """Takes some lines of the answer."""
 
     def closed(self, why: Problem, retry_after: float) -> None:
         """Is called once, and last."""
@@ -39,6 +42,7 @@ class Connection:
         self._url = urlsplit(endpoint.url)
         self._writer: asyncio.StreamWriter | None = None
         self._closed = False
+        self._room = _LINES_IN_TURN
         # What is written before it has connected.
         self._early = (f"POST {self._url.path}/v1/stream HTTP/1.1\r\nHost: {self._url.netloc}\r\n"
                        f"Authorization: Bearer {endpoint.api_key}\r\nContent-Type: application/x-ndjson\r\n"
@@ -88,13 +92,24 @@ class Connection:
             rest += data
             if status == 200:
                 lines, _, rest = rest.rpartition(b"\n")
-                for line in _parse_lines(lines):
-                    if isinstance(line, dict):
-                        self._listener.receive(line)
+                await self._hand_over(lines.split(b"\n"))
             if len(rest) > _MOST_LINE_BYTES:
                 raise ValueError("an answer is too long")
         wait = re.fullmatch("[0-9]{1,4}", headers.get("retry-after", ""))
         self.close(read_problem(self._endpoint.url, status, _parse(rest)), int(wait[0]) if wait else 0)
+
+    async def _hand_over(self, lines: list[bytes]) -> None:
+        """Callers take a few answers before more are parsed, so that answers do not pile up and start the collector."""
+        start = 0
+        while start < len(lines):
+            if not self._room:
+                paused = monotonic()
+                await asyncio.sleep(0)
+                self._room = max(_LINES_IN_TURN, int((monotonic() - paused) * _LEAST_LINES_IN_SECOND))
+            some = lines[start:start + self._room]
+            start += len(some)
+            self._room -= len(some)
+            self._listener.receive(_parse_lines(some))
 
 
 async def _body(reader: asyncio.StreamReader, headers: dict[str, str]) -> AsyncIterator[bytes]:
@@ -108,12 +123,12 @@ async def _body(reader: asyncio.StreamReader, headers: dict[str, str]) -> AsyncI
             yield data
 
 
-def _parse_lines(text: bytes) -> list[object]:
+def _parse_lines(lines: list[bytes]) -> list[object]:
     """As one array they share the strings of their fields' names. A line that cannot be read harms no other."""
-    together = _parse(b"[%b]" % text.replace(b"\n", b",\n"))
-    if isinstance(together, list) and len(together) == text.count(b"\n") + 1:
+    together = _parse(b"[%b]" % b",\n".join(lines))
+    if isinstance(together, list) and len(together) == len(lines):
         return together
-    return [_parse(line) for line in text.split(b"\n")]
+    return [_parse(line) for line in lines]
 
 
 def _parse(text: bytes) -> object:

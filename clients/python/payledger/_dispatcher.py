@@ -84,9 +84,8 @@ class Dispatcher:
             await asyncio.wait([self._ticker])
         self._disconnect()
 
-    def settled(self) -> None:
-        if self._saved_resends < _MOST_SAVED_RESENDS:
-            self._saved_resends += 1
+    def settled(self, calls: int) -> None:
+        self._saved_resends = min(_MOST_SAVED_RESENDS, self._saved_resends + calls)
 
     def heard(self, on: Link, routes: object) -> None:
         known = self._gateways

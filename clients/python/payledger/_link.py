@@ -4,18 +4,21 @@ from collections.abc import Callable
 from time import monotonic
 from typing import Protocol
 
-from ._call import Call, Json
+from ._call import Call
 from ._connection import Endpoint
 from ._outcome import Problem
 from ._routing import SlotRange, read_routes
-from ._stream import Attempt, Stream
+from ._stream import Stream
 
 # Waits are counted in ticks, so that a process whose own event loop was blocked blames no node.
 TICKS_IN_SECOND = 20
 _LEAST_SILENCE_TICKS = TICKS_IN_SECOND // 4
 _SILENCES_IN_ATTEMPT = 16
 _LONGEST_REOPEN_TICKS = 60 * TICKS_IN_SECOND
-_PACKET_GAP_SECONDS = 0.001
+# A packet costs the nodes far more than a call, so the gap between two grows with the calls that wait in any case.
+_LEAST_GAP_SECONDS = 0.001
+_GAP_SECONDS_FOR_CALL = 0.000_02
+_LONGEST_GAP_SECONDS = 0.01
 _MOST_IN_PACKET = 400
 _MOST_STREAMS = 5
 # Cold nodes fall silent in turn, and would otherwise pass the same backlog round and round.
@@ -23,8 +26,8 @@ _MOST_COPIES = 2
 
 
 class LinkOwner(Protocol):
-    def settled(self) -> None:
-        """Hears that the ledger has settled a call."""
+    def settled(self, calls: int) -> None:
+        """Hears that the ledger has settled some calls."""
 
     def heard(self, on: "Link", routes: object) -> None:
         """Takes an answer to `GET /v1/routes`."""
@@ -103,13 +106,13 @@ class Link:
         calls = [call for call in waiting if call.copies < _MOST_COPIES]
         self._unsent = [call for call in waiting if call.copies >= _MOST_COPIES]
         for stream in self._streams:
-            for attempt in stream.attempts.values():
-                if attempt.superseded or attempt.call.copies >= _MOST_COPIES or attempt.call.outcome.done():
+            for number, call in stream.attempts.items():
+                if number in stream.superseded or call.copies >= _MOST_COPIES or call.outcome.done():
                     continue
                 if not may_copy():
                     return calls
-                attempt.superseded = True
-                calls.append(attempt.call)
+                stream.superseded.add(number)
+                calls.append(call)
         return calls
 
     def disconnect(self) -> None:
@@ -121,22 +124,18 @@ class Link:
         for stream in list(self._streams):
             stream.connection.close(Problem(0, "unreachable", "the stream was closed"))
 
-    def answered(self, attempt: Attempt, answer: Json) -> None:
-        # A node that is cut off from the others still says 503, and that must not count for it.
-        if answer.get("status") != 503:
-            self._quiet_ticks = 0
-        if problem := attempt.call.conclude(self.url, answer):
-            self.failed(attempt, problem)
-            return
-        self._unanswered -= 1
-        self._recover()
-        self._owner.settled()
-        self._flush_soon()
+    def answered(self, settled: int) -> None:
+        self._quiet_ticks = 0
+        if settled:
+            self._unanswered -= settled
+            self._recover()
+            self._owner.settled(settled)
+            self._flush_soon()
 
-    def failed(self, attempt: Attempt, why: Problem) -> None:
+    def failed(self, call: Call, why: Problem, superseded: bool) -> None:
         self._unanswered -= 1
-        if not attempt.superseded and not attempt.call.outcome.done():
-            self._owner.failed(attempt.call, self, why)
+        if not superseded and not call.outcome.done():
+            self._owner.failed(call, self, why)
 
     def learn(self, routes: object) -> None:
         self._flush_soon()
@@ -170,7 +169,8 @@ class Link:
 
     def _flush_soon(self) -> None:
         if self._unsent and not self._flushing:
-            wait = self._flushed + _PACKET_GAP_SECONDS - monotonic() if self._unanswered else 0
+            gap = min(_LONGEST_GAP_SECONDS, max(_LEAST_GAP_SECONDS, self._unanswered * _GAP_SECONDS_FOR_CALL))
+            wait = self._flushed + gap - monotonic() if self._unanswered else 0
             self._flushing = asyncio.get_running_loop().call_later(wait, self._flush)
 
     def _flush(self) -> None:

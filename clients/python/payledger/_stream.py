@@ -2,7 +2,7 @@ from collections import deque
 from itertools import takewhile
 from typing import Protocol
 
-from ._call import Call, Json
+from ._call import Call
 from ._connection import Connection, Endpoint
 from ._outcome import Problem
 
@@ -10,20 +10,12 @@ _ROUTES_ID = 0
 _ROUTES = f'{{"id":{_ROUTES_ID},"method":"GET","path":"/v1/routes"}}\n'
 
 
-class Attempt:
-    # Another node has taken over, so only a verdict on this attempt still counts.
-    superseded = False
-
-    def __init__(self, call: Call) -> None:
-        self.call = call
-
-
 class StreamOwner(Protocol):
-    def answered(self, attempt: Attempt, answer: Json) -> None:
-        """Takes an attempt's answer."""
+    def answered(self, settled: int) -> None:
+        """Hears that the node serves, and how many attempts its latest answers have settled."""
 
-    def failed(self, attempt: Attempt, why: Problem) -> None:
-        """Takes an attempt that will get none."""
+    def failed(self, call: Call, why: Problem, superseded: bool) -> None:
+        """Takes an attempt that has ended with neither a yes nor a no."""
 
     def learn(self, routes: object) -> None:
         """Takes the answer to `GET /v1/routes`."""
@@ -38,11 +30,14 @@ class Stream:
     def __init__(self, endpoint: Endpoint, owner: StreamOwner, lasting: bool) -> None:
         self.lasting = lasting
         # By id, from the oldest.
-        self.attempts: dict[int, Attempt] = {}
+        self.attempts: dict[int, Call] = {}
+        # Another node has taken over from these, so only a verdict on them still counts.
+        self.superseded: set[int] = set()
         # A line has been answered, which shows that no gateway waits for the end of the request.
         self.opened = False
         self.connection = Connection(endpoint, self)
         self._owner = owner
+        self._url = endpoint.url
         self._late = Problem(0, "timeout", f"{endpoint.url} did not answer in time")
         self._last_id = _ROUTES_ID
         # The highest id that has been answered. A node reads in order, so it has reached all before that.
@@ -54,7 +49,7 @@ class Stream:
         lines = [_ROUTES] if ask_routes else []
         for call in calls:
             self._last_id += 1
-            self.attempts[self._last_id] = Attempt(call)
+            self.attempts[self._last_id] = call
             line = call.line if isinstance(call.line, str) else call.line()
             lines.append(f'{{"id":{self._last_id},{line[1:]}\n')
         self.connection.write("".join(lines), last=not self.lasting)
@@ -68,18 +63,30 @@ class Stream:
         if self._quiet_ticks > attempt_ticks:
             self.connection.close(self._late)
 
-    def receive(self, line: Json) -> None:
-        number = line.get("id")
-        if not isinstance(number, int):
-            return
-        if attempt := self.attempts.pop(number, None):
-            if number > self._reached:
-                self._reached = number
+    def receive(self, lines: list[object]) -> None:
+        problems: list[tuple[int, Call, Problem]] = []
+        settled = 0
+        for line in lines:
+            if not isinstance(line, dict) or not isinstance(number := line.get("id"), int):
+                continue
+            if call := self.attempts.pop(number, None):
+                if number > self._reached:
+                    self._reached = number
+                if problem := call.conclude(self._url, line):
+                    problems.append((number, call, problem))
+                else:
+                    settled += 1
+                    self.superseded.discard(number)
+            elif number == _ROUTES_ID:
+                self.opened = True
+                self._owner.learn(line.get("body"))
+        if settled or problems:
             self._quiet_ticks = 0
-            self._owner.answered(attempt, line)
-        elif number == _ROUTES_ID:
-            self.opened = True
-            self._owner.learn(line.get("body"))
+        # A node that is cut off from the others still says 503, and that must not count for it.
+        if settled or any(problem.status != 503 for _, _, problem in problems):
+            self._owner.answered(settled)
+        for failure in problems:
+            self._fail(*failure)
 
     def closed(self, why: Problem, retry_after: float) -> None:
         self._owner.closed(self, retry_after)
@@ -87,4 +94,8 @@ class Stream:
 
     def _fail_before(self, end: int, why: Problem) -> None:
         for late in list(takewhile(lambda number: number < end, self.attempts)):
-            self._owner.failed(self.attempts.pop(late), why)
+            self._fail(late, self.attempts.pop(late), why)
+
+    def _fail(self, number: int, call: Call, why: Problem) -> None:
+        self._owner.failed(call, why, number in self.superseded)
+        self.superseded.discard(number)

@@ -37,6 +37,16 @@ class LedgerTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(len(self.node.keys), 5000)
         self.assertLess(self.node.packets, 250)
 
+    async def test_a_task_that_slows_the_event_loop_does_not_ration_the_answers(self) -> None:
+        paying = asyncio.create_task(self.pay_all(self.client(self.node), 4000))
+        turns = 0
+        while not paying.done():
+            time.sleep(0.05)
+            await asyncio.sleep(0)
+            turns += 1
+        await paying
+        self.assertLess(turns, 40)
+
     async def test_each_call_comes_to_go_to_the_leader_of_its_slot(self) -> None:
         low, high = self.node, self.other
         low.slots, high.slots = [{"from": 0, "to": 8192, "shard": 0}], [{"from": 8192, "to": 16384, "shard": 1}]
