@@ -88,7 +88,8 @@ final class TlsSocket implements Transport, Transport.Receiver {
     @Override
     public void setReading(boolean reading) {
         wanted = reading;
-        socket.setReading(wanted && !working && !owing);
+        // While a step waits for its turn, the socket is read only to learn whether the caller has given up.
+        socket.setReading(wanted && !owing && (!working || unopened.length == 0));
     }
 
     @Override
@@ -119,7 +120,7 @@ final class TlsSocket implements Transport, Transport.Receiver {
         ByteBuffer plain = shared.plainIn.clear();
         boolean ended;
         try {
-            ended = unseal(sealed, plain);
+            ended = !working && unseal(sealed, plain);
         } catch (SSLException e) {
             sayGoodbye();
             socket.fail(e);
@@ -127,12 +128,14 @@ final class TlsSocket implements Transport, Transport.Receiver {
         }
         unopened = sealed.hasRemaining() && !ended ? new byte[sealed.remaining()] : EMPTY;
         sealed.get(unopened);
+        if (working) setReading(wanted);
         if (!closed) Objects.requireNonNull(receiver).received(plain.flip());
         if (ended) inputEnded();
     }
 
     @Override
     public void inputEnded() {
+        if (working && unopened.length == 0) socket.close();
         if (!inputEnded && !closed) Objects.requireNonNull(receiver).inputEnded();
         inputEnded = true;
     }
@@ -172,7 +175,6 @@ final class TlsSocket implements Transport, Transport.Receiver {
 
     private void work() {
         working = true;
-        setReading(wanted);
         CompletableFuture.runAsync(() -> {
             for (Runnable step; !closed && (step = engine.getDelegatedTask()) != null;) {
                 step.run();
