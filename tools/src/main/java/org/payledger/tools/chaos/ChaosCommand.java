@@ -55,7 +55,7 @@ public final class ChaosCommand implements Callable<Integer> {
     private @Nullable List<Fault> faults;
 
     @Option(names = "--seed", description = "Decides the faults and the traffic, but not how they interleave. Default: random", showDefaultValue = Visibility.NEVER)
-    private long seed = new SplittableRandom().nextInt(Integer.MAX_VALUE);
+    private long seed = Clients.FIRST_SEED_WITH_ACQUIRERS + new SplittableRandom().nextInt(Integer.MAX_VALUE);
 
     @Option(names = "--rate", description = "Payments a second in the standard mix.")
     private int rate = 1000;
