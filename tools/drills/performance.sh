@@ -40,6 +40,22 @@ climb() {
     END { print "highest rate with p99 within 50 ms: " highest + 0 }'
 }
 
+# Offers a rate for two minutes, TRIES times. Each try is a step higher if the last had its p99 within 50 ms, and else a step lower.
+hold() {
+  local rate=${RATE:-$1} step=$2 try result highest=0
+  shift 2
+  for ((try = 0; try < ${TRIES:-2}; try++)); do
+    result=$(bench "$@" --rate "$rate" --warm-up 12 --seconds "${HOLD_SECONDS:-120}") || { echo "$result" && return 1; }
+    echo "$result"
+    if awk '/ offered for / { held = $12 <= 50 && !/never sent/ } END { exit !held }' <<<"${result//,/}"; then
+      highest=$((rate > highest ? rate : highest)) rate=$((rate + step))
+    else
+      rate=$((rate - step))
+    fi
+  done
+  echo "highest rate held with p99 within 50 ms: $highest"
+}
+
 # Of several steps, the first only warms up: it compiles the code and makes the merchants' first payments.
 measure() {
   case $1 in
@@ -49,6 +65,11 @@ measure() {
     client) if offers --client; then bench --client --rate 100000,150000,200000 --warm-up 2 --seconds 8; fi ;;
     client-limit) climb 120000,160000,200000,250000,300000,350000 --client ;;
     single-limit) climb 50000,70000,90000,110000,130000,150000 ;;
+    client-warm) bench --client --rate 50000,100000,100000,100000,25000 --warm-up 1 --seconds 9 ;;
+    single-warm) bench --rate 25000,50000,50000,50000,25000 --warm-up 1 --seconds 9 ;;
+    client-held) hold 160000 20000 --client ;;
+    single-held) hold 70000 10000 ;;
+    flat-held) bench "${batched[@]}" --flat-out --warm-up 8 --seconds "${HOLD_SECONDS:-120}" ;;
     cards) if offers --cards; then bench --cards --client --rate 100000,150000,200000 --warm-up 2 --seconds 8; fi ;;
     names) bench --long-names --rate 70000,70000,100000 --warm-up 2 --seconds 10 ;;
     kill)
