@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
-# Takes the figures of docs/operating/performance.md on one new local cluster. The arguments pick rows, and TLS=1 turns on TLS.
+# Takes the figures of docs/operating/performance.md on one new local cluster. The arguments pick rows.
+# TLS=1 turns on TLS, and ARCHIVE=none turns off the archive.
 # Run it from the root of the checkout to be measured, on a quiet machine with 32 cores and 40 GB of free disk.
 # A row that fails does not stop the others, but the drill then exits with 1.
 set -euo pipefail
 
 dir=$PWD/.payledger-performance
-./payledger up --dir "$dir" --port "${PORT:-7400}" ${SHARDS:+--shards "$SHARDS"} ${TLS:+--tls} >"$dir.log" 2>&1 &
+./payledger up --dir "$dir" --port "${PORT:-7400}" ${SHARDS:+--shards "$SHARDS"} ${TLS:+--tls} ${ARCHIVE:+--archive "$ARCHIVE"} >"$dir.log" 2>&1 &
 up=$!
 trap 'kill $up; wait $up || true; rm -rf "$dir" "$dir.log"' EXIT
 until grep -qs ^ready "$dir.log"; do
@@ -70,8 +71,9 @@ measure() {
     client-held) hold 160000 20000 --client ;;
     single-held) hold 70000 10000 ;;
     flat-held) bench "${batched[@]}" --flat-out --warm-up 8 --seconds "${HOLD_SECONDS:-120}" ;;
-    cards) if offers --cards; then bench --cards --client --rate 100000,150000,200000 --warm-up 2 --seconds 8; fi ;;
-    names) bench --long-names --rate 70000,70000,100000 --warm-up 2 --seconds 10 ;;
+    cards) if offers --cards; then bench --cards --client --flat-out --warm-up 15 --seconds 15; fi ;;
+    stripe) if offers --stripe; then bench --cards --stripe --client --rate 10000,25000,25000 --warm-up 1 --seconds 12; fi ;;
+    names) hold 120000 20000 --client --long-names ;;
     kill)
       bench --rate 25000 --customers 100000 --warm-up 5 --seconds 4 2>&1 | while read -r line; do
         if [[ $line == "2 s "* ]]; then kill -9 "$(cat "$dir/node-0/pid")"; fi
