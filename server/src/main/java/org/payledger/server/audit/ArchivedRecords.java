@@ -1,22 +1,39 @@
 package org.payledger.server.audit;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.protocol.Volume;
 import org.payledger.ledger.shard.state.HotReader;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.volumes.VolumeCache;
+import org.payledger.server.volumes.VolumeFiles;
 import org.payledger.server.volumes.VolumeReader;
 
 /** Gives a {@link Pass} the history that has left the nodes. It reads the archive itself, and no cache of the node's. */
 final class ArchivedRecords {
     /** The archive could not be read, which says nothing against the replica. */
     static final class Unreadable extends RuntimeException {
-        final boolean isDamage;
+        private final transient List<Volume> volumes;
 
-        Unreadable(IOException cause) {
+        Unreadable(IOException cause, List<Volume> volumes) {
             super(cause.getMessage(), cause);
-            isDamage = cause instanceof BadObject;
+            this.volumes = volumes;
+        }
+
+        /** A pass ends at the first bad object, so this looks for all the others. No view should be held meanwhile. */
+        void reportDamage(Site site, Findings findings) {
+            if (!(getCause() instanceof BadObject first)) return;
+            Consumer<BadObject> report = bad -> findings.add(Finding.Kind.ARCHIVE, bad.object(), bad.fault());
+            report.accept(first);
+            try {
+                for (Volume volume : volumes)
+                    site.filesOf(volume).faultsOf(VolumeFiles.Name.of(volume)).forEach(report);
+            } catch (IOException e) {
+                findings.add(Finding.Kind.ARCHIVE, "the rest of the archived history",
+                        "cannot be read: " + e.getMessage());
+            }
         }
     }
 
@@ -43,7 +60,7 @@ final class ArchivedRecords {
                 inOrder = covering(inOrder, view, position, true);
                 return inOrder.read(position);
             } catch (IOException e) {
-                throw new Unreadable(e);
+                throw new Unreadable(e, view.catalogue.volumes());
             }
         });
     }

@@ -267,8 +267,7 @@ final class Inspection {
             try {
                 step.run();
             } catch (ArchivedRecords.Unreadable e) {
-                if (e.isDamage)
-                    findings.add(Finding.Kind.ARCHIVE, "the archived history", "cannot be read: " + e.getMessage());
+                e.reportDamage(site, findings);
                 failure = "its archived history cannot be read: " + e.getMessage();
             } catch (DamagedStore | MalformedException e) {
                 findings.add(Finding.Kind.UNREADABLE, "the store", "cannot be read: " + e.getMessage());

@@ -110,8 +110,27 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard) {
 
     /** Reads all of a volume, and throws {@link BadObject} if any of it is missing or damaged. */
     public void verify(Name volume) throws IOException {
-        for (Piece piece : root(volume).pieces)
-            checked(piece, read(piece.name()));
+        List<BadObject> faults = faultsOf(volume);
+        if (!faults.isEmpty()) throw faults.getFirst();
+    }
+
+    /** Reads all of a volume. If its root is bad, nothing is known of its pieces. */
+    public List<BadObject> faultsOf(Name volume) throws IOException {
+        List<Piece> pieces;
+        try {
+            pieces = root(volume).pieces;
+        } catch (BadObject e) {
+            return List.of(e);
+        }
+        List<BadObject> faults = new ArrayList<>();
+        for (Piece piece : pieces) {
+            try {
+                whole(piece);
+            } catch (BadObject e) {
+                faults.add(e);
+            }
+        }
+        return faults;
     }
 
     /**

@@ -64,6 +64,8 @@ public final class RestoreCommand implements Callable<Integer> {
     @Mixin
     private ArchiveOptions archive;
 
+    private boolean lacksHistory;
+
     @Override
     public Integer call() throws IOException {
         List<Site> sites = nodes.sites();
@@ -90,12 +92,19 @@ public final class RestoreCommand implements Callable<Integer> {
             out.println("Each node fetches its shards from " + restoration.location() + " when it first starts.");
         out.println("The restored API keys are off, since any may have been revoked meanwhile."
                 + " Review them with `payledger keys list`, and turn each on with `payledger keys enable ID`.");
+        if (lacksHistory)
+            err.println("The old history is incomplete. Copy the objects that are named above into the new archive.");
         return 0;
+    }
+
+    private void warnOfHistory(String warning) {
+        lacksHistory = true;
+        spec.commandLine().getErr().println(warning);
     }
 
     private Restoration withHistory(Restoration found, @Nullable ArchiveSettings settings) throws IOException {
         try (Vault source = Vault.at(new Location(found.location()))) {
-            List<VolumeFiles.Name> volumes = found.volumesIn(source.store, spec.commandLine().getErr()::println);
+            List<VolumeFiles.Name> volumes = found.volumesIn(source.store, this::warnOfHistory);
             if (volumes.isEmpty()) return found;
             if (settings == null) {
                 throw new CommandFailure("old history had left this ledger's nodes, so give --archive LOCATION for it."
@@ -105,7 +114,7 @@ public final class RestoreCommand implements Callable<Integer> {
                     ? null
                     : new Location(settings.location()).open()) {
                 return found.withHistory(source.store, new Restoration.History(settings.location(), volumes), target,
-                        source.scratch().resolve("volume"), spec.commandLine().getErr()::println);
+                        source.scratch().resolve("volume"), this::warnOfHistory);
             }
         }
     }

@@ -51,9 +51,7 @@ class EvictedHistoryTest {
                     .as("a directory keeps history on the nodes").isTrue();
 
             cluster.run("cluster", "archive", "--hot-days", "0");
-            cluster.awaitStatus(
-                    status -> !Instant.parse(status.at("/archive/evicted_until").stringValue(Instant.EPOCH.toString()))
-                            .isBefore(paid.getLast().created()));
+            awaitEvictionOf(cluster, paid.getLast().created());
             assertServesHistory(cluster);
             assertThat(recordsVerified(cluster, "--history")).isGreaterThanOrEqualTo(PAYMENTS);
             assertThat(recordsVerified(cluster)).isLessThan(PAYMENTS);
@@ -85,6 +83,11 @@ class EvictedHistoryTest {
         }
     }
 
+    private static void awaitEvictionOf(TestCluster cluster, Instant time) throws InterruptedException {
+        cluster.awaitStatus(status -> !Instant
+                .parse(status.at("/archive/evicted_until").stringValue(Instant.EPOCH.toString())).isBefore(time));
+    }
+
     private void assertServesHistory(TestCluster cluster) {
         LedgerClient ledger = cluster.client().build();
         assertThat(ledger.payment(paid.getLast().id())).contains(paid.getLast());
@@ -108,11 +111,30 @@ class EvictedHistoryTest {
         TestCluster.Run verified = command(cluster, "verify", "--history");
         assertThat(verified.status()).isOne();
         assertThat(verified.out()).contains(piece + " is damaged");
+        assertEveryBadPieceIsNamed(cluster, Disk.list(archive).getLast().resolve("shard-0"));
         assertThat(command(cluster, "backup", "--to", root.resolve("other").toString()).err())
                 .contains(piece.getFileName().toString(), "damaged");
+        assertThat(
+                restore("harmed", "--from", archive.toString(), "--archive", root.resolve("harmed-archive").toString())
+                        .err().lines().toList().getLast())
+                .contains("old history is incomplete");
         cluster.run("verify");
         Files.write(piece, sound);
         cluster.run("verify", "--history");
+    }
+
+    private void assertEveryBadPieceIsNamed(TestCluster cluster, Path folder) throws Exception {
+        // The refund leaves in a later volume than the payments.
+        Instant refund = cluster.client().build().timeline(paid.getFirst().id()).getLast().time();
+        awaitEvictionOf(cluster, refund);
+        List<Path> pieces = Disk.list(folder).stream().filter(file -> file.toString().endsWith(".piece")).toList();
+        assertThat(pieces).hasSizeGreaterThan(1);
+        for (Path piece : pieces)
+            Files.move(piece, root.resolve(piece.getFileName()));
+        assertThat(command(cluster, "verify", "--history").out())
+                .contains(pieces.stream().map(Path::toString).toList());
+        for (Path piece : pieces)
+            Files.move(root.resolve(piece.getFileName()), piece);
     }
 
     private void assertMissingVolumesAreNoticed(TestCluster cluster, Path archive) throws IOException {
