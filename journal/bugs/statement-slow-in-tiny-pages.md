@@ -13,4 +13,7 @@ A fix was built that reads the home once, and takes the traces on the shards tha
 still took minutes, and any change that shifts the seed could have turned the test either way. It was dropped. Going further needs a trace within each reply of entries, or the shards in the cursor. The first changes
 the check for lost entries in mixed versions, and the second would name shards that a restore may lack. Neither seemed worth that risk for a wait that a larger page removes.
 
+**Later.** The home is now read once after all, since [the fault test](one-fault-outlasts-the-next.md) met the same wait. Pages also share what the home's read has brought from the archive.
+A later page of an old statement then takes three frames in turn, where it took six (`EvictionTest.aLaterPageOfAnOldStatementTakesThreeReadsThoughItsAccountHasGoneOn`).
+
 **Test.** `SlowMachineTest.aLongStatementIsReadOneRowAtATimeOnMachinesThatStumble`, which is expected to fail.

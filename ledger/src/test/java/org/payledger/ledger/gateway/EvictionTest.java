@@ -268,6 +268,24 @@ final class EvictionTest extends CardScript {
         assertThat(archive.reads).isLessThan(10);
     }
 
+    @Test
+    void aLaterPageOfAnOldStatementTakesThreeReadsThoughItsAccountHasGoneOn() {
+        for (int i = 0; i < 20; i++)
+            applied(payment(ann, shop, 10, 0));
+        Range old = new Range(null, applied(payment(ann, shop, 10, 0)).time(), false);
+        for (int i = 0; i < 5; i++)
+            applied(payment(ann, shop, 10, 0));
+        ageAndEvict(40 * DAY);
+        var port = new HoldingPort(world.newPort());
+        var reader = new Gateway(port, gateway.rules(), world::map);
+        reader.calls.readHistoryFrom(archive);
+        String cursor = world.await(reader.statement(ann, old, null, 1)).orElseThrow().page().nextCursor();
+
+        int before = port.frames[0];
+        assertThat(world.await(reader.statement(ann, old, cursor, 1)).orElseThrow().page().data()).hasSize(1);
+        assertThat(port.frames[0] - before).isEqualTo(3);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {4, 20})
     void aPageOfLargeRecordsTakesAFewRoundsAndReadsLittleMoreThanItShows(int labels) {

@@ -14,7 +14,7 @@ final class RecentRecalls {
     private static final int MOST_STATEMENTS = 256;
     private static final int MOST_BYTES = 16 << 10;
 
-    private record Statement(int shard, String account, long asOf, boolean isTrace) {}
+    private record Statement(int shard, String account, long asOf, Class<?> kind) {}
 
     private final SequencedMap<Statement, Query.Aided> latest = new LinkedHashMap<>();
 
@@ -34,12 +34,13 @@ final class RecentRecalls {
     }
 
     private static @Nullable Statement statementOf(int shard, Query query) {
-        return switch (query) {
-            case Query.Entries entries -> new Statement(shard, entries.account(), query.asOf(), false);
-            case Query.EarlierEntries entries -> new Statement(shard, entries.account(), query.asOf(), false);
-            case Query.BalanceAt balance when balance.tracing() != null ->
-                new Statement(shard, balance.account(), query.asOf(), true);
+        String account = switch (query) {
+            case Query.HomeOf home when home.asOf() != 0 -> home.account();
+            case Query.Entries entries -> entries.account();
+            case Query.EarlierEntries entries -> entries.account();
+            case Query.BalanceAt balance when balance.tracing() != null -> balance.account();
             default -> null;
         };
+        return account == null ? null : new Statement(shard, account, query.asOf(), query.getClass());
     }
 }

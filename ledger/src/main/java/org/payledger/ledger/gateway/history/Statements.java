@@ -22,6 +22,7 @@ import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Transaction;
+import org.payledger.ledger.protocol.HomeView;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 
@@ -95,15 +96,17 @@ public final class Statements {
             Cursors.check(resumed.account.equals(id) && resumed.asOf > 0 && resumed.time >= 0 && resumed.position >= 0);
             Cursors.check(resumed.asked == null || asked.goesOnWith(resumed.asked, resumed.asOf));
             Cursors.check(range.newestFirst() == (resumed.descent != null));
-            return snapshots.past(resumed.asOf).thenCompose(_ -> page(resumed, request))
-                    .thenCompose(page -> checkNothingIsLost(resumed).thenApply(_ -> page));
+            return snapshots.past(resumed.asOf).thenCompose(_ -> spans.home(id, resumed.asOf))
+                    .thenCompose(home -> page(resumed, request, home)
+                            .thenCompose(page -> checkNothingIsLost(resumed, home).thenApply(_ -> page)));
         }
         if (from != null && to != null && from > to) throw new Invalid("from is later than to");
         // Reading the span brings the clock past every acknowledged entry of the account.
         return spans.read(id).thenCompose(span -> span.isEmpty()
                 ? completedFuture(Optional.empty())
                 : end(id, to).thenCompose(asOf -> start(id, asked, asOf, range.newestFirst()))
-                        .thenCompose(start -> page(start, request)));
+                        .thenCompose(start -> spans.home(id, start.asOf)
+                                .thenCompose(home -> page(start, request, home))));
     }
 
     /** The end of a range, or the present if that is earlier. The clock of the last entry is behind the present. */
@@ -114,7 +117,8 @@ public final class Statements {
 
     private CompletableFuture<Cursor> start(String id, Asked asked, long asOf, boolean newestFirst) {
         long after = asked.after(asOf);
-        return snapshots.past(asOf).thenCompose(_ -> trace(id, after, asOf))
+        return snapshots.past(asOf).thenCompose(_ -> spans.home(id, asOf))
+                .thenCompose(home -> traces.ofAccount(id, shards(home, after), after, asOf))
                 .thenCompose(trace -> balance(id, after).thenCombine(balance(id, asOf),
                         (opening, closing) -> new Cursor(id, asOf, opening, closing, newestFirst ? asOf : after,
                                 Integer.MAX_VALUE, 0, new Traced(after, trace), asked,
@@ -122,31 +126,26 @@ public final class Statements {
     }
 
     /** A cursor from before version 5 may have no trace, and then only its closing balance can be compared. */
-    private CompletableFuture<Void> checkNothingIsLost(Cursor cursor) {
+    private CompletableFuture<Void> checkNothingIsLost(Cursor cursor, Optional<HomeView> home) {
         Traced first = cursor.traced;
         return (first == null
                 ? balance(cursor.account, cursor.asOf).thenApply(cursor.closing::equals)
-                : trace(cursor.account, first.after, cursor.asOf).thenApply(now -> now == first.trace))
+                : traces.ofAccount(cursor.account, shards(home, first.after), first.after, cursor.asOf)
+                        .thenApply(now -> now == first.trace))
                 .thenAccept(same -> {
                     if (!same) throw Traces.lost();
                 });
     }
 
-    private CompletableFuture<Long> trace(String id, long after, long asOf) {
-        return shards(id, after, asOf).thenCompose(shards -> traces.ofAccount(id, shards, after, asOf));
-    }
-
-    /** The shards that may hold an account's entries from one time to another. */
-    private CompletableFuture<List<Integer>> shards(String id, long from, long asOf) {
-        return spans.home(id, asOf).thenApply(home -> {
-            List<Integer> shards = new ArrayList<>();
-            home.ifPresent(view -> {
-                shards.add(view.shard());
-                view.links().stream().filter(link -> link.frozen() == null || link.frozen().time() >= from)
-                        .forEach(link -> shards.add(link.shard()));
-            });
-            return shards;
+    /** The shards that may hold an account's entries, from a time to that of its home. */
+    private static List<Integer> shards(Optional<HomeView> home, long from) {
+        List<Integer> shards = new ArrayList<>();
+        home.ifPresent(view -> {
+            shards.add(view.shard());
+            view.links().stream().filter(link -> link.frozen() == null || link.frozen().time() >= from)
+                    .forEach(link -> shards.add(link.shard()));
         });
+        return shards;
     }
 
     private CompletableFuture<Exact> balance(String id, long asOf) {
@@ -156,19 +155,16 @@ public final class Statements {
                         .thenApply(balance -> balance.map(Balance::balance).map(Exact::valueOf).orElse(Exact.ZERO));
     }
 
-    private CompletableFuture<Optional<Paged>> page(Cursor from, Request request) {
-        long earliest = from.descent == null ? from.time : from.descent.after;
-        return shards(from.account, earliest, from.asOf).thenCompose(shards -> {
-            Predicate<Recorded> wanted = request.paymentsOnly
-                    ? row -> row.cause() instanceof Cause.Payment
-                    : row -> row.transaction().entryOf(from.account).amount() != 0;
-            return new Merge<Recorded>(
-                    (shard, last, count) -> entries(shard, last == null ? from : from.at(last), count,
-                            shards.size()),
-                    from.descent == null ? ORDER : ORDER.reversed(),
-                    wanted, from::after, request.limit,
-                    row -> Transaction.CODEC.encode(row.transaction()).length).page(shards);
-        }).thenApply(page -> Optional
+    private CompletableFuture<Optional<Paged>> page(Cursor from, Request request, Optional<HomeView> home) {
+        List<Integer> shards = shards(home, from.descent == null ? from.time : from.descent.after);
+        Predicate<Recorded> wanted = request.paymentsOnly
+                ? row -> row.cause() instanceof Cause.Payment
+                : row -> row.transaction().entryOf(from.account).amount() != 0;
+        var merge = new Merge<Recorded>(
+                (shard, last, count) -> entries(shard, last == null ? from : from.at(last), count, shards.size()),
+                from.descent == null ? ORDER : ORDER.reversed(), wanted, from::after, request.limit,
+                row -> Transaction.CODEC.encode(row.transaction()).length);
+        return merge.page(shards).thenApply(page -> Optional
                 .of(new Paged(new Statement(from.asOf, from.opening.toBigInteger(), from.closing.toBigInteger(), page),
                         from::after)));
     }
