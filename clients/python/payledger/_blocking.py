@@ -23,19 +23,23 @@ class _Worker:
         self._stop = asyncio.Event()
         self._arrivals: SimpleQueue[tuple[Coroutine[Any, Any, Any], Callable[[asyncio.Task[Any]], None]]]
         self._arrivals = SimpleQueue()
-        self._is_woken = False
+        # It is clear while a wake-up is on its way.
+        self._woke = threading.Event()
+        self._woke.set()
         self._thread = threading.Thread(target=self._run, name="payledger-client", daemon=True)
         self._thread.start()
 
     def start(self, call: Coroutine[Any, Any, T], when_done: Callable[[asyncio.Task[T]], None]) -> None:
         """Calls that arrive together wake the loop once."""
         self._arrivals.put((call, when_done))
-        if not self._is_woken:
-            self._is_woken = True
-            self.loop.call_soon_threadsafe(self._admit)
+        if self._woke.is_set():
+            woke = threading.Event()
+            self.loop.call_soon_threadsafe(self._admit, woke)
+            # Only now, or an interrupt could leave every later call to a wake-up that was never sent.
+            self._woke = woke
 
-    def _admit(self) -> None:
-        self._is_woken = False
+    def _admit(self, woke: threading.Event) -> None:
+        woke.set()
         while not self._arrivals.empty():
             call, when_done = self._arrivals.get()
             self.loop.create_task(call).add_done_callback(when_done)

@@ -1,8 +1,10 @@
 import asyncio
 import multiprocessing
+import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from typing import assert_type
+from unittest import mock
 
 from payledger import BlockingLedger, Problem, Unknown, or_raise
 
@@ -23,6 +25,15 @@ class BlockingLedgerTest(unittest.IsolatedAsyncioTestCase):
         keys, loop = [f"k{i}" for i in range(200)], asyncio.get_running_loop()
         with ThreadPoolExecutor(16) as pool:
             self.assertEqual(await asyncio.gather(*(loop.run_in_executor(pool, self.pay, key) for key in keys)), keys)
+
+    async def test_a_call_that_is_interrupted_as_it_wakes_the_loop_holds_up_no_later_one(self) -> None:
+        await asyncio.to_thread(self.pay, "before")
+        with mock.patch.object(asyncio.BaseEventLoop, "call_soon_threadsafe", side_effect=KeyboardInterrupt):
+            self.assertRaises(KeyboardInterrupt, self.pay, "interrupted")
+        later = threading.Thread(target=self.pay, args=["later"], daemon=True)
+        later.start()
+        await asyncio.to_thread(later.join, 30)
+        self.assertIn("later", self.node.keys)
 
     async def test_a_list_goes_on_past_an_empty_page(self) -> None:
         path = "/v1/payments?limit=1000&charge=ch_1"
