@@ -119,7 +119,8 @@ public final class Clients implements AutoCloseable {
         // Only our own cluster reads our list, and another may not have been finalized.
         if (list != null) pace(first, 1, processors::mislabel);
         if (list != null) pace(first, racesPerSecond / 4.0, new Cards(first, people, seeds.split())::next);
-        var onLoop = new Readers(first::ask, people, recorder);
+        // A whole history in tiny pages takes minutes, so what is left of one when the traffic stops is read in full pages.
+        var onLoop = new Readers(read -> first.ask(running ? read : Readers.inFullPages(read)), people, recorder);
         pace(first, TANGLES_PER_SECOND, new Tangles(first, people, onLoop, seeds.split())::next);
         // A revocation takes seconds, and must not hold up the payments that would share its connection.
         var holders = new KeyHolders(readersCaller, keylessCaller, seeds.split(), () -> running);

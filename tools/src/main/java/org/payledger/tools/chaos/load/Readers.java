@@ -101,6 +101,12 @@ public final class Readers {
                 .map(Exchange::operation).collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
+    static Operation inFullPages(Operation read) {
+        return read instanceof Operation.ReadPage(String path)
+                ? new Operation.ReadPage(path.replaceFirst("/entries\\?limit=\\d+", "/entries?limit=" + FULL_PAGE))
+                : read;
+    }
+
     CompletableFuture<Integer> partitions() {
         return page("/v1/feed", null).thenApply(page -> page.path("partitions").asInt(0));
     }
