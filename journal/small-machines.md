@@ -119,3 +119,6 @@ Every node reads four shards twice a second for its lease, which is 160 reads a 
 7. Do 50 shards on 200 machines carry 250,000 a second, as the run on 1,000 needs? Does resting between background steps help 24 with 60 million accounts?
 8. The peak against 0.5.0 on three sets of 24 and one of 96, and which larger machines reach 50 ms with the same 24 cores?
 9. On 96, with the client mended: the faults again, the top rate, and payments alone against 12.
+10. Does the launcher's archive of classes slow a loaded one-core node 90 s after its start, and does the idle scheduling class mend that? Two sets of three machines.
+11. Does the whole script for 1,000 machines work on 96, in its exact order?
+12. What do 1,000 machines do at the peak, at 250,000 a second, and through a partition and ten power losses?
