@@ -16,7 +16,7 @@
 #
 # The loads, for all generators together:
 #   peak    25,000 payments a second of the mix, and the flash sale, with 60 million ACCOUNTS
-#   faults  25,000 a second for 150 s. Cut the zones off from each other from 10 s to 40 s, and cut ten nodes' power at 80 s
+#   faults  25,000 a second for 180 s. Cut the zones off from each other from 10 s to 40 s, and cut ten nodes' power at 100 s
 #   top     a step for each of RATES
 #   alone   payments alone, in batches, flat out
 #
@@ -87,7 +87,7 @@ peak() {
 
 faults() {
   load "$1" "${RUN:-faults}" "$2" "$3" "--client --rate $((25000 / $3)) --in-flight $((2000000 / $3)) \
-    --customers $((${ACCOUNTS:-1000000} / $3)) --warm-up 20 --seconds 150 ${4:-}"
+    --customers $((${ACCOUNTS:-1000000} / $3)) --warm-up 20 --seconds 180 ${4:-}"
 }
 
 top() {
@@ -111,17 +111,22 @@ begun() {
   tail -n 1 "$1"
 }
 
-# A backlog is a spell of seconds that each had no answer, or an answer that had taken over a second.
+# A backlog is a spell of seconds that each had no answer, or an answer that had taken over a second. It began when the
+# oldest of those payments was due, since other shards' answers go on while one shard is down.
 result() {
   await "$1" '^ended with'
   awk '$2 == "s" && $4 == "payments/s" {
       gsub(",", "", $3)
-      if ($3 == 0 || $10 > 1000) { if (!from) from = $1; if ($3 == 0) silent = $1; to = $1 } else report()
+      if ($3 + 0 > 0 && $10 <= 1000) { report(); next }
+      due = $1 - int($10 / 1000)
+      if (!to || due < from) from = due
+      if ($3 == 0) silent = $1
+      to = $1
       next
     }
     function report() {
-      if (from) print "backlog from " from " s to " to " s" (silent ? ", with no answers until " silent " s" : "")
-      from = silent = 0
+      if (to) print "backlog from " from " s to " to " s" (silent ? ", with no answers until " silent " s" : "")
+      to = silent = 0
     }
     $1 != "warm-up" { report(); print }' "$1"
   grep -qx 'ended with status 0' "$1"
