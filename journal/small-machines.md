@@ -123,3 +123,5 @@ Every node reads four shards twice a second for its lease, which is 160 reads a 
 11. Does the whole script for 1,000 machines work on 96, in its exact order?
 12. What do 1,000 machines do at the peak, at 250,000 a second, and through a partition and ten power losses? Clusters of over 500 were refused, so it is asked of 500.
 13. What makes a shard fall behind on 24 machines with 60 million accounts? It happened on one set in three, so three sets keep their logs, metrics and threads' times. Beside them, which settings suit TigerBeetle best on three machines of one core and of four?
+14. It did not happen again. On the same sets, does a leader that is slowed on purpose bring it back, and do the clients make it worse by leaving the gateways?
+15. Does a client that leaves only when most gateways are behind keep the other shards quick? The same sets.
