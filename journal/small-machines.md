@@ -55,7 +55,7 @@ links are for many shards, where a gateway's own shard would otherwise wait 20 m
 Only what goes through the grid is paced, and frames are made when their link's turn comes. The calls of one packet are answered in one, at half the price of a write.
 A busy node takes calls in every 4 ms. Gateways sweep for their own reads, since an account's reads already meet there.
 
-**Two tiers were not built, nor run again.** Their prototype had 0.54 of 0.5.0's p99 on 96 machines, and 0.34 for merchants' reads. This has 0.47 and 0.25.
+**Two tiers were not built, nor run again.** [Their prototype](trials/two-tiers/README.md) had 0.54 of 0.5.0's p99 on 96 machines, and 0.34 for merchants' reads. This has 0.47 and 0.25.
 **Neither was the wide read.** With eight shards, merchants' reads are usually no slower than payments. They are with 50 shards, or one slow leader, so it remains the next step.
 
 ## Results
@@ -74,7 +74,7 @@ A busy node takes calls in every 4 ms. Gateways sweep for their own reads, since
 | 3 of four cores | 60 million | 14; 42; 37 | |
 
 **The goal of half of 0.5.0's p99 on 24 machines is missed.** In the third set one shard fell behind for 20 s during the sale, and clients resent a million calls. It ended at about
-the time that the shard's leader found its machine slow and handed over. We did not find what slowed it. The clients' falling back on all nodes may have made it worse.
+the time that the shard's leader found its machine slow and handed over. We did not find what slowed it. [A later sitting](a-slow-leader.md) ran these loads again, and slowed leaders on purpose.
 On three machines, the sale's own payments had a p99 of 57.
 
 Read from outside, over all the sets and their generators, the median machine was 55% busy and the busiest 100%. Each tail that we traced came from one or two leaders or gateways
@@ -97,7 +97,7 @@ An earlier run of `faults` found [a bug in the client](bugs/callback-threads-sta
 
 ## On 1,000 machines
 
-That has not run. Give `plan` 995 hosts and `--shards 50`, and run `peak`, `faults` and `top` on five generators of eight cores. By the runs above, that takes about 13 minutes.
+That many could not be had. [The largest cluster](largest-cluster.md) had 500.
 We read the gossip, the census, the routes, the keys' leases and the client for costs that grow with the nodes. `init` writes the whole map for every node, which took 13 s and 178 MB for 1,000.
 Every node reads four shards twice a second for its lease, which is 160 reads a second for each of 50 leaders, but would be 1,000 for each of eight.
 
@@ -125,3 +125,5 @@ Every node reads four shards twice a second for its lease, which is 160 reads a 
 13. What makes a shard fall behind on 24 machines with 60 million accounts? It happened on one set in three, so three sets keep their logs, metrics and threads' times. Beside them, which settings suit TigerBeetle best on three machines of one core and of four?
 14. It did not happen again. On the same sets, does a leader that is slowed on purpose bring it back, and do the clients make it worse by leaving the gateways?
 15. Does a client that leaves only when most gateways are behind keep the other shards quick? The same sets.
+16. That rule still left the gateways. Does it help to count only the calls that a gateway has not reached? The same sets.
+17. The peak on the same sets again, with 0.5.0 first, and the comparison with TigerBeetle.
