@@ -33,7 +33,9 @@ public final class Pick {
             // A test with many logs has many cases or seeds.
             double left = Integer.parseInt(arguments[2]) * Math.sqrt(stories.size());
             for (ShardStory story : stories) {
-                if (left < 0) break;
+                Map<String, Integer> own = new TreeMap<>();
+                story.log().forEach(entry -> count(entry, own));
+                if (left < 0 && own.keySet().stream().allMatch(kind -> counts.getOrDefault(kind, 0) >= 20)) continue;
                 var straight = story.play(false);
                 if (!seen.add(straight.hashes())) continue;
                 played.add(new ReplayTest.Played(story, straight, story.play(true)));

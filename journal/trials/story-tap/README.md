@@ -1,6 +1,6 @@
-# The tap that recorded 0.5.0's stories
+# The tap that records a release's stories
 
-It made `ledger/src/test/stories/0.5.0.gz`. [The journal entry](../../ending-version-4.md#holding-version-5-still) says why. To record another release:
+It made `0.5.0.gz` and `0.6.0.gz` in `ledger/src/test/stories`, and now fits 0.6.0. [The journal entry](../../ending-version-4.md#holding-version-5-still) says why. To record another release:
 
 1. In a copy of the release, put `Tap.java` beside `Shard.java`, and apply `shard.patch`.
 2. With `STORIES` naming an empty directory, run the tests of `ledger` and of `server.stripe`, and `BareShardsTest`, `DeposedLeaderTest`,

@@ -74,10 +74,10 @@ final class ReplayTest {
         }
     }
 
-    /** The stories of each of 0.5.0's test classes. journal/trials/story-tap made them. */
+    /** The stories of each test class of the releases since 0.5.0. journal/trials/story-tap made them. */
     static Stream<Named<List<Played>>> stories() throws IOException {
         List<Played> all = new ArrayList<>();
-        for (String name : List.of("0.5.0.gz", "0.5.0-rare.gz")) {
+        for (String name : List.of("0.5.0.gz", "0.5.0-rare.gz", "0.6.0.gz")) {
             try (InputStream in = new GZIPInputStream(Files.newInputStream(STORIES.resolve(name)))) {
                 all.addAll(Codec.of(Stories.class).decode(in.readAllBytes()).played());
             }
@@ -89,7 +89,7 @@ final class ReplayTest {
 
     @ParameterizedTest
     @MethodSource("stories")
-    void theLogsOfTheLastReleasesTestsMakeTheSameRowsAndReplies(List<Played> stories) {
+    void theLogsOfEarlierReleasesTestsMakeTheSameRowsAndReplies(List<Played> stories) {
         for (Played then : stories) {
             assertSame(then.story, then.straight, then.story.play(false));
             assertSame(then.story, then.restarting, then.story.play(true));
