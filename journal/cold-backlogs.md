@@ -53,14 +53,15 @@ A shorter replay needs still more checkpoints, whose cost to the tail has not be
 
 ## Growth
 
-Adding three shards to six took 43 moves and 31 s, and adding one took 5 to 19 s. The moves run one after another, each with a few dozen steps in turn, and a step took about 15 ms.
+Adding three shards to six took 43 moves and 31 s, or 63 and 79 s with `--evict`, and adding one took 5 to 25 s. The moves run one after another, each with a few dozen steps in turn, and a step took about 15 ms.
 So growth passes the test's 120 s once a step takes four times as long, as it does in a backlog. Both runs that gave up on it shared their cores. We did not repeat them.
 
 ## A flaw in the test's load
 
 The readers of `BackOffice` never take a snapshot, so they have no time to start from. Their trial balances have no period, and their statements go through an account's whole history, as little as five rows at a time.
-Several of these run at once by the end, and the last took 76 and 78 s to finish after the traffic had stopped, where each may take 90. Their reads were about 1% of the nodes' samples halfway through a run, so they are an unlikely cause of slow growth.
-The load was left as it is, so that the seeds that had failed could be run unchanged.
+Several of these run at once by the end, and the last took 76 and 78 s to finish after the traffic had stopped, where all together may take 90. Their reads were about 1% of the nodes' samples halfway through a run, so they are an unlikely cause of slow growth without eviction. With it, dozens were still running at the end, and we did not measure their cost.
+With `--evict` a page took 100 ms, and the run failed. [Fewer reads for a page](bugs/statement-slow-in-tiny-pages.md) did not cure that, so the test now reads what is left in full pages once the traffic has stopped.
+The traffic itself is unchanged, so only the simulations check a trial balance's period.
 
 ## Wrong guesses
 

@@ -28,3 +28,7 @@ that delay too, but most waits were near 2.8 s. A seed that has a timed fault ju
 |---|---|---|
 | a6aa43cb's changes | 2034650786 | Passed |
 | The same | 1949628720 | Passed |
+| 82a7e623 | 10000731905, with `--evict` | **Failed**, since [eight long statements](../cold-backlogs.md#a-flaw-in-the-tests-load) had not ended in time. Its checks of money did not run |
+| The same | 10418226673 | Stopped by us after about 80 s, for want of cores |
+| With fewer reads for a page | 10000731905, with `--evict` | **Failed** in the same way, with 19 statements. This copy of the test then read the rest in full pages, and every other promise held |
+| 80a84682, whose test does that once the traffic stops | 2034650786 | Passed |
