@@ -47,8 +47,20 @@ The model judged 120 seeds of bare shards and 90 of whole nodes with card storie
 | The refusal bound counts a failed card as a credit and a debit | 0 | `PendingMoneyTest` |
 
 Seeds from 3,000,000,000 and `chaos` also judge searches by reference and charge, trial balances, internal accounts and statements that go newest first. In those seeds, card payments wait for an upgrade to be
-finalized, and history leaves the nodes. 300 of them passed, and so did 150 more that all had an upgrade, and 400 with lost quorums. The model does not send the `payments` role, `GET /v1/keys`, `allow_negative`
-or charges in the ledger's own format, which have only scripted tests.
+finalized, and history leaves the nodes. 300 of them passed, and so did 150 more that all had an upgrade, and 400 with lost quorums. The model does not send `GET /v1/keys`, `allow_negative`
+or a charge that names a hold, which have only scripted tests.
+
+Seeds from 10,000,000,000 add charges in the ledger's own notices and [disputes that are lowered](whole-dispute-reports.md). In `chaos` they also send permitted and forbidden writes with a `payments` key, singly, in batches and as replays.
+The simulations have no HTTP, so they judge only that such a key keeps its role on every node. The stories found no bug in the ledger. They found two in the test: the model forgot that a refund ends with the failed charge that carried it out,
+and [a story outwaited a short window](loosened-tests.md#early-charges-and-short-windows). On the final rules, 200 seeds of whole nodes, 200 with lost quorums and 3,000 of bare shards passed, and so did two short runs of `chaos`.
+
+| Planted bug | New bare seeds that failed, of 40 | Earlier seeds that failed, of 40 |
+|---|---|---|
+| Of two charges, the one that captured more is bound, and not the one with more left | 10 | 0 |
+| A success with no charge confirms all of a partly captured card payment | 9 | 0 |
+| A lowered dispute keeps its largest amount | 2 | 0 |
+
+`ChaosTest` caught a fourth, which let a `payments` key give a customer credit.
 
 On three cores that other work shared, `chaos --rate 300 --races 60 --customers 2000 --warm-up 15 --faults kill,partition,add-shard,power-loss,cut-requests` **failed** twice, because adding a shard took over 120 s.
 No answer was wrong. With the second run's seed, 1938709306, it just finished in a third run. On three other cores and without these new reads, it took 66 s and every promise held.
@@ -56,6 +68,7 @@ So either the shared cores or the searches slow a growth. They are sent at a fix
 
 `MarketplaceTest` ran once with `-Dmarketplace.sales=1000000`, on four cores of a busy machine, where the sales took 279 s. It had 150,139 carts, 99,738 captures, 19,896 refunds after payouts, 47,896 disputes' fees and 1,839 payouts.
 The processor did all its mischief, and a node was down for ten of the thirty days. The processor's account equalled its report, no merchant's confirmed money was ever negative, the trial balance closed, and the feed gave every balance.
+It passed again on 5f89abf8, on three shared cores, where the sales took 319 s. That month had 149,551 carts, 100,266 captures, 20,132 refunds after payouts, 47,893 disputes' fees and 1,836 payouts.
 
 The test of generated clients found that a stock Java client sends `splits: []` with every payment, so that now counts as absent beside `fee`.
 

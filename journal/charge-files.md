@@ -30,6 +30,11 @@ An event still needs its charge's shard. `OpenFileTest.aRelabelledChargeConfirms
 - If a forced quorum takes the index back, and the charge's row gathers refunds again, the file stays in the index. The older one among the payment's rows lacks them.
 - The index does not move with slots, and stays on the nodes.
 
+## What the adapter still decides
+
+A dispute's reports are now [ordered by the ledger](whole-dispute-reports.md), so from cluster version 6 the file adds no offsets to them. The adapter still decides which payment a charge belongs to,
+whether a refund only released an authorisation, which refunds must wait for their charge or be fetched, whether a closed inquiry ends anything, and which exceptions follow. Moving those into the ledger was not tried, for the reasons above.
+
 ## Measured
 
 `payledger bench --client --customers 100000 --cards --stripe --rate 25000 --warm-up 40 --seconds 20` ran with three nodes on 32 cores. Each success is two racing events, of 3.1 and 1.8 KB, so that is

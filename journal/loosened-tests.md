@@ -469,3 +469,9 @@ Those not listed add checks or follow a signature.
 | `ReplayTest` hashes only the records above the floor | As strict for earlier releases, which evict nothing |
 | The fault test ends its statements in full pages | As strict for answers. Its trial balances and newest-first statements still never have a period, so only the simulation checks those under faults |
 | `formats.txt` and `checks.txt` | Released bytes are unchanged |
+
+## Early charges and short windows
+
+The story `Acquirers.earlyCharges` sends notices by key before their payment, and again by id if the payment takes so long that they may have been given up. It took that to be 3 s, but some bare seeds have a window of 0.3 to 2 s.
+In seed 10000003185 the window was 0.92 s and the payment came after 1.02 s. The ledger rightly listed the notice as `unmatched`, and the model still counted it. The story now uses the lesser of 3 s and the window.
+No check changed, and a notice that is lost within its window is still not sent again.

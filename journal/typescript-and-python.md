@@ -73,6 +73,37 @@ a run now grows with the load. Parsing answers as one array gained nothing in No
 
 That is 28 to 36 times `fetch` and 12 to 14 times `urllib`. The goal is still **missed** against the leanest calls: 6.3 to 8.4 times `node:http`, and 3.6 to 5.6 times `http.client`.
 
+### A third pass
+
+On two cores the nodes take 0.7 to 1.0 of a core beside Python, so their cost counts as much as the client's. The floor, as above, was 11 to 12 µs in this sitting. Python's collector took a fifth of its CPU,
+since a packet's answers were all parsed before any caller took one. Other work shared the cores during these trials, and runs of the same code differed by a third.
+
+| Trial | Result | Kept |
+|---|---|---|
+| Send a packet as soon as it has 32 or 128 calls, so that the nodes work meanwhile | 13,100 to 21,500 a second, against 18,200 to 19,100. We had taken the client's idle share for waiting, but the cores were 90% busy | No |
+| No object for an attempt, and a link's books kept once for several answers | 29, 39 and 38 µs, against 35, 40 and 41 at the same moments | Yes |
+| Parse 16 answers, and then let their callers run | The collector took 0.05 s of a run, against 0.65 s. The rate did not rise, since smaller packets cost the nodes more | Yes |
+| The same, with 6 ms between packets | 21,500 to 25,200 a second, against 18,200 to 20,200 with 1 ms | Yes, as a gap that grows with the unanswered calls, from 1 to 10 ms |
+| `BlockingLedger` wakes its loop once for calls that arrive together, and waits on a queue in place of two futures | 4,200 to 4,800 a second, against 2,800 to 3,300 | Yes |
+
+With a fixed 16 answers for each turn of the loop, one slow task would throttle the client, so a slow turn earns more. The load itself kept a tuple for each payment, which ran the collector, and now keeps numbers.
+"Before" uses that load too, and both have 1,000 callers where the drill had 300. These are `clients.sh`'s three rounds, on two cores of the shared machine and not on the benchmark machine.
+
+| Payments a second | Round 1 | Round 2 | Round 3 | Caller's CPU for each |
+|---|---|---|---|---|
+| Node, `fetch` | 1,584 | 2,236 | 2,001 | 410-533 µs |
+| Node, `node:http` | 7,357 | 7,757 | 6,890 | 79-92 µs |
+| Node, `Ledger` | 42,738 | 55,995 | 48,439 | 12-15 µs |
+| Python, `urllib` | 1,627 | 1,599 | 2,002 | 487-591 µs |
+| Python, `http.client` | 3,875 | 3,143 | 4,056 | 226-289 µs |
+| Python, `BlockingLedger`, before | 5,340 | 4,201 | 5,061 | 155-203 µs |
+| Python, `BlockingLedger` | 6,746 | 5,911 | 6,491 | 113-136 µs |
+| Python, `Ledger`, before | 26,552 | 23,397 | 24,309 | 31-35 µs |
+| Python, `Ledger` | 28,977 | 30,971 | 29,993 | 23-25 µs |
+
+Python has 7.5, 9.9 and 7.4 times `http.client`, so it **misses** the goal in two rounds of three. Node has 5.8, 7.2 and 7.0 times `node:http`, and **misses** it too. An hour earlier the same TypeScript had 11.2, 7.8 and 5.8.
+It was not changed: the nodes take three fifths of the CPU there, and in the client JSON takes 29% and the collector 20%.
+
 ## Lists
 
 A list goes through all its pages by itself, since a page that is not the last may be empty, and a caller who read only the first could miss an order. Pages travel on streams of their own, because a

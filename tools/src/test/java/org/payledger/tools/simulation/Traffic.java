@@ -103,7 +103,8 @@ final class Traffic {
         if (withOffice || (seed >= FIRST_SEED_WITH_CARDS && ledger.rules().finalized()))
             stories.addAll(new Cards(callers, people, random).stories());
         if (withOffice) stories.addAll(new BackOffice(callers, people, readers, random, this::watch).stories());
-        if (seed >= Clients.FIRST_SEED_WITH_ACQUIRERS) stories.addAll(new Acquirers(callers, people, random).stories());
+        if (seed >= Clients.FIRST_SEED_WITH_ACQUIRERS)
+            stories.addAll(new Acquirers(callers, people, random, ledger.rules().window()).stories());
     }
 
     void openAccounts() {

@@ -3,6 +3,7 @@ package org.payledger.tools.chaos.load;
 import static org.payledger.tools.chaos.load.Population.CONTENDED;
 import static org.payledger.tools.chaos.load.Population.newId;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -14,8 +15,12 @@ import org.payledger.tools.chaos.history.Operation.Pay;
 import org.payledger.tools.chaos.history.Operation.ReadPayment;
 import org.payledger.tools.chaos.history.Operation.Refund;
 
-/** Stories of charges in the ledger's own notices, and of Stripe's disputes that turn. They need cluster version 6. */
-public record Acquirers(Caller caller, Population people, RandomGenerator random) {
+/**
+ * Stories of charges in the ledger's own notices, and of Stripe's disputes that turn. They need cluster version 6.
+ *
+ * @param window how long the ledger lets a notice wait for its payment
+ */
+public record Acquirers(Caller caller, Population people, RandomGenerator random, Duration window) {
     private static final long PRICE = 1000;
     private static final int LONGEST_WAIT_MILLIS = 3000;
 
@@ -49,7 +54,7 @@ public record Acquirers(Caller caller, Population people, RandomGenerator random
         events.forEach(event -> caller.soon(random,
                 () -> caller.send(new Notify(newId(random), null, sale.key(), event.fact, event.channel))));
         var late = new AtomicBoolean();
-        caller.later(LONGEST_WAIT_MILLIS, () -> late.set(true));
+        caller.later(Math.min(LONGEST_WAIT_MILLIS, window.toMillis()), () -> late.set(true));
         caller.soon(random, () -> caller.whenApplied(sale, id -> {
             if (late.get()) events.forEach(event -> report(id, event));
         }));

@@ -26,6 +26,7 @@ import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Listing;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
+import org.payledger.tools.chaos.history.Rules;
 import org.payledger.tools.chaos.history.Views.Transaction;
 import org.payledger.tools.load.LoadClient;
 import org.payledger.tools.load.LoadSettings;
@@ -137,7 +138,8 @@ public final class Clients implements AutoCloseable {
             pace(first, OFFICE_STORIES_PER_SECOND,
                     new BackOffice(first, people, onLoop, seeds.split(), officeReads::add)::next);
         if (list != null && withAcquirers) {
-            pace(first, ACQUIRER_STORIES_PER_SECOND, new Acquirers(first, people, seeds.split())::next);
+            pace(first, ACQUIRER_STORIES_PER_SECOND,
+                    new Acquirers(first, people, seeds.split(), Rules.DEFAULTS.window())::next);
             pace(first, CHECKOUT_STORIES_PER_SECOND,
                     new Checkouts(first, checkoutCaller, newKey("payments"), people, seeds.split())::next);
         }

@@ -1,0 +1,13 @@
+# `reconcile` failed the right report of a dispute that was won twice
+
+**Found by** the independent tester, a model.
+
+**How it showed.** A Stripe dispute was withdrawn, won, withdrawn and won again. The money was right, but in some orders of the events `reconcile` called the second reversal a repeated row.
+
+**Cause.** It ignored all news of a dispute after its first win.
+
+**Fix.** A total that grows after a win is another withdrawal, which the ledger expects to come back. A report that lacks that return still differs.
+
+**Test.** `JudgeDisputesTest.aDisputeThatIsWonTwiceNeedsTheRowsOfBothRounds`.
+
+**Cost.** None. The ledger records nothing for a second win that follows its withdrawal, so a period that ends between the two may still differ.
