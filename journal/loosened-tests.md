@@ -468,7 +468,9 @@ Those not listed add checks or follow a signature.
 | The tests of a withdrawal that undoes a win | They went with that rule, which was never released and broke the promise that a dispute only moves forward |
 | `ReplayTest` hashes only the records above the floor | As strict for earlier releases, which evict nothing |
 | The fault test ends its statements in full pages | As strict for answers. Its trial balances and newest-first statements still never have a period, so only the simulation checks those under faults |
-| `formats.txt` and `checks.txt` | Released bytes are unchanged |
+| `OfferTest`'s bound starts at the benching | Looser for those 10 s, in step with the rule. `KeptLogTest` holds them to nine stretches |
+| Early charges come again after a short window | Sound. No check changed, and it touches only seeds whose window is under 3 s |
+| `formats.txt` and `checks.txt` | Released bytes are unchanged, and so is every earlier release's recorded data |
 
 ## Early charges and short windows
 
