@@ -53,32 +53,102 @@ The model knows no expiry of keys, so the fault tests set `payledger.evictAfterM
 
 On f3182404, after the fix of a move of the archive, 1,800 evicting seeds from 2000050000 passed with all faults, and 3,000 from 2000040000 with losses.
 
+### After a real upgrade
+
+Three nodes of each release recorded payments, holds, transfers and Stripe's charges, refunds and disputes, with keys of 30 s. They were upgraded, and all of that left for the archive. Every node was then killed, and one rebuilt.
+Each read was compared with its answer before the eviction. Every payment was then refunded, events were sent again, holds captured and transfers reversed, and the results compared with those of a copy that had evicted nothing.
+
+| Upgraded from | Reads | Results of writes | Differences |
+|---|---|---|---|
+| 0.5.0, a node at a time | 4,789 | 2,226 | None |
+| 0.4.0, killed | 3,595 | 1,676 | None |
+| 0.3.0, killed | 3,595 | 1,676 | None |
+| 0.3.0 through 0.4.0 and 0.5.0 | 10,759 | 4,976 | None |
+
+The five recorded clusters of 0.3.0 and 0.4.0, with their forced quorums and moves, were also evicted once, read and refunded. Those of 0.5.0 were not yet a day old, so nothing of them could leave.
+`EvictionAfterUpgradeTest` repeats this on one node. With a payment's parts left out of the volumes it failed for 0.4.0 and 0.5.0, and 0.3.0 has no such rows.
+0.3.0 kept nothing of a charge, so Stripe's refund of one is an exception until the charge is sent again or looked up. That is so without eviction too, and the manual now says it.
+
+## Pages of large records
+
+A statement of 1,000 rows began a walk at each of some 30 marks, and shared 3 MiB among them. With records of 10 KB no walk was whole, and the budget was spent. Each missing record then took a round trip that carried all 3 MiB.
+Now the walk that a query is on is always finished, and each round guesses about a page, in the order of need and by the size of the last round's records.
+Sums for trial balances are also kept every 2 MiB of records, since 8,192 large ones could exceed the 64 pages that one may read.
+
+These are seconds for `limit=1000`. The two versions alternated three times on the same data, on nodes that had just started, and on crowded cores.
+
+| Page | Before | After |
+|---|---|---|
+| A statement, newest first, of 10 KB records. It was the nodes' first request | 12.6-13.0 | 2.5-5.1 |
+| A customer's statement of those | 7.8-12.4 | 0.7-1.0 |
+| A merchant's payments of those | 9.6-28 | 0.8-1.3 |
+| A statement of 30 KB records | 5.5-17 | 0.7-1.6 |
+| A merchant's statement of small records | 0.13-0.16 | 0.14-0.17 |
+| A customer's statement of small records | 0.04-0.07 | 0.07-0.11 |
+| A merchant's small payments | 0.4-0.9 | 0.6-0.9 |
+
+Some small pages were slower afterwards. The old version had been warmed by its hundreds of round trips, but we did not show that to be the cause. A list of payments still looks each one up in a frame of its own.
+`reconcile` took over 30 s for a few thousand rows among dozens of small volumes. Each of its 64 slices reads at least a whole page, which may be why.
+
+Seed 2000100405 timed out on pages of one row, both before and after this change. It passes at 80a84682, which reads an account's home once for a page.
+
 ## Measured
 
-`tools/drills/eviction.sh 0 SECONDS NODES --flat-out`, with a few thousand payments in flight. Keys lasted 30 s, there were 240,000 accounts, and the archive was a local directory. The nodes and the load shared three cores of a busy machine,
-which is why no run reached 100 million payments. Each column is one run, and none had Stripe's notifications.
+`tools/drills/eviction.sh 36000 SECONDS 1 --in-flight 4000` ran once for 273 s at 80a84682, and once for 2,730 s at c3aec3cf. Keys lasted 3 minutes, there were 241,000 accounts, and the archive was a local directory.
+The node had a heap of 512 MB, and shared five cores of a busy machine with the load. Every answer and final balance was right.
 
-| | Three nodes | Three nodes | One node |
+| One node | | |
+|---|---|---|
+| Payments | 10.0 million | 100.5 million |
+| Stripe's among them | 0.22 million | 2.18 million |
+| The stores afterwards | 165 MB | 1,549 MB |
+| Volumes | 418 MB | 4,139 MB |
+| `verify` | 3.7 s | 4.5 s |
+| `verify --history` | 18 s | 69 s |
+| `restore` from a backup, with its volumes in place | 2.9 s | 3.6 s |
+
+| Millions of payments | 6 | 13 | 20 | 40 | 60 | 80 | 100 |
+|---|---|---|---|---|---|---|---|
+| Resident, MiB | 1,043 | 1,093 | 1,103 | 1,106 | 1,126 | 1,105 | 1,122 |
+| Filters and indexes, MB | 27 | 35 | 42 | 37 | 41 | 40 | 43 |
+
+From 20 million on, all samples lay between 1,093 and 1,128 MiB. Filters and indexes do grow by 0.1 B a payment, until they reach their limit and are paged. This run stayed under its limit of 64 MiB.
+The 20 oldest payments were looked up in 3 ms by the median. Ten were refunded through the API, in 7 ms, and ten by Stripe's events.
+The load fell up to 17 s behind its schedule in the first 800 s. Nothing was timed against a distant bucket, nor was the cost to the main job.
+
+Each backup was then restored three times onto three nodes, which shared the five cores.
+
+| Three nodes, seconds | 10 million | 100 million | The same before small rows were hashed together |
 |---|---|---|---|
-| Payments | 1.1 million | 13.0 million | 27.3 million |
-| A node's stores afterwards | 26 MB | 204 MB | 431 MB |
-| Volumes | 43 MB | 477 MB | 994 MB |
-| `verify` | 10.9 s | 15.7 s | 3.1 s |
-| `verify --history` | | | 29 s |
-| A node that starts on an empty disk | 13 s | 23 s | |
-| `restore` from a backup, with its volumes in place | 2.1 s | 3.0 s | 2.9 s |
+| `restore` | 2.3, 2.3, 2.3 | 3.8, 4.2, 4.4 | |
+| `verify` | 6.2, 7.2, 7.2 | 32, 37, 39 | 29, 34, 35 |
+| A node that starts on an empty disk | 9.1, 9.3, 13 | 33, 36, 37 | 34, 35, 37 |
 
-The one node had a heap of 512 MB. It was resident in 900 MB at 2 million payments, 961 MB at 14 million and 972 MB at 27 million. Under its full load the stores held up to 390 MB more than afterwards, and that margin grew during the run. We did not find out why.
-Sixty of the oldest payments were looked up in 5 ms and refunded in 13 ms, by the median. Nothing was timed against a distant bucket, nor was the cost to the main job.
+**The goal was no longer with ten times the history, and they take 1.8, 5 and 4 times as long.** An earlier run of 1.1 and 13 million had shown 1.4 to 1.8 times, since fixed costs hid the growth.
+A restore copies what stays. A new replica also compares every row of it, and `verify` goes through all marks twice besides.
+At 5 million payments, calls to the digest were half of the comparison's profile, so small rows are now hashed together. **That showed no gain.** At 100 million, the two passes over the marks were the largest part of a profile of the first 15 s.
+Seeking past each account's evicted marks would save those, and was not tried. Leaving old rows out of the comparison would break the promise that `verify` compares every row, for rows that still decide answers.
+
+The first attempts ran flat out on three nodes, with keys of 30 s. Requests then waited longer than that, and the generator took expired keys for wrong answers.
+Stripe's events also went unanswered for over a minute while the other load saturated the nodes. We did not find out whether that was only the shedding of load.
 
 ## What stays
 
-**The goal was 4 B a payment, and 15 B stay,** in place of 60. So the times above still grow with history.
+**The goal was 4 B a payment, and 15 B stay,** in place of 60. These are from the run of 100 million.
 
 | Table | For each payment | Why it stays |
 |---|---|---|
-| Uses of keys, with their summary | 13.5 B | They move with slots, and guard notices by key. A summary of 3 B would have to be replicated and moved, and each hit confirmed in another shard's volume |
-| Marks | 1.5 B | They go by account, so a volume would need a second index |
-| References and charges | 20 B for a reference and 45 B for one of Stripe's charges, by estimate | A search, or a new charge, would have to rule out every volume |
+| Uses of keys | 8.6 B | They move with slots, and guard notices by key |
+| Their summary | 3.8 B | Without it, a search reads once for each period |
+| Marks | 1.4 B | They go by account, so a volume would need a second index |
+| Charges and their search index | 70 B for each of Stripe's charges, and by estimate 20 B for a reference | A search, or a new charge, would have to rule out every volume |
 
-Thawed transactions stay too. A trial balance within old history reads 1 MiB a page and at most 64 pages, so it may get 503 among records of many kilobytes.
+Thawed transactions stay too. These ways to shrink the uses were weighed by arithmetic, and none was built.
+
+| Option | Would leave | Why not |
+|---|---|---|
+| Archive the rows, and confirm each hit of the summary there | 5.2 B | A payment whose notice came first asks whether its key has an ended use, in the log entry that claims the key. So a false hit would put the archive on a payment's path. The summary is also each replica's own, and would have to be replicated, moved with slots and mended |
+| Keep only a short print, and take a hit for a use | About 4 B | With 18 bits and five years of periods, one fresh key in 4,000 would be called reused, and its notices never applied |
+| Code the rows as tightly as 80 random bits allow, and drop the summary | 7 to 9 B | It is a new file format, and still misses the goal |
+
+None of them helps a ledger whose payments are all Stripe's, where the charges are five times the rest.
