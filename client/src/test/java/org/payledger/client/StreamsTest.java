@@ -18,6 +18,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.payledger.client.model.NewAccount;
@@ -29,6 +30,7 @@ import tools.jackson.databind.JsonNode;
 
 /** An attempt here has 20 s, and a call 15, so a test that waits for a stalled attempt to end fails. */
 @Timeout(60)
+@Tag("slow")
 class StreamsTest {
     private static final NewTransfer TRANSFER = new NewTransfer("a", "b", 1, "USD");
     private static final String SECRET = "whsec_" + Base64.getEncoder().encodeToString(new byte[24]);

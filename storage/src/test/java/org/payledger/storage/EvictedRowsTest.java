@@ -8,12 +8,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
+@Tag("slow")
 final class EvictedRowsTest {
     private static final int ERA = 300_000;
 

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.shard.state.RuleVersion;
 
+@Tag("slow")
 final class HoldAgesTest {
     private static final int SEEDS = Integer.getInteger("holds.seeds", 400);
 

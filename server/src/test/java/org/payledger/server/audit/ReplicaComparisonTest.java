@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.payledger.consensus.Origin;
@@ -16,6 +17,7 @@ import org.payledger.server.audit.Finding.Kind;
 
 /** Which replicas the comparison of rows blames, trusts and has rebuilt. */
 @Timeout(120)
+@Tag("slow")
 class ReplicaComparisonTest extends DamageScript {
     @Test
     void aReplicaIsRebuiltOnlyIfAMajorityAgreesOnEveryRowAndHasNoFindings() {

@@ -11,11 +11,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Requests that are behind others on their connection wait together. One after another, each test would take minutes. */
 @Timeout(30)
+@Tag("slow")
 class QueuedCallsTest extends ServerFixture implements Authenticator {
     private static final int CALLS = 1000;
     private static final String CALL = "{\"id\":1,\"path\":\"/v1/slow\"}\n";

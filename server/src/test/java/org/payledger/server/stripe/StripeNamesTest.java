@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +24,7 @@ import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.server.healing.FakeProcessor;
 
 /** Which account a charge is of, and which payment it belongs to. */
+@Tag("slow")
 class StripeNamesTest extends StripeScript {
     private static final String MISSING = "404 {\"error\":{\"code\":\"resource_missing\"}}";
     private static final String OWN = "acct_platform";
