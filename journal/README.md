@@ -65,6 +65,7 @@ its test. Those that are still open say so.
 | [The figures of 0.3.0](figures-of-0.3.0.md) | One machine, with PostgreSQL and TigerBeetle |
 | [The figures of 0.4.0](figures-of-0.4.0.md) | One machine, and three beside TigerBeetle |
 | [The figures of 0.6.0](figures-of-0.6.0.md) | Every run on one machine, beside 0.5.0 and the first version |
+| [0.6.0 against TigerBeetle](against-tigerbeetle.md) | Three machines of one core and of four, with the settings tried for each |
 | [Other earlier figures](earlier-figures.md) | Overload, TLS, backups, the audit, growth and reconciling |
 | [The code behind the figures](measured-commits.md) | Which commit each of these runs measured |
 | [Large clusters in 0.3.0](large-clusters-of-0.3.0.md) | The relays' figures, up to 900 nodes |
