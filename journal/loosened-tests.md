@@ -429,6 +429,8 @@ A reviewer that wrote none of them, a model, read the changes to existing tests,
 
 We did not end that last wait. The shard would have to elect beside a lineage that was forced more often, on the strength of its own later date. One wrong clock would then let returning nodes serve beside the true survivor.
 
+The judge of orders took a node to hold an order that another shard had counted on, even after its copy had been set aside with that order's id. So it called a true refusal false in seed 97000057. Such an order now goes with its copy. The seed still fails, as a stall.
+
 ## The expected failures of 0.6.0
 
 Of the ten that there were, eight pin the five limits that no system can tell apart, and two pin waits. Thirteen more now pin the other lines of the known issues, and `KnownIssuesPageTest` demands that the page names exactly those tests.

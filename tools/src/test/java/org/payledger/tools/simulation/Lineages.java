@@ -31,8 +31,10 @@ final class Lineages {
      * Something that a copy may be declined for lacking.
      *
      * @param entry null for an order that other shards have counted on, which its node holds before any log does
+     * @param lineage that of the node's copy then. Such an order goes with that copy, if it is set aside
      */
-    private record Milestone(int shard, Fate lack, long nanos, @Nullable Position entry, int node) {}
+    private record Milestone(int shard, Fate lack, long nanos, @Nullable Position entry, int node,
+            Lineage lineage) {}
 
     private record Name(int shard, Lineage lineage) {}
 
@@ -257,8 +259,9 @@ final class Lineages {
     }
 
     private void note(Branch branch, Holder leader, Fate kind, long index) {
-        Position entry = logOf(leader).entries().getOrDefault(index, new Position(0, index, 0));
-        var milestone = new Milestone(leader.shard(), kind, now(), entry, leader.node());
+        StoredLog log = logOf(leader);
+        Position entry = log.entries().getOrDefault(index, new Position(0, index, 0));
+        var milestone = new Milestone(leader.shard(), kind, now(), entry, leader.node(), log.lineage());
         milestones.add(milestone);
         branch.milestones.add(milestone);
     }
@@ -267,7 +270,7 @@ final class Lineages {
         Set<Milestone> held = new HashSet<>(branchOf(copy, log.lineage()).milestones);
         held.removeIf(milestone -> milestone.entry != null && !log.holds(milestone.entry));
         milestones.stream().filter(milestone -> milestone.entry == null && milestone.shard == copy.shard()
-                && milestone.node == copy.node()).forEach(held::add);
+                && milestone.node == copy.node() && milestone.lineage.equals(log.lineage())).forEach(held::add);
         return held;
     }
 
@@ -311,7 +314,8 @@ final class Lineages {
 
     private void noteCountedOn(Holder copy, int by) {
         countedOnBy.computeIfAbsent(copy.shard(), _ -> new HashSet<>()).add(by);
-        var milestone = new Milestone(copy.shard(), Fate.LACKS_A_FORCING, now(), null, copy.node());
+        var milestone = new Milestone(copy.shard(), Fate.LACKS_A_FORCING, now(), null, copy.node(),
+                logOf(copy).lineage());
         milestones.add(milestone);
         Ordered order = Objects.requireNonNull(ordered.get(copy));
         order.held.add(milestone);
