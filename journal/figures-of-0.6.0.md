@@ -50,6 +50,44 @@ These were the short steps, of 9 s each. The first met nodes that had only opene
 **The median at 25,000 misses its goal of half.** It is lower in each pair, but the ranges overlap, so no gain is shown. A cold start is not worse than 0.5.0's, as [an earlier sitting](cost-of-0.6.0.md#after-the-speed-work) had suggested.
 The nodes spend about 8% more CPU than 0.5.0's at 100,000, and the generator with the client 38% less, so some of the gain on a shared machine is the client's.
 
+## Single requests, cards and batches
+
+`TRIES=1 tools/drills/performance.sh single-warm single-held cards stripe flat-held` ran with the product at 56910003. Waits were 605 / 4 / 24 with 0.5.0, and 166 / 7 / 587 with 0.6.0, so each had one badly disturbed run.
+Every answer and final balance was right.
+
+Each run held one rate of single requests for 120 s. The next run's was 10,000 higher if that had its p99 within 50 ms, and otherwise 10,000 lower.
+
+| Version | Offered | p50, ms | p99, ms | Longest, ms | CPU, µs |
+|---|---|---|---|---|---|
+| 0.5.0 | 70,000 / 60,000 / 70,000 | 21.3 / 8.5 / 11.0 | 115 / 21 / 27 | 518 / 55 / 75 | 210 / 259 / 228 |
+| 0.6.0 | 80,000 / 90,000 / 100,000 | 15.5 / 12.1 / 21.8 | 47 / 30 / 143 | 149 / 88 / 402 | 186 / 173 / 151 |
+| 0.5.0 | 25,000 for 9 s, cold | 23.7 / 12.1 / 17.6 | 95 / 61 / 62 | 187 / 119 / 114 | 822 / 837 / 851 |
+| 0.6.0 | The same | 22.7 / 16.5 / 17.1 | 131 / 167 / 158 | 257 / 356 / 285 | 828 / 841 / 830 |
+| 0.5.0 | 50,000 for 9 s, the last of three | 53.6 / 7.7 / 8.5 | 178 / 18 / 20 | 543 / 33 / 40 | 231 / 308 / 306 |
+| 0.6.0 | The same | 7.8 / 7.7 / 138 | 20 / 21 / 394 | 40 / 56 / 609 | 292 / 295 / 216 |
+| 0.5.0 | 25,000 for 9 s, warm | 12.0 / 4.9 / 5.4 | 131 / 11 / 12 | 252 / 22 / 26 | 445 / 479 / 502 |
+| 0.6.0 | The same | 5.5 / 5.2 / 9.1 | 14 / 12 / 65 | 30 / 24 / 143 | 490 / 478 / 467 |
+
+**That search was a mistake.** The disturbed first run sent 0.5.0 down, and it never came back to its limit, so these rows give no ratio. In its own disturbed run, 0.6.0 fell behind at 50,000 for 20 s, with a p99 of 1.7 s.
+Its first seconds of single requests have a worse p99 than 0.5.0's in every run. We have not found why.
+
+Payments alone then ran flat out for 120 s, in batches of 1,000 with minimal answers. 0.6.0's ledger was the larger by then, since only it had run the cards.
+
+| Version | Thousands a second | In the first 20 s | In the last 20 s | p50, ms | p99, ms | CPU, µs |
+|---|---|---|---|---|---|---|
+| 0.5.0 | 307 / 366 / 359 | 306 / 438 / 436 | 316 / 302 / 268 | 147 / 124 / 123 | 335 / 245 / 312 | 28.9 / 23.1 / 24.0 |
+| 0.6.0 | 442 / 453 / 445 | 484 / 521 / 507 | 410 / 414 / 436 | 99 / 98 / 97 | 233 / 228 / 256 | 26.3 / 25.0 / 24.6 |
+
+**That is 1.24 times, and the goal was 2.5.** The nodes use only 11 of the 32 cores, since [three shards have three loops](few-logs.md). Six shards took 511,000 to 615,000 for 80 s in [an earlier sitting](busy-store.md#result).
+
+| 0.6.0, the mix through the client | Payments a second | p50, ms | p99, ms | CPU, µs |
+|---|---|---|---|---|
+| `--cards --flat-out`, 15 s | 127,000 / 131,000 / 131,000 | 82 / 82 / 83 | 280 / 240 / 281 | 97 / 94 / 92 |
+| `--cards --stripe`, the first step of 12 s, which warms the webhook | 10,000 | 8.0 / 7.4 / 7.2 | 105 / 123 / 116 | 1,975 / 1,981 / 1,885 |
+| The second | 25,000 | 15.7 / 13.0 / 16.8 | 42 / 33 / 44 | 799 / 801 / 774 |
+| The third | 25,000 | 14.5 / 13.4 / 15.0 | 36 / 32 / 38 | 799 / 802 / 775 |
+| Stripe's events in that step, about 51,000 a second | | 75 / 69 / 78 | 126 / 110 / 138 | |
+
 ## Since the first version
 
 **The first three columns are from other sittings, with shorter steps,** so the ratios are rough. The first version's figures are from [its own entry](baseline.md) and from [that of 0.3.0](figures-of-0.3.0.md).
@@ -57,3 +95,8 @@ The nodes spend about 8% more CPU than 0.5.0's at 100,000, and the generator wit
 | Payments a second | First version | 0.3.0 | [0.4.0](figures-of-0.4.0.md) | 0.5.0, above | 0.6.0, above |
 |---|---|---|---|---|---|
 | The mix through the client, p99 within 50 ms | Not measured | Not measured | 150,000, for 6 s or less | 120,000 | 180,000 |
+| The mix as single requests, p99 within 50 ms | 10,000-30,000 | 70,000 | About 100,000, for 6 s or less | 70,000 or more | 90,000 |
+| Payments alone, batched | 99,000-113,000 | 463,000-517,000, for 20 s | 494,000, for 6 s or less | 307,000-366,000 | 442,000-453,000 |
+| CPU for one of those, µs | 181-210 | 33-36 | 21 | 23-29 | 25-26 |
+
+So the main job runs about six times as fast as the first version's best, through a client that batches, and three times as single requests. Batches run four times as fast. Nearly all of that last gain had come by 0.3.0.
