@@ -1,6 +1,6 @@
 # The figures of 0.6.0
 
-These are all the runs behind the one-machine figures in [Performance](../docs/operating/performance.md). None is left out.
+These are all the runs behind the one-machine figures in [Performance](../docs/operating/performance.md).
 
 ## Method
 
@@ -87,6 +87,53 @@ Payments alone then ran flat out for 120 s, in batches of 1,000 with minimal ans
 | The second | 25,000 | 15.7 / 13.0 / 16.8 | 42 / 33 / 44 | 799 / 801 / 774 |
 | The third | 25,000 | 14.5 / 13.4 / 15.0 | 36 / 32 / 38 | 799 / 802 / 775 |
 | Stripe's events in that step, about 51,000 a second | | 75 / 69 / 78 | 126 / 110 / 138 | |
+
+## Failures at the peak
+
+`tools/drills/hardship.sh` ran at 80a84682, whose generator and client made the load for both versions. Each drill had three one-core nodes and at least five cores for its load. **Up to five drills ran side by side,** with
+their nodes on separate cores but one disk. The floods' generators borrowed the load's cores of drills that were still idle. Except in `start`, the drill turns the nodes' warm-up off. `AFTER` was 15 for `second-paused`,
+45 for `partition` and 40 for `start`. Waits were 2 / 1 / 68 with 0.5.0, and 1 / 1 / 94 with 0.6.0.
+
+No check found a mismatch. The floods, `start` and the runs with no answer report no check of final balances. A backlog is clear after the last second with a p99 over 500 ms.
+A star marks a time that came after the load had ended, which makes it too favourable.
+
+| Hardship | Measure | 0.5.0 | 0.6.0 | Goal |
+|---|---|---|---|---|
+| `second-paused` | First answer, s | None in 30, three times | 0.2 / 0.2 / 0.1 | 2: met |
+| | Clear, s | | 7 / 5 / 11 | |
+| `second-rebooted` | First answer, s from the process's start | None in 30, three times | 7.7 / 6.3 / 7.7 | 2: missed |
+| | Clear, s | | 37\* / 31\* / 44\* | |
+| `second-killed` | First answer, s | 14.1 / 13.3 / 12.1 | 8.7 / 6.0 / 8.2 | 4: missed |
+| | Clear, s | 43\* / 41\* / 43\* | 40\* / 24 / 43\* | |
+| `slow-leader` | Worst second's p99, ms | 9,961 / 4,620 / 1,589 | 3,457 / 1,036 / 1,417 | 500: missed at first |
+| | Last second over 500 ms | 12 / 6 / 18 | 5 / 3 / 3 | |
+| | Worst p99 after that, ms | 411 / 372 / 497 | 93 / 51 / 172 | |
+| | Named by `status` | Never | Always | Met |
+| `partition` | First answer, s | 0.3 / 0.3 / 0.4 | 0.4 / 0.3 / 0.5 | |
+| | Clear, s | 43 / 27 / 50\* | 26 / 17 / 38 | 15: missed |
+| `all-killed` | First answer, s | 12.8 / 9.1 / 10.3 | 6.7 / 6.0 / 10.0 | 5: missed |
+| | Clear, s | 52\* / 34 / 52\* | 36 / 29 / 55\* | 20: missed |
+| `client-flood` | Capacity, thousands a second | 139 / 134 / 148 | 118 / 136 / 97 | |
+| | Served, % of that | 101 / 107 / 104 | 102 / 120 / 129 | 90: met |
+| | Unanswered | 0 | 0 | None: met |
+| | Longest wait, s | 1.4 / 1.5 / 1.4 | 1.4 / 0.8 / 1.5 | 3: met |
+| | Seconds over 100 ms afterwards | 2 / 2 / 2 | 1 / 1 / 2 | 3: met |
+| `flood` | Capacity, thousands a second | 115 / lost / 127 | 105 / lost / 89 | |
+| | Served, % of that | 90 / lost / 90 | 75 / lost / 89 | 70: met |
+| | Unanswered | 1,889,000 / lost / 2,288,000 | 237,000 / lost / 0 | None: missed once |
+| | Longest wait, s | 3.7 / lost / 3.6 | 3.7 / lost / 2.8 | 3: missed once |
+| | Seconds over 100 ms afterwards | 2 / lost / 2 | 2 / lost / 2 | 3: met |
+| `start` | New nodes healthy, s | 49.6 / 48.8 / 48.9 | 13.1 / 12.1 / 13.4 | 15: met |
+| | Their first second's p99 at 5,000 a second, ms | 74 / 80 / 64 | 340 / 203 / 346 | |
+| | Their last second over 50 ms | 1 / 1 / 1 | 7 / 3 / 8 | Warm by then: missed |
+| | A restarted node healthy, s | 31.3 / 31.6 / 31.9 | 12.3 / 7.3 / 9.4 | 15: met |
+| | Failures to warm up | 0 | 0 | |
+
+The ranges for `partition` and `all-killed` overlap, so they show no gain. **The floods' capacity was lower with 0.6.0 in four pairs of five,** by 8 to 35%. It is measured about 30 s after a cold start, and the client's flood then
+served 121,000 / 163,000 / 125,000 against 140,000 / 144,000 / 153,000. So a one-core node may take longer to compile its code than it did, or be slower. We did not find out which.
+
+The second pair's floods are lost. The generator logged a stack trace from `NodePool` as its loops shut down, and we had kept only the start of each drill's output.
+A run with replicas 80 ms apart gave no result for either version. Its relay was probably started with an older Java.
 
 ## Since the first version
 

@@ -7,6 +7,8 @@ Each goal is now a hardship of `tools/drills/hardship.sh`, on three one-core nod
 
 ## Results
 
+[The release's figures](figures-of-0.6.0.md#failures-at-the-peak) came later, with three runs of each on a quiet machine.
+
 The two releases took turns on a shared 32-core machine whose load average was 40 to 78. 0.6.0 was a development build from a few commits before dd823700, and made the load for both. Each figure is one run, and
 **most rows lack the three runs that would establish a gain.** A stand-in for `timeout` let both launchers make their archives of classes after 13 s, not 90.
 
