@@ -472,6 +472,7 @@ Those not listed add checks or follow a signature.
 | The fault test ends its statements in full pages | As strict for answers. Its trial balances and newest-first statements still never have a period, so only the simulation checks those under faults |
 | `OfferTest`'s bound starts at the benching | Looser for those 10 s, in step with the rule. `KeptLogTest` holds them to nine stretches |
 | Early charges come again after a short window | Sound. No check changed, and it touches only seeds whose window is under 3 s |
+| The judge lets a counted-on order go with a copy that is set aside | Sound. It excuses only refusals, and a copy that obeys keeps the order |
 | `formats.txt` and `checks.txt` | Released bytes are unchanged, and so is every earlier release's recorded data |
 
 ## Early charges and short windows
