@@ -260,6 +260,98 @@ Some alarms came from the scripts:
 Five replicas were tried only at f3182404. Not checked: lost unsynced writes, high rates and overload, damaged objects and pruning on S3, fetching on the nodes, a forced quorum that loses an eviction, a key's reuse after its expiry,
 Stripe's healing, thin events and connected accounts, splits, `up_to`, reconciliation, the clients' lists and feeds, and more than six nodes.
 
+## The release check of 0.6.0
+
+A model that wrote none of the product made this check, with a new recorder and checker that are outside the repository. The checker's model of the money comes from the manual.
+Each scenario runs real processes in a network namespace of its own, where a cut drops packets. Some callers contend for nearly empty accounts, and their answers are bounded by the feed's order.
+Others have accounts of their own, so each of their answers has one right value.
+
+**At 7152f7c9, every checked promise held over 1,455,331 payments.** That took 392 s on eight cores. The same check had passed at the candidate, 80a84682, with other seeds and 1,589,412 payments.
+
+| Scenario | What happens | Payments a second |
+|---|---|---|
+| The peak | Three nodes with TLS are killed, paused and cut off, and one gets an old or empty disk. A third of the payments go to one merchant | 23,352 |
+| Growth | Nine nodes lose whole zones, replace a node, grow to ten and add shards, while history leaves for S3 | 616 |
+| Stripe | Five replicas lose two at a time, under pushed, thin and dropped events. The TypeScript and Python clients pay and read. The books are then reconciled | 154 |
+| Upgrade | A loaded 0.5.0 is upgraded one node at a time, with a step back. It evicts, is destroyed, and is restored from S3. All but the refused requests are sent again | 475 |
+| Overlapping faults | They include a wrong clock and a slow disk. The cluster is destroyed as it adds shards, and is restored | 371 |
+| Forced quorum | One cell of two loses its majority, and with it an eviction, behind an S3 that fails 3% of its calls | 248 |
+| Five smaller ones | Damaged S3 objects; pruning over ten days of a moved clock; keys that last 14 s; a dispute's events in every order; and the control | |
+
+| Promise | Checked | Broken |
+|---|---|---|
+| An acknowledged write is in the ledger, with the right entries | 1,538,977 | 0 |
+| Nothing is applied twice, or after a refusal | 1,488,619 | 0 |
+| A key keeps its answer | 235,385 | 0 |
+| At most one answer is not marked as a replay | 205,632 | 0 |
+| A key refuses another body | 1,698 | 0 |
+| A short-lived key keeps its answer until its retention ends | 30,794 | 0 |
+| A key pays again only after that, and then names no payment | 647 | 0 |
+| Every transaction sums to zero | 1,539,382 | 0 |
+| A snapshot sums to zero, is fresh, and equals the feed | 86 | 0 |
+| No account is overdrawn, and pending money is not spent | 1,082,268 | 0 |
+| A refusal is recorded, and has a code that the load can cause | 10,434 | 0 |
+| A debit with no rival is refused exactly when funds are short | 11,199 | 0 |
+| A contended `insufficient_funds` is true | 2,257 | 0 |
+| A balance holds all that was acknowledged, and nothing unsent | 30,489 | 0 |
+| `balance`, `pending`, `held` and `available` are exact at rest | 7,944 | 0 |
+| `up_to` moves exactly what is available | 2,249 | 0 |
+| A block binds every later debit | 941 | 0 |
+| A hold ends once, and a refund or reversal happens once | 8,553 | 0 |
+| No capture that was sent after a hold's expiry succeeds | 35 | 0 |
+| A notification is accepted early, late or twice | 25,458 | 0 |
+| Facts in any order end in the formula's money | 4,465 | 0 |
+| Splits share refunds and disputes by the formula | 4,872 | 0 |
+| A look-up is fresh, and never goes back | 17,488 | 0 |
+| A payment ends with what Stripe booked | 697 pushed, 336 healed and 115 thin, of which 437 are of connected accounts | 0 |
+| A withdrawal after a win is followed or listed | 30 orders | 0 |
+| `reconcile` passes right books, and names each planted difference | 63, on 2,529 rows | 0 |
+| The feed is in order, and neither skips nor repeats | 614,005 | 0 |
+| Statements, lists and searches equal the feed | 407 | 0 |
+| Past balances and trial balances equal the feed | 224 | 0 |
+| The clients' lists and feeds equal the ledger | 15,653 records and lists in TypeScript, and 15,654 in Python | 0 |
+| A restore or forced quorum keeps every answer from before the stated time | 82,596. Another 4,325 payments were lost, and were made again once | 0 |
+| A cursor gets 400 exactly if its pages were lost | 5 | 0 |
+| A damaged or missing S3 object is named, and gives no wrong answer | 298, with 9 objects | 0 |
+| Pruning on S3 spares the window, a backup and old history | 7, with 18 objects pruned | 0 |
+| A token admits one node | 2 | 0 |
+| Every shard serves after `can-stop` says yes | 5 | 0 |
+| A new API key works on any node, and a revoked one on none | 45 | 0 |
+| Every request settles, and no node exits | 25 | 0 |
+| `verify` and the audit find nothing | 18 | 0 |
+
+**The control.** Each run of the check plants 13 errors in a good record, one at a time, such as a lost payment, a repeated one, a stale read and a cent moved between splits.
+All 13 were reported under their own promises. The first control missed a false refusal, since the checker had no time for an account's opening. It now has.
+
+**Single runs on other commits.** At 5f89abf8, a partition of 30 s at the peak left 752,852 requests unknown. They had all settled about 20 s after it ended, despite a kill, and each paid once.
+At the same commit a cluster was destroyed under Stripe's events, and healing alone brought all 861 payments to what Stripe had booked.
+At 80a84682, ten further runs held: five forced quorums, three of overlapping faults, and an upgrade and a growth at 3,000 payments a second. An eleventh is the last row below.
+
+| Find | State |
+|---|---|
+| `reconcile` failed the right report of a dispute that was won twice, in 4 of its events' 24 orders. The money was right | Mended in 69d3db04. All orders pass |
+| A node computed the TLS handshakes of callers that had left, at several milliseconds each. After 3,000, a new caller waited 10 s, and a caller that redialled after 2 s never settled. This is probably why the earlier run with TLS did not | Mended in c5d5a40e. That caller settled in one further run. A handshake had cost 6-8 ms of CPU, and 10-22 ms on a new node |
+| `verify --history` named only the first damaged object of a shard | Mended in ab1f1211, and rechecked |
+| `restore` exits with 0 though some old history is damaged, and said so only at the top of its output | Since ab1f1211 the manual says that it exits with 0 |
+| `reconcile` takes 18-57 s for at most 3,000 rows of Stripe's scenario, whose history is in several small volumes. Three at once on crowded cores gave no verdict. 55,000 rows that were evicted together take 7 s | **Open.** The cause is not known |
+| Ten nodes at 3,000 payments a second, which shared eight cores with two other clusters, had moved 2,389 of 5,461 slots after 200 s. **That run failed,** and its feed was not read | **Open,** and a [known wait](../docs/known-issues.md#requests-that-wait). With the cores to itself, the growth took about a minute |
+
+Other runs failed through the scripts:
+
+- The first whole check, at 68be2ac5, shared its five cores with builds. Five scenarios ran out of time or never began, and one `verify` passed its two minutes. The peak now has the cores to itself until it has been verified.
+  The upgrade's load was lowered from 2,000 to 600 a second, and Stripe's history leaves after 15 s where it left after 3 s. The two runs that passed had eight cores.
+- The checker demanded `recorded` of 0.5.0, which lacks it. One run took the key that a forced quorum printed, though `root` had stayed on. Three more ended early on mistakes in their steps.
+- The run that restored under Stripe raised ten alarms. Its stand-in had left a bank debit unfinished, and it looked for lost payments under their old ids in the output of `reconcile`.
+- The load no longer withdraws a dispute's money after a win, since that is a [known issue](../docs/known-issues.md). The scripted case demands its exception.
+
+**Not checked:**
+
+- Faults: lost unsynced writes, full disks, one-way cuts, wrong clocks on a majority, a machine put back with its memory, rival forced quorums, `--gone`, and more than ten nodes or one machine.
+- Rules: the two ages of a hold, `idempotency_key_expired`, refunds with no id, second charges, the listing and closing of most exceptions, other currencies, sums beyond 64 bits, internal accounts, roles, and limits on input.
+- Times: the 3 s before a refusal, failover, the order of service under overload, warming up, and a stop behind a load balancer.
+- Tools: the Java client beyond what the commands use, the console, imports and exports, backups outside the archive, moving an archive, draining a node, and upgrades from before 0.5.0.
+- The real Stripe and the real S3. A stand-in and SeaweedFS took their places. Eviction and expiry ran with times of seconds.
+
 ## Results for 0.3.0
 
 Every run of the unaltered ledger is listed, and none broke a promise. No fault in the ledger was found; the one finding
