@@ -122,7 +122,7 @@ most of what `storage` does.
 
 The seeds sync from 20 places. Removing the sync is caught within 200 seeds at 17 of them. The other three are in the store's working directory, and the store's own crash test catches those.
 
-These are the latest large runs of new seeds. The sections above have the ranges, the earlier runs and each failure's cause. A seed plays differently once the code changes.
+These were the latest large runs of new seeds before [the last ones](#the-last-runs-before-the-release). The sections above have the ranges, the earlier runs and each failure's cause. A seed plays differently once the code changes.
 
 | Kind | Code | Run | Failed |
 |---|---|---|---|
@@ -176,3 +176,31 @@ Once the whole nodes [compared their copies](freeing-a-copy.md#in-the-simulation
 | 61012854 | The product | [The only confirming follower fell behind](bugs/confirming-follower-falls-behind-retries.md) |
 | 71000045 | A stated limit | Wrong clocks made an abandoned survivor's archive look like the later |
 | 61000444, 61010020, 2000013675 | [The nemesis and the operator](loosened-tests.md#two-faults-of-the-simulations-own) | Two disks forgot, and orders were given up or repeated against the runbook |
+
+## The last runs before the release
+
+**The aim of 50,000 seeds of losses on the final code is missed.** The machine was full, and the release candidate, 80a84682, had 1,020. The operator had just been [made stricter](loosened-tests.md#undoing-the-looser-changes-before-060).
+A cell gives the seeds that ran, and in brackets those that failed. Batches that were stopped before their first count are left out, though one of those found seed 92000622.
+
+| Kind | 29a3ff7e | e7d1ec2a | c699a0cf | 105e7f34 | 80a84682 | The candidate's first seed |
+|---|---|---|---|---|---|---|
+| Losses | | 440 (1) | 1,000 | | 600 (1) | 97000000 |
+| Losses, always with an archive | | 700 (1) | 1,510 | 330 | | |
+| Losses with eviction | | 10 | 60 | 930 | 420 | 2097100000 |
+| All faults, with cards | | 100 | 410 | | 520 | 1097000000 |
+| All faults, with eviction | | 70 | 250 | | 290 | 2097000000 |
+| All faults, each with a forced quorum that loses nothing | | 40 | | 510 | | |
+| Stories of `ForcedQuorumTest` | 35,000 | | | 10,000 | 10,000 | 9600000 |
+| Stories of `OldOrderSeedsTest` | 120,000 (1) | | | 96,000 | 24,000 | 9700000 |
+| Both simulations of `consensus`, in each size | | | | 8,000 | 8,000 | 97000000 |
+
+The losses under c699a0cf ran on a draft of it, with the same rules for forced quorums. From there on, 92 seeds lost power beside an earlier survivor, 42 asked an archive beside a rival with a later date, and 2 ended in the listed wait for stranded slots.
+
+| Seed | In | Cause |
+|---|---|---|
+| 92000622, 93200054 | The product | [An empty replica](bugs/empty-replica-claims-more-log.md) held up an order, and then had the only copy set aside. Fixed |
+| 93100112 | The product | [A refusal sent the operator to an abandoned copy](bugs/refusal-points-to-abandoned-survivor.md). Fixed |
+| 9210163 | The product | [A key paid twice](bugs/lost-claim-returns-with-its-slot.md) after orders of 0.5.0. Fixed. That is one in 240,000 such stories, so more may remain |
+| 97000057 | The judge, and then a listed wait | A rival had answered another shard's order, and was lost. An empty node took the first survivor's copy from the archive, which set the rival's aside when it returned. Every copy then lacked that order, so the shard waits for a restore. The judge is mended. **The seed still fails there,** since no excuse covers that wait, and its checks of money do not run |
+
+Scripted tests show the first two fixes. Their three seeds were not replayed, since they now play differently.
