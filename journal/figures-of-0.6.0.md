@@ -135,6 +135,46 @@ served 121,000 / 163,000 / 125,000 against 140,000 / 144,000 / 153,000. So a one
 The second pair's floods are lost. The generator logged a stack trace from `NodePool` as its loops shut down, and we had kept only the start of each drill's output.
 A run with replicas 80 ms apart gave no result for either version. Its relay was probably started with an older Java.
 
+## The last sitting
+
+This was at 80a84682. `bench --rate 90000 --warm-up 12 --seconds 60` followed 30 s of steps with 50,000 customers. Every answer and final balance was right, in all of this section's runs.
+
+| Version | Waits | p50, ms | p99, ms | CPU, µs | p99 of the cold step, 25,000 | p99 of the step at 70,000 |
+|---|---|---|---|---|---|---|
+| 0.5.0 | 80 / 27 / 24 | 22.1 / 21.7 / 16.6 | 86 / 74 / 46 | 182 / 184 / 184 | 430 / 100 / 456 | 80 / 32 / 27 |
+| 0.6.0 | 4 / 23 / 21 | 14.1 / 15.2 / 16.7 | 65 / 44 / 67 | 176 / 175 / 175 | 264 / 132 / 248 | 21 / 27 / 23 |
+
+**Single requests show no gain in rate,** where the goal was 1.5 times. Each version held 90,000 once. 0.6.0 takes 4% less CPU, and its cold step was not the worse one here.
+
+The rest are single runs of 0.6.0. The first came at the end of the second run above, and the others after the third, on new clusters.
+
+| Load | Offered | p50, ms | p99, ms | CPU, µs |
+|---|---|---|---|---|
+| Through the client, 120 s | 180,000 | 16.1 | 53.7 | 79 |
+| `up --tls`, and `--client --long-names` in steps of 15 s | 60,000, cold | 237 | 647 | 287 |
+| | 100,000 | 180 | 406 | 105 |
+| | 100,000 | 171 | 377 | 99 |
+| | 120,000 | 127 | 306 | 97 |
+| | 140,000 | 122 | 262 | 87 |
+| | 160,000 | 117 | 220 | 81 |
+| `SHARDS=4 small-nodes.sh 12`: single requests in steps of 20 s, with 200,000 customers and 5,000 merchants | 15,000, cold | 31.1 | 312 | 714 |
+| | 25,000 | 15.1 | 47 | 374 |
+| | 25,000 and a flash sale of 6,000 | 10.3 | 36, and 39 for the sale | 338 |
+
+So 180,000 held in two runs of four. The twelve one-core nodes meet their goal for p99, and miss the median of 4 to 9 ms.
+
+**With TLS and long names, no step came near 50 ms.** The nodes took every payment at their usual CPU, and the wait fell as the rate rose, so something probably waits rather than being full. We have not found what.
+A short run of each alone, barely warm on four shared cores at 15,000 a second, did not tell them apart: p50 and p99 were 28 and 230 ms with TLS, and 29 and 83 with long names.
+
+## Half an hour
+
+`payledger bench --rate 20000 --connections 1000 --warm-up 60 --seconds 1800` ran once at 80a84682. Nodes and load shared 12 cores of another machine, whose other cores and disk were busy. It made 36,007,849 payments in
+100,028,890 single requests, at 250 µs each, with no mismatch in any answer or in 1,040,002 balances. p50 was 3.9 ms, p99 20.9, p99.9 612 and the longest 971. For reasons unknown, 21 seconds had a p99 over 50 ms.
+
+## Not measured
+
+Bulk reads beside the peak, replicas 80 ms apart and the archive's cost were not measured on this code.
+
 ## Since the first version
 
 **The first three columns are from other sittings, with shorter steps,** so the ratios are rough. The first version's figures are from [its own entry](baseline.md) and from [that of 0.3.0](figures-of-0.3.0.md).
@@ -142,8 +182,8 @@ A run with replicas 80 ms apart gave no result for either version. Its relay was
 | Payments a second | First version | 0.3.0 | [0.4.0](figures-of-0.4.0.md) | 0.5.0, above | 0.6.0, above |
 |---|---|---|---|---|---|
 | The mix through the client, p99 within 50 ms | Not measured | Not measured | 150,000, for 6 s or less | 120,000 | 180,000 |
-| The mix as single requests, p99 within 50 ms | 10,000-30,000 | 70,000 | About 100,000, for 6 s or less | 70,000 or more | 90,000 |
+| The mix as single requests, p99 within 50 ms | 10,000-30,000 | 70,000 | About 100,000, for 6 s or less | 70,000-90,000 | 70,000-90,000 |
 | Payments alone, batched | 99,000-113,000 | 463,000-517,000, for 20 s | 494,000, for 6 s or less | 307,000-366,000 | 442,000-453,000 |
 | CPU for one of those, µs | 181-210 | 33-36 | 21 | 23-29 | 25-26 |
 
-So the main job runs about six times as fast as the first version's best, through a client that batches, and three times as single requests. Batches run four times as fast. Nearly all of that last gain had come by 0.3.0.
+So the main job runs about six times as fast as the first version's best, through a client that batches, and up to three times as single requests. Batches run four times as fast. Nearly all of that last gain had come by 0.3.0.
