@@ -169,7 +169,7 @@ A short run of each alone, barely warm on four shared cores at 15,000 a second, 
 ## Half an hour
 
 `payledger bench --rate 20000 --connections 1000 --warm-up 60 --seconds 1800` ran once at 80a84682. Nodes and load shared 12 cores of another machine, whose other cores and disk were busy. It made 36,007,849 payments in
-100,028,890 single requests, at 250 µs each, with no mismatch in any answer or in 1,040,002 balances. p50 was 3.9 ms, p99 20.9, p99.9 612 and the longest 971. For reasons unknown, 21 seconds had a p99 over 50 ms.
+100,028,890 single requests, at 250 µs each, with no mismatch in any answer or in 1,040,002 balances. p50 was 3.9 ms, p99 20.9, p99.9 612 and the longest 971. 21 seconds had a p99 over 50 ms, and 18 of them were among the first 25.
 
 ## Not measured
 
