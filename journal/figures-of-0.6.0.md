@@ -187,3 +187,5 @@ Bulk reads beside the peak, replicas 80 ms apart and the archive's cost were not
 | CPU for one of those, µs | 181-210 | 33-36 | 21 | 23-29 | 25-26 |
 
 So the main job runs about six times as fast as the first version's best, through a client that batches, and up to three times as single requests. Batches run four times as fast. Nearly all of that last gain had come by 0.3.0.
+
+The runs with TLS above came before [a fix to the client](bugs/tls-reader-rests-after-each-record.md), which they led to.

@@ -33,8 +33,6 @@ final class Duplex {
     static final int BUFFER_BYTES = 64 * 1024;
 
     private static final int MOST_HEAD_CHARS = 16 * 1024;
-    /** A read of a TLS socket gives one record, which is at most about this long. */
-    private static final int TLS_RECORD_BYTES = 16_000;
     /** Stands for a chunk's size until that is known. */
     private static final String NO_SIZE = "00000000\r\n";
     private static final int SIZE_DIGITS = 8;
@@ -162,9 +160,11 @@ final class Duplex {
         return at - from;
     }
 
-    /** Whether more than the end of a chunk is left, or the last read was so full that more has probably come. */
-    boolean hasInput() {
-        return inputEnd - inputAt > 2 || inputEnd >= (isSecure() ? TLS_RECORD_BYTES : BUFFER_BYTES);
+    /** Whether more than the end of a chunk is left, or more has probably come since the last read. */
+    boolean hasInput() throws IOException {
+        if (inputEnd - inputAt > 2) return true;
+        // TLS gives one record for each read, however many have come.
+        return isSecure() ? socket.getInputStream().available() > 0 : inputEnd >= BUFFER_BYTES;
     }
 
     /** Ends it at once, from any thread. It closes the socket beneath TLS, whose own closing can wait for a writer. */
