@@ -70,7 +70,7 @@ final class Claims {
                                     + ", which was taken for gone. Repair the network, or stop that node");
                         }
                     }
-                    if (local != null) return local.judge(from, claim, found);
+                    if (local != null) return local.peers.judge(from, claim, found);
                     return Verdict.of(site, found.log || found.leftovers ? Answer.NOT_YET : Answer.HAS_NOTHING);
                 }).thenApply(Verdict::encode);
     }

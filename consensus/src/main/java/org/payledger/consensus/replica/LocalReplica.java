@@ -18,8 +18,6 @@ import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.core.Leader;
 import org.payledger.consensus.core.Lineage;
-import org.payledger.consensus.core.Message;
-import org.payledger.consensus.core.Raft;
 import org.payledger.consensus.log.DiskFreshnessMarker;
 import org.payledger.consensus.replica.Halt.Remedy;
 import org.payledger.consensus.replica.Opening.Plan;
@@ -30,13 +28,14 @@ import org.slf4j.LoggerFactory;
 /** Takes one replica from run to run until it is closed, and refuses what is asked of it between them. */
 final class LocalReplica<A> implements Replica<A> {
     private static final Logger LOG = LoggerFactory.getLogger(LocalReplica.class);
-    private static final String NOT_RUNNING = "the replica is not running";
+    static final String NOT_RUNNING = "the replica is not running";
     private static final long CHORE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long VOTERS_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     final Site site;
+    final PeerMessages peers;
 
     private final Loop loop;
     private final StateMachine<A> machine;
@@ -77,6 +76,7 @@ final class LocalReplica<A> implements Replica<A> {
         repair = new Repair(site, clock, this::open);
         appliedLog = new LocalLog(loop, machine, this::run, repair, order, this::reopen);
         board = new StatusBoard(site.group(), machine, repair.damage, order);
+        peers = new PeerMessages(this, order, repair);
         jobs = new Jobs(loop, this::halted);
     }
 
@@ -257,77 +257,19 @@ final class LocalReplica<A> implements Replica<A> {
         return stopped.copy();
     }
 
-    /** Takes a peer's message, on the loop. */
-    void receive(int from, Wire.Packet packet) {
-        Message message = packet.message();
-        Run<A> running = run;
-        if (packet.lineage().overrules(lineage) && !packet.overrules(lineage)) return;
-        if (running == null) {
-            if (message != null) repair.receive(from, lineage, packet.lineage(), message);
-        } else if (packet.lineage().overrules(lineage)) {
-            plan = Plan.overruled(lineage, running.raft.log(), packet.lineage());
-            jobs.halt(new Halt(Remedy.RESTART, "a forced quorum has overruled it"));
-        } else if (lineage.overrules(packet.lineage())) {
-            boolean led = running.raft.leader() != Raft.NOBODY;
-            if (packet.isFromLeader() && joinIfStray(running, packet.lineage())) return;
-            // Hearsay does not set a survivor's copy aside, since nobody may hold that lineage any more.
-            if (message != null && !(hasOnlyHearsay(running) && packet.lineage().forcedQuorums() > 0))
-                site.send(from, Wire.Packet.overruling(lineage, led));
-        } else if (message != null) {
-            running.handle(() -> running.raft.step(from, message));
-        }
+    Lineage lineage() {
+        return lineage;
     }
 
-    /** Answers a peer's request, on the loop. */
-    CompletableFuture<byte[]> answer(int from, Request request) {
-        return switch (request) {
-            case Request.Claim claim -> Claims.hear(site, from, claim, () -> this);
-            case Request.Excuse(boolean running, Lineage theirs) -> {
-                Leadership leadership = run == null || (theirs != null && theirs.overrules(lineage))
-                        ? null
-                        : run.serving();
-                yield answer(run == null || leadership == null
-                        ? Request.Answer.NOT_EXCUSED
-                        : run.selfCheck.excuse(leadership.leader, from, running));
-            }
-            case Request.Compare _ -> run == null
-                    ? Jobs.refusal(NOT_RUNNING)
-                    : CompletableFuture.completedFuture(Wire.LINEAGES.encode(lineage));
-            case Request.Whence _ -> CompletableFuture.completedFuture(OriginFile.CODEC.encode(origin));
-            case Request.OfCheckpoint part ->
-                run == null ? Jobs.refusal(NOT_RUNNING) : run.checkpointer.serve(part);
-        };
+    @Nullable
+    Halt halt() {
+        return halt;
     }
 
-    /** Says whether a peer may go on alone, as far as this replica's own files go. */
-    Verdict judge(int from, Request.Claim claim, Claims.Found found) {
-        if (run != null && claim.purpose() != Request.Purpose.INQUIRE && !order.isDecided() && !found.leftovers()
-                && joinIfStray(run, claim.lineage()))
-            return Verdict.of(site, Request.Answer.NOT_YET);
-        Halt why = halt;
-        if (run != null || order.isDecided() || (why != null && why.remedy == Remedy.FILL && !found.log())) {
-            return order.judge(from, claim, run, found.leftovers());
-        }
-        return why == null || why.remedy == Remedy.RESTART
-                ? Verdict.of(site, Request.Answer.NOT_YET)
-                : Claims.unreadable(site, why.reason());
-    }
-
-    /** Gives up a lineage that it took from a survivor which has itself been given up, if it holds nothing of it. */
-    private boolean joinIfStray(Run<A> running, Lineage later) {
-        if (!hasOnlyHearsay(running) || !lineage.disputes(later)) return false;
-        plan = new Plan.Join(later);
-        jobs.halt(new Halt(Remedy.RESTART, "a later forced quorum wants it"));
-        return true;
-    }
-
-    /** Whether it has neither an entry nor a leader of its lineage. */
-    private static boolean hasOnlyHearsay(Run<?> running) {
-        return running.raft.leader() == Raft.NOBODY && running.raft.log().last().index() == 0;
-    }
-
-    private static CompletableFuture<byte[]> answer(Request.Answer answer) {
-        return CompletableFuture.completedFuture(Wire.ANSWERS.encode(answer));
+    /** Ends the present run, so that the next begins by the plan. */
+    void restart(Plan next, String reason) {
+        plan = next;
+        jobs.halt(new Halt(Remedy.RESTART, reason));
     }
 
     private CompletableFuture<?> whenEveryVoterHas(long index, long deadline) {
@@ -452,8 +394,7 @@ final class LocalReplica<A> implements Replica<A> {
     private void tendRun(Run<A> running, long now) {
         Plan forcing = order.tend(running, now);
         if (forcing != null) {
-            plan = forcing;
-            jobs.halt(new Halt(Remedy.RESTART, "an operator has given an order"));
+            restart(forcing, "an operator has given an order");
         } else {
             repair.tend(running, jobs, now);
             running.tick();

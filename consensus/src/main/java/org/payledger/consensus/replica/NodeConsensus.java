@@ -104,7 +104,7 @@ public final class NodeConsensus implements Consensus {
             LocalReplica<?> replica = replicas.get(Wire.group(in));
             if (replica == null || from == network.self()) return;
             Wire.Packet packet = Wire.packet(in);
-            replica.site.loop().enter(() -> replica.receive(from, packet));
+            replica.site.loop().enter(() -> replica.peers.receive(from, packet));
         } catch (MalformedException _) {
             // It comes from a later release, and any message may be lost.
         }
@@ -123,7 +123,7 @@ public final class NodeConsensus implements Consensus {
 
     private CompletableFuture<byte[]> answer(int from, int group, Request request) {
         LocalReplica<?> replica = replicas.get(group);
-        if (replica != null) return replica.answer(from, request);
+        if (replica != null) return replica.peers.answer(from, request);
         return request instanceof Request.Claim claim
                 ? Claims.hear(site(group, List::of), from, claim, () -> replicas.get(group))
                 : Jobs.refusal("this node has no replica of group " + group);

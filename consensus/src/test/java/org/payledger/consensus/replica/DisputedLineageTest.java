@@ -46,7 +46,7 @@ class DisputedLineageTest {
     }
 
     private void deliver(Wire.Packet packet) {
-        group.node(0).loop().execute(() -> group.node(0).replica().receive(1, packet));
+        group.node(0).loop().execute(() -> group.node(0).replica().peers.receive(1, packet));
         group.runFor(500);
     }
 

@@ -1,0 +1,99 @@
+package org.payledger.consensus.replica;
+
+import java.util.concurrent.CompletableFuture;
+import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Message;
+import org.payledger.consensus.core.Raft;
+import org.payledger.consensus.replica.Halt.Remedy;
+import org.payledger.consensus.replica.Opening.Plan;
+
+/** Takes what peers send to a replica, on its loop, and settles whose lineage goes on before Raft sees a message. */
+final class PeerMessages {
+    private final LocalReplica<?> replica;
+    private final Site site;
+    private final ForcedQuorum order;
+    private final Repair repair;
+
+    PeerMessages(LocalReplica<?> replica, ForcedQuorum order, Repair repair) {
+        this.replica = replica;
+        this.order = order;
+        this.repair = repair;
+        site = replica.site;
+    }
+
+    /** Takes a peer's message. */
+    void receive(int from, Wire.Packet packet) {
+        Message message = packet.message();
+        Lineage lineage = replica.lineage();
+        Run<?> running = replica.run();
+        if (packet.lineage().overrules(lineage) && !packet.overrules(lineage)) return;
+        if (running == null) {
+            if (message != null) repair.receive(from, lineage, packet.lineage(), message);
+        } else if (packet.lineage().overrules(lineage)) {
+            replica.restart(Plan.overruled(lineage, running.raft.log(), packet.lineage()),
+                    "a forced quorum has overruled it");
+        } else if (lineage.overrules(packet.lineage())) {
+            boolean led = running.raft.leader() != Raft.NOBODY;
+            if (packet.isFromLeader() && joinIfStray(running, packet.lineage())) return;
+            // Hearsay does not set a survivor's copy aside, since nobody may hold that lineage any more.
+            if (message != null && !(hasOnlyHearsay(running) && packet.lineage().forcedQuorums() > 0))
+                site.send(from, Wire.Packet.overruling(lineage, led));
+        } else if (message != null) {
+            running.handle(() -> running.raft.step(from, message));
+        }
+    }
+
+    /** Answers a peer's request. */
+    CompletableFuture<byte[]> answer(int from, Request request) {
+        Lineage lineage = replica.lineage();
+        Run<?> run = replica.run();
+        return switch (request) {
+            case Request.Claim claim -> Claims.hear(site, from, claim, () -> replica);
+            case Request.Excuse(boolean running, Lineage theirs) -> {
+                Leadership leadership = run == null || (theirs != null && theirs.overrules(lineage))
+                        ? null
+                        : run.serving();
+                yield answer(run == null || leadership == null
+                        ? Request.Answer.NOT_EXCUSED
+                        : run.selfCheck.excuse(leadership.leader, from, running));
+            }
+            case Request.Compare _ -> run == null
+                    ? Jobs.refusal(LocalReplica.NOT_RUNNING)
+                    : CompletableFuture.completedFuture(Wire.LINEAGES.encode(lineage));
+            case Request.Whence _ -> CompletableFuture.completedFuture(OriginFile.CODEC.encode(replica.origin()));
+            case Request.OfCheckpoint part ->
+                run == null ? Jobs.refusal(LocalReplica.NOT_RUNNING) : run.checkpointer.serve(part);
+        };
+    }
+
+    /** Says whether a peer may go on alone, as far as this replica's own files go. */
+    Verdict judge(int from, Request.Claim claim, Claims.Found found) {
+        Run<?> run = replica.run();
+        if (run != null && claim.purpose() != Request.Purpose.INQUIRE && !order.isDecided() && !found.leftovers()
+                && joinIfStray(run, claim.lineage()))
+            return Verdict.of(site, Request.Answer.NOT_YET);
+        Halt why = replica.halt();
+        if (run != null || order.isDecided() || (why != null && why.remedy == Remedy.FILL && !found.log())) {
+            return order.judge(from, claim, run, found.leftovers());
+        }
+        return why == null || why.remedy == Remedy.RESTART
+                ? Verdict.of(site, Request.Answer.NOT_YET)
+                : Claims.unreadable(site, why.reason());
+    }
+
+    /** Gives up a lineage that it took from a survivor which has itself been given up, if it holds nothing of it. */
+    private boolean joinIfStray(Run<?> running, Lineage later) {
+        if (!hasOnlyHearsay(running) || !replica.lineage().disputes(later)) return false;
+        replica.restart(new Plan.Join(later), "a later forced quorum wants it");
+        return true;
+    }
+
+    /** Whether it has neither an entry nor a leader of its lineage. */
+    private static boolean hasOnlyHearsay(Run<?> running) {
+        return running.raft.leader() == Raft.NOBODY && running.raft.log().last().index() == 0;
+    }
+
+    private static CompletableFuture<byte[]> answer(Request.Answer answer) {
+        return CompletableFuture.completedFuture(Wire.ANSWERS.encode(answer));
+    }
+}
