@@ -480,3 +480,9 @@ Those not listed add checks or follow a signature.
 The story `Acquirers.earlyCharges` sends notices by key before their payment, and again by id if the payment takes so long that they may have been given up. It took that to be 3 s, but some bare seeds have a window of 0.3 to 2 s.
 In seed 10000003185 the window was 0.92 s and the payment came after 1.02 s. The ledger rightly listed the notice as `unmatched`, and the model still counted it. The story now uses the lesser of 3 s and the window.
 No check changed, and a notice that is lost within its window is still not sent again.
+
+## A payout that is sent again
+
+`LostMajorityTest.anUpToPayoutThatIsSentAgainAfterALossMovesTheSameAmount` was expected to fail. It sent the unchanged body while the account had 100, and wanted it to succeed with 200. No ledger may do that, since it
+overdraws the account, and the same bytes as a first request must move 100. Two tests now send it with `exactly`, as the manual says. In the old order it must get 402, move nothing, and leave the same final balance of 0 after the manual's step 4.
+With more funds than at first it must move just 200, and replay for both bodies.

@@ -116,7 +116,8 @@ class Payment(_Labelled):
 # A class cannot have a field named `from`.
 NewTransfer = TypedDict(
     "NewTransfer", {"from": str, "to": str, "amount": int, "currency": str, "metadata": NotRequired[Metadata],
-                    "reference": NotRequired[str], "allow_owed": NotRequired[bool], "up_to": NotRequired[bool]})
+                    "reference": NotRequired[str], "allow_owed": NotRequired[bool], "up_to": NotRequired[bool],
+                    "exactly": NotRequired[int]})
 
 
 class Transfer(NewTransfer):

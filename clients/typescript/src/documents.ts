@@ -105,9 +105,11 @@ export interface NewTransfer extends Labelled {
   allow_owed?: boolean;
   /** Moves the lesser of `amount` and what is available. */
   up_to?: boolean;
+  /** To send an `up_to` transfer again after a loss: the `amount` of its first answer. It has that or is refused. */
+  exactly?: number;
 }
 
-export interface Transfer extends Omit<NewTransfer, 'allow_owed' | 'up_to'> {
+export interface Transfer extends Omit<NewTransfer, 'allow_owed' | 'up_to' | 'exactly'> {
   id: string;
   metadata: Metadata;
   created: string;

@@ -297,6 +297,7 @@ paths:
                 amount: {$ref: '#/components/schemas/Amount'}
                 allow_owed: {$ref: '#/components/schemas/AllowOwed', description: Only to a `fees:` or `processor:` account.}
                 up_to: {type: boolean, description: 'Moves the lesser of `amount` and what is available. The answer has the `amount` that it moved, even when it is minimal.'}
+                exactly: {$ref: '#/components/schemas/Amount', description: 'For sending an `up_to` transfer again after a restore or a forced quorum: the `amount` of its first answer. The transfer then has that amount or is refused. The key takes the body with this field or without it.'}
                 currency: {$ref: '#/components/schemas/Currency'}
                 metadata: {$ref: '#/components/schemas/Metadata'}
                 reference: {$ref: '#/components/schemas/Reference'}

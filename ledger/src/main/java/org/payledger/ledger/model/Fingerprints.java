@@ -10,10 +10,11 @@ public final class Fingerprints {
     private Fingerprints() {}
 
     public static Digest of(MessageDigest sha256, Order order) {
-        return of(sha256, ORDERS.encode(order));
+        return Digest.of(sha256, ORDERS.encode(order.asFirstSent()));
     }
 
-    public static Digest of(MessageDigest sha256, byte[] encodedOrder) {
-        return Digest.of(sha256, encodedOrder);
+    /** The same, for a caller that has the order's encoding. */
+    public static Digest of(MessageDigest sha256, Order order, byte[] encoded) {
+        return order.asFirstSent().equals(order) ? Digest.of(sha256, encoded) : of(sha256, order);
     }
 }

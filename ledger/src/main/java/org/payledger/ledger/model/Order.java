@@ -10,7 +10,7 @@ import org.payledger.codec.Since;
 import org.payledger.codec.Tag;
 
 /**
- * What a keyed request asks for. A key is bound to the hash of its order's encoding. Constructors throw
+ * What a keyed request asks for. A key is bound to the hash of its order's encoding, {@link #asFirstSent}. Constructors throw
  * {@link IllegalArgumentException}, naming the field, for what is wrong whatever the ledger's state.
  */
 public sealed interface Order {
@@ -35,6 +35,16 @@ public sealed interface Order {
             case Reversal reversal -> new Reversal(other, reversal.metadata, reversal.ifShort);
             case Payment _,Sale _,Transfer _,Legs _,Hold _,Update _ -> this;
         };
+    }
+
+    /** The order without what its caller has since learned from the answer. */
+    default Order asFirstSent() {
+        return this;
+    }
+
+    /** Whether the transaction that its key has made is the one that its caller knows of, if it knows of any. */
+    default boolean isAnsweredBy(Recorded recorded) {
+        return true;
     }
 
     /** The accounts that it names itself. */
@@ -76,9 +86,19 @@ public sealed interface Order {
         }
     }
 
+    /**
+     * The only order whose amount the ledger may choose.
+     *
+     * @param exactly the amount that it once chose. If a restore or a forced quorum has lost that, it must not choose again.
+     */
     @Tag(2)
     record Transfer(String from, String to, long amount, String currency, Metadata metadata,
-            @Since(6) @Nullable IfShort ifShort) implements Order {
+            @Since(6) @Nullable IfShort ifShort, @Since(6) @Nullable Long exactly) implements Order {
+        public Transfer(String from, String to, long amount, String currency, Metadata metadata,
+                @Nullable IfShort ifShort) {
+            this(from, to, amount, currency, metadata, ifShort, null);
+        }
+
         public Transfer(String from, String to, long amount, String currency, Metadata metadata) {
             this(from, to, amount, currency, metadata, null);
         }
@@ -88,6 +108,20 @@ public sealed interface Order {
             Checks.require(!Accounts.isInternal(from), "from may not be a disputes: or owed: account");
             Checks.require(!Accounts.isInternal(to), "to may not be a disputes: or owed: account");
             Checks.require(!from.equals(to), "from and to must differ");
+            if (exactly != null) {
+                Checks.require(ifShort == IfShort.MOVE_LESS, "exactly needs up_to");
+                Checks.require(exactly >= 1 && exactly <= amount, "exactly must be from 1 to amount");
+            }
+        }
+
+        @Override
+        public Order asFirstSent() {
+            return exactly == null ? this : new Transfer(from, to, amount, currency, metadata, ifShort);
+        }
+
+        @Override
+        public boolean isAnsweredBy(Recorded recorded) {
+            return exactly == null || exactly == recorded.entries().getLast().amount();
         }
     }
 

@@ -13,6 +13,9 @@ public record Refusal(Reason reason, String subject) {
     /** For a refund request with no id. Its subject is no account, and only sets it apart from one whose id is taken. */
     public static final Refusal MAY_BE_REPORTED = new Refusal(Reason.REFUND_EXISTS, "no id");
 
+    /** For a transfer that is sent again with an amount that its key did not move. Its subject is no account either. */
+    public static final Refusal MOVED_ANOTHER_AMOUNT = new Refusal(Reason.IDEMPOTENCY_KEY_REUSED, "another amount");
+
     /** In lower case, these are the API's error codes. They are stored by ordinal, so add new ones last. */
     public enum Reason {
         INSUFFICIENT_FUNDS, ACCOUNT_NOT_FOUND, PAYMENT_NOT_FOUND, CURRENCY_MISMATCH, WRONG_ACCOUNT_KIND,

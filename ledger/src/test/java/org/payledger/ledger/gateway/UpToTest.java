@@ -13,6 +13,7 @@ import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.protocol.Command;
@@ -40,6 +41,36 @@ final class UpToTest extends CardScript {
         Order sweep = new Order.Transfer(ann, BANK, 90, USD, Metadata.NONE, IfShort.MOVE_LESS);
         assertThat(List.of(moved(sweep), moved(sweep))).containsExactly(90L, 40L);
         assertThat(reason(submit(sweep))).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "3"})
+    void aTransferThatNamesItsFirstAmountGathersJustThatAndSharesItsKeyWithTheFirstBody(int keysShard) {
+        confirmedOn(1, 100);
+        confirmedOn(2, 100);
+        assertThat(reason(submit(newKeyOn(keysShard), again(201)))).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
+        String key = newKeyOn(keysShard);
+        Recorded made = value(submit(key, again(150)));
+        assertThat(made.entries().getLast().amount()).isEqualTo(150);
+        assertThat(List.of(submit(key, again(150)), submit(key, payOut(1000))))
+                .containsOnly(new Outcome.Applied<>(made, true));
+        assertThat(moved(payOut(1000))).isEqualTo(50);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "3"})
+    void aTransferThatWasNotLostIsReplayedOnlyForTheAmountThatItMoved(int keysShard) {
+        confirmedOn(0, 100);
+        String key = newKeyOn(keysShard);
+        Recorded first = value(submit(key, payOut(1000)));
+        confirmedOn(0, 500);
+        assertThat(submit(key, again(99))).isEqualTo(new Outcome.Refused<>(Refusal.MOVED_ANOTHER_AMOUNT, false));
+        assertThat(submit(key, again(100))).isEqualTo(new Outcome.Applied<>(first, true));
+        assertThat(moved(payOut(1000))).isEqualTo(500);
+    }
+
+    private Order again(long exactly) {
+        return new Order.Transfer(shop, BANK, 1000, USD, Metadata.NONE, IfShort.MOVE_LESS, exactly);
     }
 
     @Test

@@ -99,6 +99,7 @@ final class LostClaimsTest {
                 IfShort.OWE));
         submit(new Order.Capture(submit(new Order.Hold(ann, shop, 50, USD, 600, NOTE, "acme")), 40, 1, Metadata.NONE,
                 splits));
+        submit(new Order.Transfer(ann, "funding:USD", 50, USD, NOTE, IfShort.MOVE_LESS, 7L));
         submit(new Order.Transfer(ann, "funding:USD", 5_000_000, USD, NOTE, IfShort.MOVE_LESS));
         force();
         tend();

@@ -105,9 +105,11 @@ enum Orders {
                         amount(body, "fee", 0), currency(body), metadata(body));
             }
             case TRANSFER -> {
-                body.only("from", "to", "amount", "currency", "metadata", "reference", "allow_owed", "up_to");
+                body.only("from", "to", "amount", "currency", "metadata", "reference", "allow_owed", "up_to",
+                        "exactly");
                 yield new Order.Transfer(account(body, "from"), account(body, "to"), amount(body, "amount", 1),
-                        currency(body), metadata(body), ifTransferIsShort(body));
+                        currency(body), metadata(body), ifTransferIsShort(body),
+                        body.has("exactly") ? Long.valueOf(amount(body, "exactly", 1)) : null);
             }
             case LEGS -> new Order.Legs(legs(body.only("legs", "metadata", "reference").array("legs")), metadata(body));
             case REVERSAL -> {

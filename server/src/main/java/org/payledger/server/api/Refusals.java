@@ -27,7 +27,9 @@ final class Refusals {
             case CURRENCY_MISMATCH -> account + " is in another currency";
             case WRONG_ACCOUNT_KIND -> account + " is not of the kind that its field needs";
             case IDEMPOTENCY_KEY_EXPIRED -> "this key was first sent too long ago, and its request was never applied";
-            case IDEMPOTENCY_KEY_REUSED -> "this key belongs to another request";
+            case IDEMPOTENCY_KEY_REUSED -> refusal.equals(Refusal.MOVED_ANOTHER_AMOUNT)
+                    ? "this key has moved another amount than 'exactly'; look it up with GET /v1/keys"
+                    : "this key belongs to another request";
             case ACCOUNT_EXISTS -> account + " exists with another definition";
             case HOLD_ENDED -> "the hold has been captured or voided, or has expired";
             case CAPTURE_EXCEEDS_HOLD -> "amount is more than the hold";

@@ -141,6 +141,8 @@ class CardsApiTest {
             transfers | 'from':'m','to':'funding:USD','amount':1,'currency':'USD','allow_owed':true             | fees: or processor:
             transfers | 'from':'m','to':'fees:USD','amount':1,'currency':'USD','allow_owed':true,'up_to':true   | may not be given with
             transfers | 'from':'processor:acme:USD','to':'m','amount':1,'currency':'USD','up_to':true           | with a limit
+            transfers | 'from':'m','to':'c','amount':1,'currency':'USD','exactly':1                             | needs up_to
+            transfers | 'from':'m','to':'c','amount':1,'currency':'USD','up_to':true,'exactly':2                | from 1 to amount
             transfers | 'from':'processor:USD','to':'m','amount':1,'currency':'USD'                             | 'from' must be
             """)
     void aWrongFieldIsNamed(String path, String fields, String complaint) {

@@ -18,13 +18,16 @@ public final class TransferCommand extends KeyedCommand {
     @Option(names = "--up-to", description = "Move the lesser of the amount and what is available.")
     private @Nullable Boolean upTo;
 
+    @Option(names = "--exactly", paramLabel = "AMOUNT", description = "To send an --up-to transfer again after a restore or a forced quorum: the amount that it first moved.")
+    private @Nullable Long exactly;
+
     @Mixin
     private Metadata metadata;
 
     @Override
     void move() {
         var transfer = new NewTransfer(money.from, money.to, money.amount, money.currency, metadata.fields(), allowOwed,
-                upTo, metadata.reference);
+                upTo, metadata.reference, exactly);
         views().transfer(send((client, key) -> client.transfer(key, transfer)));
     }
 }

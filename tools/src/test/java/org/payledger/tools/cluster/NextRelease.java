@@ -36,8 +36,8 @@ final class NextRelease {
         var release = new NextRelease(Files.createDirectories(directory));
         String memo = ", " + SINCE + "(" + version + ")" + TEXT + "memo)";
         release.edit("ledger", "shard/state/RuleVersion", "(V0_2, [^;]*);", "$1, NEXT;");
-        release.edit("ledger", "model/Order", "(record Transfer\\(.*?ifShort)\\)([^{]*\\{)", "$1" + memo + "$2"
-                + "public Transfer(String f, String t, long a, String c, Metadata m, IfShort s) { this(f, t, a, c, m, s, null); }");
+        release.edit("ledger", "model/Order", "(record Transfer\\(.*?exactly)\\)([^{]*\\{)", "$1" + memo + "$2"
+                + "public Transfer(String f, String t, long a, String c, Metadata m, IfShort s, Long e) { this(f, t, a, c, m, s, e, null); }");
         release.edit("ledger", "model/Cause", "(record Transfer\\(.*?upTo)\\)([^{]*\\{)",
                 "$1" + memo + "$2 public Transfer(Metadata m, IfShort s, Long u) { this(m, s, u, null); }");
         release.edit("ledger", "shard/orders/Orders",

@@ -81,6 +81,8 @@ record CommandsTest(TestCluster cluster) {
         run("account block potter");
         assertThat(attempt("transfer potter funding:ZAR 9999 ZAR --up-to").err()).contains("account_blocked");
         run("account unblock potter");
+        assertThat(attempt("transfer potter funding:ZAR 9999 ZAR --up-to --exactly 541").err())
+                .contains("insufficient_funds");
         assertThat(json("transfer potter funding:ZAR 9999 ZAR --up-to").get("amount").asLong()).isEqualTo(540);
         run("refund " + id + " 100 --merchant potter --refund re_1 --allow-owed");
         assertThat(json("show potter").get("owed").asLong()).isEqualTo(90);

@@ -168,7 +168,8 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
                             ? none
                             : new Metadata(List.of(new Metadata.Label("note", pay.note())), pay.reference()));
             case Operation.Transfer move ->
-                new Order.Transfer(move.from(), move.to(), move.amount(), move.currency(), none, ifShort);
+                new Order.Transfer(move.from(), move.to(), move.amount(), move.currency(), none, ifShort,
+                        move.exactly());
             case Operation.MultiLeg multi -> new Order.Legs(
                     multi.legs().stream().map(leg -> new Leg(leg.account(), leg.currency(), leg.amount())).toList(),
                     none);

@@ -2,12 +2,14 @@ package org.payledger.tools.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation.Funds;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Transfer;
+import org.payledger.tools.chaos.history.Reply;
 
 /** Node 2 is down, there is no archive, and the disks of the other two are then lost. */
 final class LostMajorityTest {
@@ -34,16 +36,37 @@ final class LostMajorityTest {
     }
 
     @Test
-    @KnownIssue(symptom = "what the payout left] expected: 0L but was: 100L")
     void anUpToPayoutThatIsSentAgainAfterALossMovesTheSameAmount() {
-        var payout = new Transfer("payout", "shop", "funding:USD", 1000, "USD", Funds.UP_TO);
+        payOut200AndLoseIt();
         script.callers.await(deposit("lost"));
-        script.callers.await(payout);
+        script.callers.await(deposit("later"));
+        Reply resent = script.callers.await(payout(200L));
+        assertThat(resent.succeeded()).isTrue();
+        assertThat(script.callers.await(payout(200L)).body()).isEqualTo(resent.body());
+        assertThat(script.callers.await(payout(null)).body()).isEqualTo(resent.body());
+        assertThat(script.balance("shop")).as("what the payout left").isEqualTo(100);
+    }
+
+    @Test
+    void anUpToPayoutThatIsSentAgainBeforeItsFundsIsRefusedAndNeverMovesLess() {
+        payOut200AndLoseIt();
+        assertThat(script.callers.await(payout(200L)).status()).isEqualTo(402);
+        script.callers.await(deposit("lost"));
+        assertThat(script.callers.await(payout(null)).status()).isEqualTo(402);
+        assertThat(script.balance("shop")).isEqualTo(200);
+        script.callers.await(new Transfer("new key", "shop", "funding:USD", 200, "USD"));
+        assertThat(script.balance("shop")).as("what the payout left").isZero();
+    }
+
+    private void payOut200AndLoseIt() {
+        script.callers.await(deposit("lost"));
+        script.callers.await(payout(null));
         assertThat(script.balance("shop")).isZero();
         loseAndForce();
-        assertThat(script.callers.await(payout).succeeded()).isTrue();
-        script.callers.await(deposit("lost"));
-        assertThat(script.balance("shop")).as("what the payout left").isZero();
+    }
+
+    private static Transfer payout(@Nullable Long exactly) {
+        return new Transfer("payout", "shop", "funding:USD", 1000, "USD", Funds.UP_TO, exactly);
     }
 
     private void loseAndForce() {

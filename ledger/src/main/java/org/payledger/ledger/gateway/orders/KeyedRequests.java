@@ -129,7 +129,7 @@ public final class KeyedRequests {
         }
 
         void claim(Order order) {
-            Digest fingerprint = Fingerprints.of(sha256, encoded);
+            Digest fingerprint = Fingerprints.of(sha256, order, encoded);
             claimed = false;
             since = calls.clock();
             shard = calls.shardOf(slot);
@@ -166,7 +166,8 @@ public final class KeyedRequests {
                 outbox.await(this);
             } else {
                 completedFuture(reply.reply()).thenCompose(claimed ? this::afterExecute : this::afterClaim)
-                        .thenApply(KeyedRequests::outcome).thenCompose(this::unlessAmended).whenComplete(this::end);
+                        .thenApply(KeyedRequests::outcome).thenApply(this::unlessContradicted)
+                        .thenCompose(this::unlessAmended).whenComplete(this::end);
             }
         }
 
@@ -213,6 +214,14 @@ public final class KeyedRequests {
         private void claimAgain() {
             if (invitation != null) invitation.close();
             claim(order());
+        }
+
+        /** A caller that names the amount which its key has moved is never given another. */
+        private Outcome<Recorded> unlessContradicted(Outcome<Recorded> outcome) {
+            return outcome instanceof Outcome.Applied<Recorded> applied && applied.replayed()
+                    && !order().isAnsweredBy(applied.value())
+                            ? new Outcome.Refused<>(Refusal.MOVED_ANOTHER_AMOUNT, false)
+                            : outcome;
         }
 
         /**
@@ -348,7 +357,9 @@ public final class KeyedRequests {
 
         private List<Evidence> withAmendment(Order what, List<Evidence> evidence) {
             if (what.subject() == null || what.equals(order())) return evidence;
-            return Stream.concat(evidence.stream(), Stream.of(new Evidence.Amended(Fingerprints.of(sha256, encoded))))
+            return Stream
+                    .concat(evidence.stream(),
+                            Stream.of(new Evidence.Amended(Fingerprints.of(sha256, order(), encoded))))
                     .toList();
         }
 
@@ -357,7 +368,8 @@ public final class KeyedRequests {
         }
 
         private Command.ClaimKey claimAt(int named, boolean withOrder) {
-            return new Command.ClaimKey(key(), Fingerprints.of(sha256, encoded), named, withOrder ? order() : null);
+            return new Command.ClaimKey(key(), Fingerprints.of(sha256, order(), encoded), named,
+                    withOrder ? order() : null);
         }
     }
 

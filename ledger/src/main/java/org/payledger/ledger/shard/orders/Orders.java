@@ -186,8 +186,9 @@ public final class Orders {
         Reply unusable = postings.unusable(postings.begin().of(legs.apply(order.amount())), List.of(), evidence);
         if (unusable != null) return unusable;
         Account from = book.get(order.from());
-        return from.kind.unlimited()
-                ? Reply.Refused.of(Refusal.Reason.WRONG_ACCOUNT_KIND, order.from())
+        if (from.kind.unlimited()) return Reply.Refused.of(Refusal.Reason.WRONG_ACCOUNT_KIND, order.from());
+        return order.exactly() != null
+                ? move.apply(order.exactly())
                 : postings.upTo(from, order.amount(), evidence, move);
     }
 

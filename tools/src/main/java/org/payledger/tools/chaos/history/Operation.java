@@ -111,7 +111,12 @@ public sealed interface Operation {
         }
     }
 
-    record Transfer(String key, String from, String to, long amount, String currency, Funds funds) implements Keyed {
+    record Transfer(String key, String from, String to, long amount, String currency, Funds funds,
+            @Nullable Long exactly) implements Keyed {
+        public Transfer(String key, String from, String to, long amount, String currency, Funds funds) {
+            this(key, from, to, amount, currency, funds, null);
+        }
+
         public Transfer(String key, String from, String to, long amount, String currency) {
             this(key, from, to, amount, currency, Funds.REFUSE);
         }

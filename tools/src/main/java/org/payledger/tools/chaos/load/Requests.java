@@ -143,8 +143,11 @@ record Requests(WebhookSigner signer, StripeWebhooks stripe) {
                 yield shares(payer(body, pay.customer(), pay.processor()), pay.amount(), pay.fee(), pay.splits())
                         .put("currency", pay.currency());
             }
-            case Transfer transfer -> body.put("from", transfer.from()).put("to", transfer.to())
-                    .put("amount", transfer.amount()).put("currency", transfer.currency());
+            case Transfer transfer -> {
+                if (transfer.exactly() != null) body.put("exactly", transfer.exactly());
+                yield body.put("from", transfer.from()).put("to", transfer.to())
+                        .put("amount", transfer.amount()).put("currency", transfer.currency());
+            }
             case MultiLeg multi -> body.putPOJO("legs", multi.legs());
             case Reverse reverse -> body.put("transaction", reverse.transaction());
             case Refund refund -> {
