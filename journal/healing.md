@@ -67,3 +67,25 @@ events. Clocks that stayed ten minutes ahead would have healed nothing, silently
 which is ahead reads only empty seconds, so the last window with an event is always a safe place to go back to.
 
 These changes were written before their tests, which were not run against the old passes.
+
+## Events that are listed days late
+
+A third pass at 12 hours only moved the limit. Costs are by arithmetic, for an idle list that keeps events for 30 days.
+
+| Option | Requests a month | Repeats of an undelivered event | Result |
+|---|---|---|---|
+| Read all 30 days once a day | 450 | 30 | Simple, but the repeats are 30% of the notifications' load if 1% are dropped |
+| Ask about each payment that is still open | One for each | 0 | A refund or a dispute comes when nothing is open |
+| Read all events again at the end | 720, and one for each 100 events | 1, of delivered ones too | A third more load, all of it on cold payments. The ledger has acknowledged the delivered ones |
+| **Sweeps at 12 hours, at 1, 2, 4, 8, 16 and 28 days, and two hours before the end** | 1,845 | 8 | Chosen |
+
+Each sweep is an ordinary pass with a position of its own, so restarts, new leaders and forced quorums need no new rule. A late event waits about as long again as it was late.
+With the other passes and the credits, an idle account makes at most 9,605 of Stripe's 10,000 reads. `AllowanceTest` counts them.
+A list of three or more connected accounts is read too seldom for the last sweep to be whole, so its bound is 28 days. A list that states no retention gets 30.
+After an upgrade the sweeps begin `backfill_seconds` back, as a first reading does.
+
+Reading old events again has a trap. A refund that names a key on its tenth day is applied, and 28 days later that key has expired, so the repeat would be listed as `unmatched`.
+Stripe's events are safe, since the charge's file remembers the payment. A mark for each such event in the ledger's own format would stay in memory for good.
+So the sweeps from one day on pass over an event whose key has expired. It could move no money, and if it really is new, `reconcile` shows it.
+
+`LateEventsTest` replaces the test of the known issue, which waited only for the pass at 12 hours. It keeps that case and its check of the money.

@@ -486,3 +486,8 @@ No check changed, and a notice that is lost within its window is still not sent 
 `LostMajorityTest.anUpToPayoutThatIsSentAgainAfterALossMovesTheSameAmount` was expected to fail. It sent the unchanged body while the account had 100, and wanted it to succeed with 200. No ledger may do that, since it
 overdraws the account, and the same bytes as a first request must move 100. Two tests now send it with `exactly`, as the manual says. In the old order it must get 402, move nothing, and leave the same final balance of 0 after the manual's step 4.
 With more funds than at first it must move just 200, and replay for both bodies.
+
+## An event that is listed over half a day late
+
+This known issue's test moved from `HealerTest` to `LateEventsTest`. It waited for the pass at 12 hours before it looked at the money, which now races with the later sweeps.
+It waits for every pass instead, allows an hour more, and tries delays of 14 to 717 hours.

@@ -10,5 +10,5 @@
 
 **Test.** `HealerTest.theLatePassFindsWhatWasListedAfterBoth`.
 
-**Cost.** One more request an hour, and one more repeat of each undelivered event. A list promises no bound, so an event that is
-later still is found only by reconciling.
+**Cost.** One more request an hour, and one more repeat of each undelivered event. A list promises no bound, so
+[later sweeps](../healing.md#events-that-are-listed-days-late) have since been added.

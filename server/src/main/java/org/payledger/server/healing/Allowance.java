@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * How often a metered list may be read. Stripe allots 500 reads for each transaction in 30 days, and at least 10,000.
  *
- * <p>Two passes that rest for {@link #LONGEST_PAUSE} and one that rests for an hour make 6,480 reads in that time.
- * Any earlier read spends a credit,
- * of which 2,000 come with time and 50 with each transaction. That is within the allocation at every volume, and
+ * <p>Two passes that rest for {@link #LONGEST_PAUSE} and the {@linkplain Sweep sweeps} make 7,605 reads in that time.
+ * Any earlier read spends a credit, of which 2,000 come with time and 50 with each transaction.
+ * That is within the allocation at every volume, and
  * leaves most of a busy account's to its owner. Credits are spent only soon after the list or the ledger has changed.
  * Any thread may use it.
  */

@@ -81,6 +81,11 @@ public interface EventList {
     /** How far back the list reaches, if it forgets. */
     Optional<Duration> retention();
 
+    /** The same list, for reading events again after days. The keys that they name may have expired since they were applied. */
+    default EventList ofOldEvents() {
+        return this;
+    }
+
     /** The most events that a page may be asked for. */
     int largestPage();
 

@@ -1,7 +1,6 @@
 package org.payledger.server.healing;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.server.config.HealingConfig;
@@ -27,12 +25,9 @@ public final class Healer implements AutoCloseable {
 
     /** Payments spread over all shards, so a few of a large ledger's show whether it is idle. */
     private static final int SHARDS_WATCHED = 64;
-    /** It is under a day, for which a notice may wait for its payment. */
-    private static final int LATE_SECONDS = 12 * 3_600;
-    private static final Duration LATE_REST = Duration.ofHours(1);
 
     private final String name;
-    private final List<Pass> passes;
+    private final List<Pass> passes = new ArrayList<>();
     private final List<Thread> threads = new ArrayList<>();
 
     /** Starts reading. */
@@ -44,11 +39,15 @@ public final class Healer implements AutoCloseable {
         var losses = new Losses(host);
         int quick = config.quickSecondsOrDefault();
         int backfill = Math.max(thorough, config.backfillSecondsOrDefault());
-        // Older events had their time to appear before the thorough pass began, so the late one need not go back.
-        passes = Stream.of(new Pass.Plan("thorough", false, thorough, backfill, readers, list::pause),
-                new Pass.Plan("quick", true, quick, Math.max(quick, thorough), readers, list::pause),
-                new Pass.Plan("late", true, LATE_SECONDS, thorough, readers, () -> allowance.stretch(LATE_REST)))
-                .map(plan -> new Pass(plan, list, host, allowance, losses)).toList();
+        for (Pass.Plan plan : List.of(new Pass.Plan("thorough", false, thorough, backfill, readers, false, list::pause),
+                new Pass.Plan("quick", true, quick, Math.max(quick, thorough), readers, false, list::pause))) {
+            passes.add(new Pass(plan, list, host, allowance, losses));
+        }
+        for (Sweep sweep : Sweep.over(list)) {
+            var plan = new Pass.Plan(sweep.name(), true, Math.toIntExact(sweep.age().toSeconds()), backfill, readers,
+                    true, () -> allowance.stretch(sweep.rest()));
+            passes.add(new Pass(plan, sweep.equals(Sweep.FIRST) ? list : list.ofOldEvents(), host, allowance, losses));
+        }
         passes.forEach(pass -> threads.add(Thread.ofVirtual().name("healing").start(pass)));
         threads.add(Thread.ofVirtual().name("healing").start(losses));
         if (list.metered()) threads.add(Thread.ofVirtual().name("healing").start(() -> watchLedger(host, allowance)));

@@ -11,9 +11,14 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.server.api.Notification;
 import org.payledger.server.http.Fields;
 
-/** A list whose events are the ledger's own notifications, as the simulated processor serves it. */
-public record NativeEventList(Remote remote) implements EventList {
-    private record Event(RawPage.Event raw, Window window) implements Listed {
+/**
+ * A list whose events are the ledger's own notifications, as the simulated processor serves it.
+ *
+ * @param skipsExpiredKeys whether to pass over an event whose key has expired. It can move no money, and nothing shows
+ *        whether it was applied in time
+ */
+public record NativeEventList(Remote remote, boolean skipsExpiredKeys) implements EventList {
+    private record Event(RawPage.Event raw, Window window, boolean skipsExpiredKey) implements Listed {
         @Override
         public String name() {
             return raw.name(window);
@@ -21,8 +26,23 @@ public record NativeEventList(Remote remote) implements EventList {
 
         @Override
         public CompletableFuture<?> apply(Gateway gateway) {
-            return Notification.read(Fields.parse(raw.json())).deliver(gateway, window.to() * 1_000_000);
+            Notification notification = Notification.read(Fields.parse(raw.json()));
+            CompletableFuture<Boolean> skips = skipsExpiredKey && notification.byKey()
+                    ? gateway.hasEndedUse(notification.payment())
+                    : CompletableFuture.completedFuture(false);
+            return skips.thenCompose(skip -> skip
+                    ? skips
+                    : notification.deliver(gateway, window.to() * 1_000_000).thenApply(_ -> false));
         }
+    }
+
+    public NativeEventList(Remote remote) {
+        this(remote, false);
+    }
+
+    @Override
+    public EventList ofOldEvents() {
+        return new NativeEventList(remote, true);
     }
 
     @Override
@@ -59,7 +79,9 @@ public record NativeEventList(Remote remote) implements EventList {
                     Fields rest = Fields.parse(page.rest());
                     // An answer without this array is no page.
                     rest.array("data");
-                    return new Page(page.events().stream().<Listed>map(raw -> new Event(raw, window)).toList(),
+                    return new Page(
+                            page.events().stream().<Listed>map(raw -> new Event(raw, window, skipsExpiredKeys))
+                                    .toList(),
                             rest.optionalString("next_cursor"), answer.date());
                 });
     }

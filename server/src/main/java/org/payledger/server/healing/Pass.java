@@ -53,10 +53,11 @@ final class Pass implements Runnable {
      *
      * @param lagSeconds the age at which it reads an event
      * @param backfillSeconds the age at which it starts, if it has no position yet
+     * @param restsFirst whether its very first round waits for a rest, since another pass reads the same events
      * @param rest the least time between two rounds once it has caught up
      */
     record Plan(String name, boolean undeliveredOnly, int lagSeconds, int backfillSeconds, int readers,
-            Supplier<Duration> rest) {}
+            boolean restsFirst, Supplier<Duration> rest) {}
 
     private record Failure(Moment since, Moment last, int count, String cause) {}
 
@@ -225,6 +226,7 @@ final class Pass implements Runnable {
             position = new Position(first, first);
             if (!bookmark.save(position)) return;
             trail.begin(first);
+            if (plan.restsFirst) caughtUp = readingSince;
         }
         saved = position;
     }
@@ -320,7 +322,7 @@ final class Pass implements Runnable {
 
     /** A clock that was ahead has passed over seconds whose events did not exist yet. */
     private void goBack() {
-        long backfill = Math.min(horizon(), now() - plan.backfillSeconds);
+        long backfill = Math.min(Math.max(horizon(), trail.beginning()), now() - plan.backfillSeconds);
         // The thorough pass finds the undelivered events too, so the quick one need not go far.
         quietSince = plan.undeliveredOnly ? backfill : Math.min(quietSince, backfill);
         readUpTo = quietSince;

@@ -64,9 +64,14 @@ final class Trail {
                 .mapToLong(loss -> positionAt(Math.max(0, loss.afterMicros() - longestWait))).min();
     }
 
+    /** The first position that is known. */
+    long beginning() {
+        return stored.steps.isEmpty() ? Long.MAX_VALUE : stored.steps.getFirst().second;
+    }
+
     /** Release 0.4.0 left no trail, so for its time this is where a first reading would have started. */
     private long positionAt(long micros) {
-        long first = stored.steps.isEmpty() ? Long.MAX_VALUE : stored.steps.getFirst().second;
+        long first = beginning();
         return stored.steps.stream().filter(step -> step.micros <= micros).mapToLong(Step::second).max()
                 .orElse(micros == 0 ? first : Math.min(first, MICROSECONDS.toSeconds(micros) - backfillSeconds));
     }

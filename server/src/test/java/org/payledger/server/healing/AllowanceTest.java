@@ -20,7 +20,8 @@ class AllowanceTest {
         var now = new AtomicLong();
         var allowance = new Allowance(() -> Instant.ofEpochSecond(now.get()), () -> accounts);
         long[] lastRead = new long[2];
-        long reads = 0;
+        long reads = accounts * Sweep.within(Duration.ofDays(30)).stream()
+                .mapToLong(sweep -> MONTH / allowance.stretch(sweep.rest()).toSeconds()).sum();
         while (now.addAndGet(STEP) <= MONTH) {
             boolean transaction = transactions > 0 && now.get() % (MONTH / transactions) < STEP;
             if (transaction) allowance.earn(1);

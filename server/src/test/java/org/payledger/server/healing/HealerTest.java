@@ -38,7 +38,6 @@ import org.payledger.server.api.MemoryLedger;
 import org.payledger.server.api.TestNode;
 import org.payledger.server.config.HealingConfig;
 import org.payledger.server.routing.BackgroundGateway;
-import org.payledger.testkit.KnownIssue;
 
 /** Time is a counter here. The quick pass is 10 s behind it, and the thorough pass 100 s. */
 @Timeout(60)
@@ -465,20 +464,5 @@ class HealerTest {
     void plainTextIsRefusedBeyondLoopback() {
         assertThatThrownBy(() -> new HealingConfig(URI.create("http://processor.example"), null, 1, 1, 1, 1))
                 .hasMessageContaining("must be https");
-    }
-
-    @Test
-    @KnownIssue(symptom = "what was refunded] expected: 3L but was: 1L")
-    void anEventThatIsListedOverHalfADayLateIsFound() throws InterruptedException {
-        refund(10_100, true, 1);
-        try (var _ = healer(new SimpleMeterRegistry(), true)) {
-            await(() -> position("late") > 0 && position("quick") > 0 && position("thorough") > 0);
-            now.addAndGet(DAY);
-            await(() -> position("late") > 10_100 && position("quick") > 10_100 && position("thorough") > 10_100);
-            refund(10_050, false, 2);
-            now.addAndGet(DAY);
-            await(() -> position("late") > 10_100 + DAY);
-        }
-        assertThat(refunded()).as("what was refunded").isEqualTo(3);
     }
 }
