@@ -78,7 +78,7 @@ public final class Shard {
     }
 
     /** Makes copies of this shard, on any thread, from views of its store. They write nothing to it, and count nothing. */
-    Function<StoreReader, Shard> copies() {
+    public Function<StoreReader, Shard> copies() {
         return opener.andThen(copy -> {
             copy.countWith(_ -> new CompletableFuture<>());
             return copy;

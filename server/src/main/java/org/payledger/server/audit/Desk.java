@@ -188,7 +188,7 @@ final class Desk implements AutoCloseable {
                 yield DONE.encode(new Question.Done(news));
             }
             case Question.Matched(int shard, Origin copy) -> {
-                site.compared(shard, copy);
+                site.matchedAll(shard, copy);
                 yield DONE.encode(new Question.Done(true));
             }
             case Question.Settle(long job, int shard) -> {

@@ -16,11 +16,22 @@ import org.payledger.ledger.model.Recorded;
 final class Findings {
     static final int MAX_PER_KIND = 25;
 
+    /** Hears of everything whose rows contradict the journal, however many findings there are. */
+    interface Subjects {
+        default void account(String id) {}
+
+        /** Some account of this slot, which is not named. */
+        default void slot(int slot) {}
+
+        default void transaction(long position) {}
+    }
+
     private record Topic(Finding.Kind kind, int node, String subject) {}
 
     /** @param report the number of the latest report of it */
     private record Found(Finding finding, long report) {}
 
+    final Subjects subjects;
     private final int node;
     private final int shard;
     private final Ids ids;
@@ -32,10 +43,16 @@ final class Findings {
     private boolean checkedJournal;
 
     Findings(int node, int shard, Ids ids) {
-        this(node, shard, ids, null);
+        this(node, shard, ids, new Subjects() {
+        });
     }
 
-    private Findings(int node, int shard, Ids ids, @Nullable Findings earlier) {
+    Findings(int node, int shard, Ids ids, Subjects subjects) {
+        this(node, shard, ids, subjects, null);
+    }
+
+    private Findings(int node, int shard, Ids ids, Subjects subjects, @Nullable Findings earlier) {
+        this.subjects = subjects;
         this.node = node;
         this.shard = shard;
         this.ids = ids;
@@ -48,7 +65,7 @@ final class Findings {
 
     /** An empty collector for the same replica. */
     Findings fresh() {
-        return new Findings(node, shard, ids, this);
+        return new Findings(node, shard, ids, subjects, this);
     }
 
     String subjectOf(Recorded recorded) {
@@ -65,6 +82,7 @@ final class Findings {
     }
 
     void addAccount(Finding.Kind kind, String account, String detail) {
+        if (kind == Finding.Kind.BALANCE || kind == Finding.Kind.STATE) subjects.account(account);
         add(kind, "account " + account, detail);
     }
 

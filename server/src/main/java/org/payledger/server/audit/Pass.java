@@ -31,7 +31,7 @@ final class Pass {
             / Runtime.getRuntime().availableProcessors();
 
     private final Findings findings;
-    private final Rights rights;
+    private final @Nullable Rights rights;
 
     private final FileCheck files;
     private final Sweep sweep;
@@ -58,9 +58,10 @@ final class Pass {
     /**
     * The observer sees each transaction once.
     *
+    * @param rights null to leave them unchecked
     * @param history null to start from the closing sums of what has left the nodes
     */
-    Pass(Findings findings, Rights rights, FileCheck files, Sample sample, @Nullable ArchivedRecords history,
+    Pass(Findings findings, @Nullable Rights rights, FileCheck files, Sample sample, @Nullable ArchivedRecords history,
             JournalReader.Observer observer) {
         this.history = history;
         this.findings = findings;
@@ -144,6 +145,7 @@ final class Pass {
             if (suspects.isEmpty()) return true;
             limitSuspects();
             if (floor > 0) {
+                suspects.stream().forEach(findings.subjects::slot);
                 suspects.stream().forEach(slot -> findings.add(Finding.Kind.BALANCE, "an account of slot " + slot,
                         "differs from its entries, and `payledger verify --history` names it"));
                 return true;
@@ -180,7 +182,7 @@ final class Pass {
             }
             if (stored.name(key, 0, key.length).load(value, 0, value.length)) {
                 sketch.subtract(stored);
-                rights.check(view, stored, Exact.ZERO);
+                if (rights != null) rights.check(view, stored, Exact.ZERO);
             }
             accountsInSlot++;
             return true;
@@ -211,6 +213,7 @@ final class Pass {
         if (suspects.cardinality() <= MAX_NAMED_SLOTS) return;
         findings.add(Finding.Kind.BALANCE, "the accounts of " + suspects.cardinality() + " slots",
                 "differ from their entries, and only some are named");
+        suspects.stream().skip(MAX_NAMED_SLOTS).forEach(findings.subjects::slot);
         suspects.clear(suspects.stream().skip(MAX_NAMED_SLOTS).findFirst().orElseThrow(), SlotMap.SLOTS);
     }
 
@@ -229,7 +232,7 @@ final class Pass {
         counted.all().forEach(tally -> Tallies.check(tally.account, tally, null, null, findings));
     }
 
-    private static byte[] firstKeyOf(int slot) {
+    static byte[] firstKeyOf(int slot) {
         return ByteBuffer.allocate(Character.BYTES).putChar((char) slot).array();
     }
 }

@@ -121,6 +121,7 @@ final class Sequels {
     }
 
     private void report(StoreReader view, long position, String detail) {
+        findings.subjects.transaction(position);
         Recorded recorded = recordOf(view, findings.shard(), position);
         if (recorded == null) findings.add(Finding.Kind.STATE, "the record at position " + position, detail);
         else

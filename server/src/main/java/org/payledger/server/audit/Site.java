@@ -70,6 +70,11 @@ public interface Site {
     /** See {@link org.payledger.consensus.Replica#compared}. */
     void compared(int shard, Origin copy);
 
+    /** The same for a copy that has matched all the others. They may share its origin, so its rows must match its journal too. */
+    default void matchedAll(int shard, Origin copy) {
+        compared(shard, copy);
+    }
+
     /** Where the local replica's findings are kept. The file goes when the replica is rebuilt or deleted. */
     Path findingsFile(int shard);
 

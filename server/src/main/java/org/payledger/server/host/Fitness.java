@@ -4,9 +4,11 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.MergeWatch;
 import org.payledger.server.host.log.SoundTime;
 import org.payledger.server.host.verification.CrossCheck;
+import org.payledger.server.host.verification.Proof;
 import org.payledger.server.host.verification.ReplyVerifier;
 
 /** What is known against this node's replica of one shard. Any thread may ask. */
@@ -16,9 +18,14 @@ public final class Fitness {
     private final ReplyVerifier polls;
     private final MergeWatch merges;
     private final SoundTime soundTime;
+    private final Loop loop;
+    private final Proof proof;
     private volatile boolean suspect;
 
-    Fitness(Replica<?> replica, CrossCheck crossCheck, ReplyVerifier polls, MergeWatch merges, SoundTime soundTime) {
+    Fitness(Replica<?> replica, CrossCheck crossCheck, ReplyVerifier polls, MergeWatch merges, SoundTime soundTime,
+            Loop loop, Proof proof) {
+        this.loop = loop;
+        this.proof = proof;
         this.replica = replica;
         this.crossCheck = crossCheck;
         this.polls = polls;
@@ -28,7 +35,13 @@ public final class Fitness {
 
     /** Says whether the audit has a finding against this replica. It then leads only while no other is fit to. */
     public void suspect(boolean hasFinding) {
+        if (hasFinding && !suspect) loop.execute(proof::doubt);
         suspect = hasFinding;
+    }
+
+    /** See {@link Proof#whenProved}. */
+    public void whenProved(Runnable task) {
+        loop.execute(() -> proof.whenProved(task));
     }
 
     /** Whether nothing is known against this replica's state. */
@@ -38,7 +51,8 @@ public final class Fitness {
 
     /** Whether this replica should give up the lead. An open dispute is no reason, since the heir may be the one that is wrong. */
     public boolean isAtFault() {
-        return suspect || polls.wasOutvoted() || replica.isDamaged() || merges.problem() != null;
+        return suspect || !proof.wrongRows().isEmpty() || polls.wasOutvoted() || replica.isDamaged()
+                || merges.problem() != null;
     }
 
     /** What is wrong with this replica, as a sentence for an operator. */
@@ -51,6 +65,8 @@ public final class Fitness {
     }
 
     private @Nullable String problemOfState() {
+        if (!proof.wrongRows().isEmpty())
+            return "it refuses requests that need some of its rows, since those contradict its journal. Run payledger verify";
         String problem = merges.problem();
         if (problem == null && !crossCheck.inDispute()) problem = polls.problem();
         if (problem == null && replica.status().phase() == Phase.LEADING && !soundTime.isSound()

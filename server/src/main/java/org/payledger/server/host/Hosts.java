@@ -27,16 +27,24 @@ import org.payledger.runtime.Loops;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.host.log.ShardState;
 import org.payledger.server.host.log.Survivor;
+import org.payledger.server.host.log.WrongRows;
 import org.payledger.server.host.time.EntryClock;
 import org.payledger.server.host.time.Sighting;
 import org.payledger.server.host.time.Sightings;
 import org.payledger.server.host.verification.CrossCheck;
 import org.payledger.server.host.verification.DigestPeers;
+import org.payledger.server.host.verification.Proof;
 import org.payledger.storage.Storage;
 import org.payledger.storage.files.Disk;
 
 /** The replicas that are open on this node. Any thread may look; one at a time opens and deletes them. Nothing blocks. */
 public final class Hosts implements Sightings {
+    /** Begins the checks of one shard's {@link Proof}. */
+    @FunctionalInterface
+    public interface Prover {
+        Proof.Check begin(int node, int shard, LedgerRules rules, WrongRows found);
+    }
+
     private static final String METRICS = "payledger.replica.";
     /** For the caches of all the replicas. */
     private static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 8;
@@ -49,13 +57,15 @@ public final class Hosts implements Sightings {
     private final Loops loops;
     private final MeterRegistry registry;
     private final DigestPeers digests;
+    private final Prover prover;
     private final Map<Integer, ShardHost> open = new ConcurrentSkipListMap<>();
     private volatile IntConsumer sightingAsker = _ -> {};
     private volatile IntToLongFunction logWanted = _ -> Long.MAX_VALUE;
 
     /** Takes over the consensus, and closes it in the end. */
     public Hosts(NodeDirectory directory, Consensus consensus, Storage storage, EntryClock clock,
-            IntSupplier clusterVersion, Loops loops, DigestPeers digests, MeterRegistry registry) {
+            IntSupplier clusterVersion, Loops loops, DigestPeers digests, Prover prover, MeterRegistry registry) {
+        this.prover = prover;
         this.clusterVersion = clusterVersion;
         this.loops = loops;
         this.directory = directory;
@@ -118,6 +128,7 @@ public final class Hosts implements Sightings {
         var entries = DistributionSummary.builder(METRICS + "entry").baseUnit("bytes")
                 .description("Log entries proposed here").tag("shard", "" + shard).register(registry);
         var host = new ShardHost(shard, loops.ofShard(shard), state, clock, clusterVersion, entries, digests, examiner,
+                found -> prover.begin(digests.self(), shard, rules, found),
                 machine -> consensus.open(shard, holders, machine));
         gauge(host, "leading", "1 if this replica leads", it -> it.leads() ? 1 : 0);
         gauge(host, "caught.up", "1 if this replica leads or follows", it -> it.replica().status().caughtUp() ? 1 : 0);

@@ -17,7 +17,6 @@ import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.payledger.codec.MalformedException;
 import org.payledger.consensus.Examination;
 import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus;
@@ -26,7 +25,6 @@ import org.payledger.consensus.StateMachine;
 import org.payledger.ledger.gateway.calls.ShardPort;
 import org.payledger.ledger.gateway.calls.ShardPort.Access;
 import org.payledger.ledger.gateway.calls.Unavailable;
-import org.payledger.ledger.protocol.FrameCheck;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.state.RuleVersion;
@@ -55,6 +53,7 @@ import org.payledger.server.host.verification.CrossCheck;
 import org.payledger.server.host.verification.DigestPeers;
 import org.payledger.server.host.verification.Opinion;
 import org.payledger.server.host.verification.Poll;
+import org.payledger.server.host.verification.Proof;
 import org.payledger.server.host.verification.ReplyVerifier;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.StoreUsage;
@@ -81,6 +80,7 @@ public final class ShardHost {
     private final Replica<List<Caller>> replica;
     private final Reads reads;
     private final CrossCheck crossCheck;
+    private final Proof proof;
     private final ReplyVerifier polls;
     private final ReplyAttester opinions;
     private final MergeWatch merges;
@@ -94,7 +94,7 @@ public final class ShardHost {
     private volatile long lagMicros;
 
     ShardHost(int number, Loop loop, ShardState state, EntryClock clock, IntSupplier clusterVersion,
-            DistributionSummary entryBytes, DigestPeers peers, Survivor.Examiner examiner,
+            DistributionSummary entryBytes, DigestPeers peers, Survivor.Examiner examiner, Proof.Checks checks,
             Function<StateMachine<List<Caller>>, Replica<List<Caller>>> opener) {
         this.number = number;
         this.loop = loop;
@@ -105,7 +105,8 @@ public final class ShardHost {
                 () -> replica().status());
         replica = opener.apply(new Machine(examiner));
         crossCheck = new CrossCheck(number, loop, peers, replica);
-        polls = new ReplyVerifier(number, peers.self(), loop, replica, crossCheck);
+        proof = new Proof(number, loop, state, replica, checks);
+        polls = new ReplyVerifier(number, peers.self(), loop, replica, crossCheck, proof);
         opinions = new ReplyAttester(loop, state, replica);
         reads = new Reads(number, loop, state, replica, polls, cadence());
         readAhead = new ReadAhead(state, replica, this::batchOf, entry -> {
@@ -117,8 +118,8 @@ public final class ShardHost {
             return readAhead.propose(frames, callers);
         }, loop::nanoTime, cadence(), task -> loop.defer(Loop.Stage.PROPOSE, task));
         merges = new MergeWatch(replica);
-        fitness = new Fitness(replica, crossCheck, polls, merges, soundTime);
-        trials = new Trials(loop, state, replica, batches::readsOf);
+        fitness = new Fitness(replica, crossCheck, polls, merges, soundTime, loop, proof);
+        trials = new Trials(loop, state, replica, batches, proof::wrongRows);
     }
 
     /** The loop that owns this replica. A frame that is submitted on it changes no thread. */
@@ -149,16 +150,16 @@ public final class ShardHost {
             return;
         }
         ShardState.Open open = state.ifOpen();
-        if (!leads() || open == null || crossCheck.inDispute()) caller.refuse(Refusal.NOT_LEADER);
+        if (!leads() || open == null || crossCheck.inDispute() || proof.isAwaited()) caller.refuse(Refusal.NOT_LEADER);
         else if (access == Access.READ) read(open.shard(), frame, caller);
-        else if (!mayBeLogged(frame, open.shard())) caller.refuse(Refusal.OVERLOADED);
+        else if (!batches.mayBeLogged(frame, open.shard())) caller.refuse(Refusal.OVERLOADED);
         else if (access == Access.START && isCongested(open)) caller.refuse(Refusal.OVERLOADED);
         else
             write(access, frame, caller);
     }
 
     private void write(Access access, Frame frame, Caller caller) {
-        if (replica.isDamaged())
+        if (replica.isDamaged() || !proof.wrongRows().isEmpty())
             trials.offer(frame, caller, () -> proposals.offer(frame, access == Access.START, caller));
         else
             proposals.offer(frame, access == Access.START, caller);
@@ -268,6 +269,7 @@ public final class ShardHost {
     private void forgetState(long index) {
         crossCheck.restart();
         polls.restart();
+        proof.restart();
         opinions.restart(index);
         reads.restart(index);
     }
@@ -300,9 +302,15 @@ public final class ShardHost {
             afterAnEntry(caller, () -> submit(Access.READ, frame, caller));
         else if (shard.mayHaveOpenHolds() && !timekeeper.isStateRecent(loop.nanoTime() / 1000)
                 && !Frames.isTimeless(frame.calls()))
-            afterAnEntry(caller, () -> reads.offer(frame.calls(), caller));
+            afterAnEntry(caller, () -> answerOrTry(frame, caller));
         else
-            reads.offer(frame.calls(), caller);
+            answerOrTry(frame, caller);
+    }
+
+    private void answerOrTry(Frame frame, Caller caller) {
+        if (proof.wrongRows().isEmpty()) reads.offer(frame.calls(), caller);
+        else
+            trials.offerQueries(frame, caller, () -> reads.offer(frame.calls(), caller));
     }
 
     private void afterAnEntry(Caller caller, Runnable next) {
@@ -322,17 +330,6 @@ public final class ShardHost {
     /** A follower on release 0.5.0 can run out of memory for keys. It cannot refuse them, so its leader must. */
     private boolean isCongested(ShardState.Open open) {
         return open.store().congested() || loop.nanoTime() - peerFullUntilNanos < 0;
-    }
-
-    /** A gateway may hear of a new cluster version a moment before this node does. */
-    private boolean mayBeLogged(Frame frame, Shard shard) {
-        try {
-            int needed = FrameCheck.commands(frame.calls());
-            return needed <= batches.rulesFor(shard).number();
-        } catch (MalformedException e) {
-            LOG.error("Dropped a malformed frame for shard {}: {}", number, e.getMessage());
-            return false;
-        }
     }
 
     /** Null if this replica may log no entry. */
@@ -486,6 +483,8 @@ public final class ShardHost {
             LOG.atInfo().addKeyValue("shard", number).addKeyValue("leader", status.leader())
                     .log("Shard {} is {}{}", number, status.phase(),
                             status.problem() == null ? "" : ": " + status.problem());
+            if (status.phase() == Phase.LEADING && status.forcedQuorums() > 0 && status.members().size() == 1)
+                proof.survived();
             announce(status);
             if (status.phase() != Phase.LEADING) loop.execute(reads::send);
         }

@@ -22,6 +22,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.net.Network;
 import org.payledger.runtime.Loop;
 import org.payledger.runtime.Loops;
+import org.payledger.server.audit.RowProof;
 import org.payledger.server.auth.Rescue;
 import org.payledger.server.cluster.Absentees;
 import org.payledger.server.cluster.Census;
@@ -113,7 +114,7 @@ public final class Node {
                 Consensus.start(environment.consensus(), network, loops,
                         new MapRoster(maps, environment.directory(), this::cluster, this::savedMapVersion)),
                 environment.storage(), this::dateOfEntry,
-                maps::clusterVersion, loops, digests, environment.registry());
+                maps::clusterVersion, loops, digests, RowProof::new, environment.registry());
         digests.serve(hosts);
         maps.belongTo(network.self());
         maps.overruleAfter(() -> eraAsSoleVoter(network.self()));

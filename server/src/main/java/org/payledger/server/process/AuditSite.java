@@ -141,6 +141,12 @@ public record AuditSite(Maps maps, Hosts hosts, BackgroundGateway background, Vo
     }
 
     @Override
+    public void matchedAll(int shard, Origin copy) {
+        ShardHost host = hosts.get(shard);
+        if (host != null) host.fitness().whenProved(() -> host.replica().compared(copy));
+    }
+
+    @Override
     public <T> CompletableFuture<T> ask(Function<Gateway, CompletableFuture<T>> call) {
         return background.call(call);
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
+import org.payledger.consensus.Origin;
 import org.payledger.ledger.store.Table;
 import org.payledger.simulator.disk.Crash;
 import org.payledger.storage.DamagedStore;
@@ -27,6 +28,7 @@ public final class SimulatedComparison {
     private final Runnable whenAlike;
     private final Origins origins = new Origins();
     private final List<List<String>> hashes = new ArrayList<>();
+    private boolean isOfAll;
 
     public SimulatedComparison(int shard, Runnable whenAlike) {
         this.shard = shard;
@@ -37,7 +39,8 @@ public final class SimulatedComparison {
     public void begin(Holder copy, List<Holder> inReach) {
         inReach.forEach(holder -> origins.note(holder.node, holder.site.origin(shard)));
         Optional<Integer> stranger = origins.strangerTo(copy.node, inReach.stream().map(Holder::node).toList());
-        if (stranger.isEmpty() && inReach.size() < copy.site.holders(shard).size()) return;
+        isOfAll = stranger.isEmpty();
+        if (isOfAll && inReach.size() < copy.site.holders(shard).size()) return;
         inReach.stream().filter(each -> each.node == copy.node || each.node == stranger.orElse(each.node))
                 .forEach(holders::add);
         copy.site.ask(gateway -> gateway.status(shard)).thenAccept(status -> holders.forEach(
@@ -61,7 +64,13 @@ public final class SimulatedComparison {
         hashes.add(ranges);
         if (hashes.size() < holders.size() || !hashes.stream().allMatch(ranges::equals)) return;
         origins.steadyCopies().forEach((node, copy) -> holders.stream().filter(each -> each.node == node)
-                .forEach(each -> each.worker.execute(() -> each.site.compared(shard, copy))));
+                .forEach(each -> each.worker.execute(() -> free(each.site, copy))));
         whenAlike.run();
+    }
+
+    private void free(Site site, Origin copy) {
+        if (isOfAll) site.matchedAll(shard, copy);
+        else
+            site.compared(shard, copy);
     }
 }

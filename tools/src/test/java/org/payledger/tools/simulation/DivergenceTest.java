@@ -252,13 +252,79 @@ final class DivergenceTest {
     }
 
     @Test
-    @KnownIssue(symptom = "the transfer's reversal] Expecting actual not to be null")
     void replicasThatAreAllCopiesOfOneShowNoWrongRow() {
         forget(leader);
-        copyFromTheLeader((leader + 1) % 3);
-        copyFromTheLeader((leader + 2) % 3);
-        assertThat(call(gateway -> gateway.find(transfer.id())).orElseThrow().sequel()).as("the transfer's reversal")
-                .isNotNull();
+        copyToBothFollowers();
+        assertRefusesOnlyTheTransfer();
+    }
+
+    @Test
+    void replicasThatAreAllCopiesOfOneNeitherShowNorSpendAWrongBalance() {
+        byte[] key = RowKeys.account("bob");
+        var before = host(leader).locally((_, store) -> requireNonNull(store.get(Table.ACCOUNTS, key)));
+        call(payment("all", "bob", 500));
+        alter(leader, store -> store.put(Table.ACCOUNTS, key, before.join()));
+        copyToBothFollowers();
+        assertUnanswered(gateway -> gateway.account("bob"));
+        assertUnanswered(payment("again", "bob", 500));
+        assertThat(call(payment("another's", "ann", 1))).isInstanceOf(Outcome.Applied.class);
+    }
+
+    @Test
+    void replicasThatAreAllCopiesOfOneListNoBalancesWithoutOneThatIsMissing() {
+        alter(leader, store -> store.delete(Table.ACCOUNTS, RowKeys.account("bob")));
+        copyToBothFollowers();
+        assertUnanswered(gateway -> gateway.balances(null, null, 100));
+    }
+
+    @Test
+    void copiesThatShareAWrongRowDoNotComeToConfirmEachOther() {
+        forget(leader);
+        copyToBothFollowers();
+        matchAll();
+        assertRefusesOnlyTheTransfer();
+    }
+
+    @Test
+    void soundCopiesOfOneCountInTheirOwnRightOnceAllHaveMatched() {
+        copyToBothFollowers();
+        matchAll();
+        assertThat(cluster.ids()).noneMatch(id -> host(id).replica().origin().isCopy());
+    }
+
+    @Test
+    void aRowThatGoesWrongOnASoleSourceIsRefusedOnceTheAuditHasAFinding() {
+        copyToBothFollowers();
+        balanceOfBob();
+        cluster.ids().forEach(this::forget);
+        cluster.ids().forEach(id -> host(id).fitness().suspect(true));
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+        assertUnanswered(gateway -> gateway.find(transfer.id()));
+        assertThat(balanceOfBob()).isEqualTo(500);
+    }
+
+    @Test
+    void aForcedSurvivorShowsNoWrongRow() {
+        forget(leader);
+        cluster.demand("a checkpoint", host(leader).replica().checkpoint()::isDone);
+        List<Integer> gone = List.of((leader + 1) % 3, (leader + 2) % 3);
+        gone.forEach(id -> cluster.machine(id).kill());
+        cluster.lostWrites = true;
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        cluster.order(leader, 0, gone);
+        cluster.demand("the mending", () -> host(leader).replica().status().forcedQuorums() > 0 && cluster.isMended());
+        assertRefusesOnlyTheTransfer();
+    }
+
+    /** Only {@code verify} checks keys, since that needs every shard. */
+    @Test
+    @KnownIssue(symptom = "the retry is a replay")
+    void replicasThatAreAllCopiesOfOnePayNoKeyAgainWhoseClaimIsLost() {
+        call(payment("once", "bob", 1));
+        alter(leader, store -> claimsIn(store).forEach(key -> store.delete(Table.CLAIMS, key)));
+        copyToBothFollowers();
+        balanceOfBob();
+        assertThat(call(payment("once", "bob", 1)).replayed()).as("the retry is a replay").isTrue();
     }
 
     @Test
@@ -267,6 +333,31 @@ final class DivergenceTest {
         copyFromTheLeader((leader + 1) % 3);
         cluster.machine((leader + 2) % 3).kill();
         assertThatCode(this::balanceOfBob).as("the balance").doesNotThrowAnyException();
+    }
+
+    private void assertRefusesOnlyTheTransfer() {
+        assertUnanswered(gateway -> gateway.find(transfer.id()));
+        assertUnanswered(reversal("second"));
+        assertThat(balanceOfBob()).isEqualTo(500);
+        assertThat(call(payment("later", "bob", 1))).isInstanceOf(Outcome.Applied.class);
+        assertThat(host(leader).fitness().problem()).contains("contradict its journal");
+    }
+
+    private static Function<Gateway, CompletableFuture<Outcome<Recorded>>> payment(String key, String from,
+            long amount) {
+        return gateway -> gateway.submit(key, new Order.Transfer(from, "funding:USD", amount, "USD", Metadata.NONE));
+    }
+
+    private void copyToBothFollowers() {
+        copyFromTheLeader((leader + 1) % 3);
+        copyFromTheLeader((leader + 2) % 3);
+    }
+
+    /** Does what the audit would. */
+    private void matchAll() {
+        for (int copy : List.of((leader + 1) % 3, (leader + 2) % 3))
+            requireNonNull(cluster.up(copy)).auditSite().matchedAll(0, host(copy).replica().origin());
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
     }
 
     private void assertServesWithout(int node) {

@@ -107,6 +107,9 @@ final class Invariants {
                 ReplicaStatus status = host.replica().status();
                 diary.require(!String.valueOf(host.fitness().problem()).contains("another answer") || hasWrongRows,
                         "Replicas give the same answers", () -> "node " + node.id + " shard " + host.number());
+                diary.require(
+                        !String.valueOf(host.fitness().problem()).contains("contradict its journal") || hasWrongRows,
+                        "Rows match the journal", () -> "node " + node.id + " shard " + host.number());
                 ReplicaStatus before = seen.put(host, status);
                 if (before != null && !status.equals(before)) changed(node, host, before, status);
             }

@@ -6,8 +6,10 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.MalformedException;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.protocol.FrameCheck;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.StoreReader;
@@ -15,9 +17,13 @@ import org.payledger.runtime.Loop;
 import org.payledger.server.host.time.EntryClock;
 import org.payledger.server.host.time.EntryClock.EntryDate;
 import org.payledger.server.host.time.Timekeeper;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Makes log entries of a replica's frames, by giving them their rules, their date and their stopwatch. It runs on the replica's loop. */
 public final class Batches {
+    private static final Logger LOG = LoggerFactory.getLogger(Batches.class);
+
     private final int number;
     private final int self;
     private final Loop loop;
@@ -43,13 +49,38 @@ public final class Batches {
         return shard.rulesFor(RuleVersion.numbered(clusterVersion.getAsInt(), "a cluster map"));
     }
 
+    /** A gateway may hear of a new cluster version a moment before this node does. */
+    public boolean mayBeLogged(Frame frame, Shard shard) {
+        try {
+            int needed = FrameCheck.commands(frame.calls());
+            return needed <= rulesFor(shard).number();
+        } catch (MalformedException e) {
+            LOG.error("Dropped a malformed frame for shard {}: {}", number, e.getMessage());
+            return false;
+        }
+    }
+
     /** What a frame would need from disk if it were logged now. */
     public @Nullable Consumer<StoreReader> readsOf(Frame frame) {
+        Batch batch = trialOf(frame);
+        return state.get().shard().prefetcher().prefetch(batch.calls(), batch::beginOn);
+    }
+
+    /** Applies a frame to a copy of the shard, as if it were logged now. */
+    Consumer<Shard> rehearsalOf(Frame frame) {
+        Batch batch = trialOf(frame);
+        return copy -> {
+            batch.beginOn(copy);
+            copy.apply(frame.calls(), true);
+            copy.end();
+        };
+    }
+
+    private Batch trialOf(Frame frame) {
         Shard shard = state.get().shard();
         long now = dateFor(status.get()).map(EntryDate::micros).orElse(shard.clock());
-        var batch = new Batch(rulesFor(shard), now, 0, null, null, status.get().forcedQuorums(), -1, 0,
+        return new Batch(rulesFor(shard), now, 0, null, null, status.get().forcedQuorums(), -1, 0,
                 List.of(Batch.Part.of(frame)));
-        return shard.prefetcher().prefetch(batch.calls(), batch::beginOn);
     }
 
     /** An entry as of now. Null while the shard is closed or has no date. */

@@ -100,9 +100,12 @@ public final class ShardState {
 
     /** Prepares a task from the shard as it is now, and runs it on a worker. */
     <T> CompletableFuture<T> onView(Function<Shard, Function<StoreReader, T>> prepare) {
-        Function<StoreReader, T> task = prepare.apply(get().shard());
+        return onView(Loop.Workers.URGENT, prepare.apply(get().shard()));
+    }
+
+    public <T> CompletableFuture<T> onView(Loop.Workers workers, Function<StoreReader, T> task) {
         StoreView view = get().store().view();
-        return loop.offload(Loop.Workers.URGENT, () -> {
+        return loop.offload(workers, () -> {
             try (view) {
                 return task.apply(view);
             }

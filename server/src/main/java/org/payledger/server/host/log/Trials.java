@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
+import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.Caller.Refusal;
@@ -15,12 +17,12 @@ import org.payledger.storage.ViewTakenBack;
 
 /**
  * The frames of commands that a damaged leader has taken. A worker reads what each will need before it is logged, since no
- * entry after one that cannot be applied can be either. It belongs to the replica's loop.
+ * entry after one that cannot be applied can be either. A leader with {@link WrongRows} rehearses every frame whole, queries too. It belongs to the replica's loop.
  */
 public final class Trials {
     private static final int MAX_WAITING_BYTES = 8 << 20;
 
-    private record Trial(Frame frame, Caller caller, Runnable passed) {}
+    private record Trial(Frame frame, boolean ofQueries, Caller caller, Runnable passed) {}
 
     private record Reading(Trial trial, Consumer<StoreReader> reads) {}
 
@@ -29,28 +31,37 @@ public final class Trials {
     private final Loop loop;
     private final ShardState state;
     private final Replica<?> replica;
-    private final Function<Frame, @Nullable Consumer<StoreReader>> readsOf;
+    private final Batches batches;
+    private final Supplier<WrongRows> wrongRows;
     private final List<Trial> waiting = new ArrayList<>();
     private final AtomicInteger waitingBytes = new AtomicInteger();
     private boolean busy;
 
-    /** @param readsOf gives the reads that a frame needs from disk, if any */
     public Trials(Loop loop, ShardState state, Replica<?> replica,
-            Function<Frame, @Nullable Consumer<StoreReader>> readsOf) {
+            Batches batches, Supplier<WrongRows> wrongRows) {
         this.loop = loop;
         this.state = state;
         this.replica = replica;
-        this.readsOf = readsOf;
+        this.batches = batches;
+        this.wrongRows = wrongRows;
     }
 
     /** Either refuses the caller or runs the task. */
     public void offer(Frame frame, Caller caller, Runnable passed) {
+        offer(new Trial(frame, false, caller, passed));
+    }
+
+    public void offerQueries(Frame frame, Caller caller, Runnable passed) {
+        offer(new Trial(frame, true, caller, passed));
+    }
+
+    private void offer(Trial trial) {
         if (waitingBytes() > MAX_WAITING_BYTES) {
-            caller.refuse(Refusal.OVERLOADED);
+            trial.caller.refuse(Refusal.OVERLOADED);
             return;
         }
-        waitingBytes.addAndGet(frame.size());
-        waiting.add(new Trial(frame, caller, passed));
+        waitingBytes.addAndGet(trial.frame.size());
+        waiting.add(trial);
         resume();
     }
 
@@ -72,7 +83,7 @@ public final class Trials {
         StoreView view;
         try {
             for (Trial trial : trials) {
-                Consumer<StoreReader> reads = readsOf.apply(trial.frame);
+                Consumer<StoreReader> reads = readsOf(trial);
                 readings.add(new Reading(trial, reads != null ? reads : _ -> {}));
             }
             view = state.get().store().view();
@@ -96,6 +107,16 @@ public final class Trials {
         });
     }
 
+    private @Nullable Consumer<StoreReader> readsOf(Trial trial) {
+        WrongRows wrong = wrongRows.get();
+        if (wrong.isEmpty() && !trial.ofQueries) return batches.readsOf(trial.frame);
+        Function<StoreReader, Shard> copies = state.get().shard().copies();
+        Consumer<Shard> rehearsal = trial.ofQueries
+                ? copy -> copy.read(trial.frame.calls())
+                : batches.rehearsalOf(trial.frame);
+        return view -> rehearsal.accept(copies.apply(wrong.guard(view)));
+    }
+
     private static Result attempt(Reading reading, StoreView view) {
         try {
             reading.reads.accept(view);
@@ -111,7 +132,8 @@ public final class Trials {
         RuntimeException failure = result.failure;
         waitingBytes.addAndGet(-trial.frame.size());
         if (failure instanceof ViewTakenBack) trial.caller.refuse(Refusal.OVERLOADED);
-        else if (failure != null && replica.reportFault(failure)) trial.caller.refuse(Refusal.NOT_LEADER);
+        else if (failure instanceof WrongRows.Met || (failure != null && replica.reportFault(failure)))
+            trial.caller.refuse(Refusal.NOT_LEADER);
         else
             trial.passed.run();
     }

@@ -353,7 +353,7 @@ public final class Reads {
                         read.caller.reply(answer);
                     }
                     case OVERTAKEN -> putOff(null);
-                    case OUTVOTED, CONTRADICTED, ONLY_COPIES, UNHEARD -> refuse(Refusal.NOT_LEADER);
+                    case ALONE, OUTVOTED, CONTRADICTED, ONLY_COPIES, UNHEARD -> refuse(Refusal.NOT_LEADER);
                 }
             }
 

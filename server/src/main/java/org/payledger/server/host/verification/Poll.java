@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class Poll {
     public enum Verdict {
         CONFIRMED,
+        /** Nobody says otherwise, and no majority of origins is to be had. The leader's {@link Proof} decides. */
+        ALONE,
         /** A majority has another answer. */
         OUTVOTED,
         /** A follower has another answer, and no majority is to be had. */
@@ -81,7 +83,7 @@ public final class Poll {
         if (overtaken) return Verdict.OVERTAKEN;
         if (!against.isEmpty()) return Verdict.CONTRADICTED;
         boolean mostRun = 2 * running > voters;
-        if (mostRun && (!onlyCopies || followers.stream().allMatch(isCopy::test))) return Verdict.CONFIRMED;
+        if (mostRun && (!onlyCopies || followers.stream().allMatch(isCopy::test))) return Verdict.ALONE;
         if (votes.size() < followers.size()) return null;
         return mostRun ? Verdict.ONLY_COPIES : Verdict.UNHEARD;
     }

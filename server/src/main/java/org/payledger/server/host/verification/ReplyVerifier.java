@@ -29,6 +29,14 @@ import org.slf4j.LoggerFactory;
  * It asks a bare majority at first, and the rest if that is slow or does not settle it. It belongs to the replica's loop.
  */
 public final class ReplyVerifier {
+    /** What stands in for a second source. */
+    public interface Fallback {
+        /** Says, at once or a little later, whether an answer that no other origin has confirmed may be given. */
+        void vouch(Consumer<Boolean> then);
+
+        default void confirmedByAnother() {}
+    }
+
     private static final Logger LOG = LoggerFactory.getLogger(ReplyVerifier.class);
     /** The least that the first followers have before the rest are asked. */
     private static final long HEAD_START_NANOS = MILLISECONDS.toNanos(25);
@@ -56,6 +64,7 @@ public final class ReplyVerifier {
     private final Loop loop;
     private final Replica<?> replica;
     private final CrossCheck crossCheck;
+    private final Fallback proof;
     private final int self;
     private final Map<Integer, Follower> followers = new HashMap<>();
     private final Set<Asking> open = new LinkedHashSet<>();
@@ -71,7 +80,8 @@ public final class ReplyVerifier {
     private long usualNanos;
     private boolean watching;
 
-    public ReplyVerifier(int shard, int self, Loop loop, Replica<?> replica, CrossCheck crossCheck) {
+    public ReplyVerifier(int shard, int self, Loop loop, Replica<?> replica, CrossCheck crossCheck, Fallback proof) {
+        this.proof = proof;
         this.shard = shard;
         this.self = self;
         this.loop = loop;
@@ -306,19 +316,24 @@ public final class ReplyVerifier {
 
         private void end(Verdict verdict) {
             if (!open.remove(this)) return;
+            boolean borneOut = verdict == Verdict.CONFIRMED || verdict == Verdict.ALONE;
             // Only the first followers' times count, or the wait for one that is silent would feed itself.
-            if (verdict == Verdict.CONFIRMED && poll.hasHeard(order.isEmpty() ? self : order.getFirst()))
+            if (borneOut && poll.hasHeard(order.isEmpty() ? self : order.getFirst()))
                 usualNanos += (Math.min(loop.nanoTime() - answeredAt, PATIENCE_NANOS) - usualNanos) / 16;
             if (verdict == Verdict.ONLY_COPIES && !lacksSecondSource)
                 LOG.warn("Shard {} refuses requests, since only copies of this replica answer", shard);
-            if (verdict == Verdict.CONFIRMED || verdict == Verdict.ONLY_COPIES)
+            if (borneOut || verdict == Verdict.ONLY_COPIES)
                 lacksSecondSource = verdict == Verdict.ONLY_COPIES;
             // A dispute over digests has its own remedy.
             if ((verdict == Verdict.OUTVOTED || verdict == Verdict.CONTRADICTED) && !crossCheck.inDispute())
                 disagree(verdict == Verdict.OUTVOTED);
             if (verdict == Verdict.CONTRADICTED)
                 order.stream().filter(ReplyVerifier.this::isTwin).forEach(discredited::add);
-            then.accept(verdict);
+            if (verdict == Verdict.CONFIRMED && !order.isEmpty()) proof.confirmedByAnother();
+            if (verdict == Verdict.ALONE)
+                proof.vouch(sound -> then.accept(sound ? Verdict.CONFIRMED : Verdict.CONTRADICTED));
+            else
+                then.accept(verdict);
         }
     }
 }

@@ -42,7 +42,7 @@ final class ReplyVerifierTest {
                 default -> true;
             });
     private final ReplyVerifier polls = new ReplyVerifier(0, 0, loop, leader,
-            new CrossCheck(0, loop, new Followers(), leader));
+            new CrossCheck(0, loop, new Followers(), leader), then -> then.accept(true));
     private final List<Integer> asked = new ArrayList<>();
     private int silent = -1;
     private Opinion opinion = Opinion.ofEntry(1, 2, 3);
