@@ -491,3 +491,8 @@ With more funds than at first it must move just 200, and replay for both bodies.
 
 This known issue's test moved from `HealerTest` to `LateEventsTest`. It waited for the pass at 12 hours before it looked at the money, which now races with the later sweeps.
 It waits for every pass instead, allows an hour more, and tries delays of 14 to 717 hours.
+
+## Files with no final line end
+
+A last cell that [may have been cut off](bugs/cut-csv-looks-whole.md) is now refused. The files of five tests in `SpreadsheetCsvTest`, of `ReportTest.namesDamage`, of `ExpiredKeysTest` and of `CommandsTest.aBadFileCreatesNothing` ended in
+such a cell, so each got a line end. No check changed. `CutFileTest` and `ReportTest` list the files that still need none.

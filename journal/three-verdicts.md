@@ -115,4 +115,4 @@ These stop with the line and the cause:
 - `1.250` or `1,250`, unless the column's other numbers in the first 128 KB agree on which mark is decimal. In a comma-separated
   file, the first is also read if the currency has three decimals, and the second if it has none.
 - Signs of damage: a quote that is not closed, zero bytes, a row with more cells than the header (even empty ones, if a number such as `1,250` may have been split), a last row that lacks both
-  cells and a line end, data above the header, and an amount for a payment with no category. A file that was cut off between rows, or in its last cell, looks whole.
+  cells and a line end, data above the header, and an amount for a payment with no category. So is [a last cell that may have been cut off](bugs/cut-csv-looks-whole.md). A file that was cut off between rows looks whole.

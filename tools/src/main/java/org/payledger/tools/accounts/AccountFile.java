@@ -74,7 +74,7 @@ final class AccountFile implements AutoCloseable {
     /** Moves to the next row, and returns false at the end. */
     boolean next() {
         if (!csv.next()) return false;
-        suspect(column -> LIKE_AN_AMOUNT.matcher(csv.text(column)).matches());
+        suspect(column -> LIKE_AN_AMOUNT.matcher(csv.textSoFar(column)).matches());
         return true;
     }
 
@@ -87,13 +87,15 @@ final class AccountFile implements AutoCloseable {
         if (!VALID_ID.matcher(name).matches()) {
             throw csv.problem("the id \"" + name + "\" is not 1 to 128 of A-Z a-z 0-9 _ . -, other than . and ..");
         }
-        NewAccount.Kind type = switch (csv.text(kind).toLowerCase(Locale.ROOT)) {
+        // No kind or currency is the start of another.
+        NewAccount.Kind type = switch (csv.textSoFar(kind).toLowerCase(Locale.ROOT)) {
             case "customer" -> NewAccount.Kind.CUSTOMER;
             case "merchant" -> NewAccount.Kind.MERCHANT;
             case "internal" -> NewAccount.Kind.INTERNAL;
-            default -> throw csv.problem("the kind \"" + csv.text(kind) + "\" is not customer, merchant or internal");
+            default ->
+                throw csv.problem("the kind \"" + csv.textSoFar(kind) + "\" is not customer, merchant or internal");
         };
-        String code = csv.text(currency).toUpperCase(Locale.ROOT);
+        String code = csv.textSoFar(currency).toUpperCase(Locale.ROOT);
         int decimals;
         try {
             decimals = Money.decimals(code);
@@ -113,7 +115,7 @@ final class AccountFile implements AutoCloseable {
     }
 
     private long amount(Column column, String code, int decimals) {
-        String cell = csv.text(column);
+        String cell = csv.textSoFar(column);
         boolean minor = !majorUnits && decimals > 0;
         if (minor && HAS_CENTS.matcher(csv.amountText(column, code)).matches()) throw looksMajor(cell);
         long amount = Objects.requireNonNullElse(csv.units(column, code, majorUnits ? decimals : 0), 0L);

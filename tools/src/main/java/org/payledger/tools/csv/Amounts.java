@@ -23,6 +23,12 @@ final class Amounts {
     private static final Pattern DASH = Pattern.compile("[-\u2013\u2014\u2212]");
     /** Such as the name of a currency, before the number or after it. */
     private static final Pattern WORD = Pattern.compile("^([^\\d\\p{L}]*)\\p{L}+\\.?|\\p{L}+\\.?(?=\\D*$)");
+    /** No digit follows a number's closing sign, or the space that pads the Accounting format's zero. */
+    private static final Pattern CLOSED = Pattern
+            .compile(".*\\d\\D*[-\u2212)\\p{Sc}]\\D*|\\D*[-\u2013\u2014\u2212]\\p{Zs}{2}\\D*");
+    /** Its mark could yet prove to be a thousands separator, or a mantissa's. */
+    private static final Pattern FIRST_GROUPS = Pattern.compile("[-+]?[1-9]\\d{0,2}([.,])(\\d|\\1)*");
+    private static final Pattern FRACTION = Pattern.compile(".*([.,])(\\d+)");
     private static final int MAX_LENGTH = 64;
 
     private Amounts() {}
@@ -71,6 +77,22 @@ final class Amounts {
         if (value.scale() >= decimals || value.signum() == 0) return scaled(plain, '.', decimals);
         throw new NumberFormatException(
                 "is in scientific notation, and may have lost digits; format the column as a number");
+    }
+
+    /**
+     * Whether no longer number that starts like this one has other digits, from a writer that keeps to one format.
+     *
+     * @param usualMark the decimal mark that the writer's other numbers show
+     * @param padded whether any of those has leading zeros
+     */
+    static boolean hasAllItsDigits(String cell, int decimals, char usualMark, boolean padded) {
+        if (cell.length() > MAX_LENGTH) return false;
+        if (CLOSED.matcher(cell).matches()) return true;
+        String text = bare(cell);
+        Matcher fraction = FRACTION.matcher(text);
+        if (!fraction.matches()) return decimals == 0 && !padded && text.equals("0");
+        return fraction.group(2).length() >= decimals
+                && (fraction.group(1).charAt(0) == usualMark || !FIRST_GROUPS.matcher(text).matches());
     }
 
     /**

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
@@ -33,6 +34,9 @@ import org.payledger.tools.cli.CommandFailure;
  * A table read one row at a time, with its columns found by name. The separator may be a comma, semicolon, tab or bar.
  * Rows above the header, empty rows, and the case and punctuation of names do not matter. Every problem is a
  * {@link CommandFailure} that names the file and line. For one thread.
+ *
+ * <p>A file with no final line end may have been cut off in its last cell. Reading that cell is a problem, unless what it
+ * holds shows that it is whole.
  */
 public final class SpreadsheetCsv implements AutoCloseable {
     /** The header must lie within this many bytes of the start. */
@@ -41,7 +45,9 @@ public final class SpreadsheetCsv implements AutoCloseable {
     private static final Pattern LINE = Pattern.compile("line ([0-9]+)");
     private static final Pattern SPLIT_NUMBER = Pattern
             .compile("[^\\p{L}\\d]*[\\d.]+,(\\d{2,3}|[1-9])(\\.\\d*)?[^\\p{L}\\d]*");
+    private static final Pattern PADDED = Pattern.compile("\\D*0\\d.*");
     private static final String ABOVE_HEADER = "the row looks like data, but is above the header";
+    private static final String MAY_BE_CUT = ". The file has no final line end, so it may have been cut off";
     private static final String FORMULA_STARTS = "=+-@\t\r'";
 
     /** A place in the header, or none. */
@@ -72,9 +78,11 @@ public final class SpreadsheetCsv implements AutoCloseable {
     private final Header header;
     private final CsvReader<CsvRecord> reader;
     private final Iterator<CsvRecord> records;
-    private final LastByteStream bytes;
+    private final FileEnd end;
     private CsvRecord row;
     private boolean unreadable;
+    /** The file ends in the current row, with no line end. */
+    private boolean unended;
 
     /**
      * Opens a file and finds its header.
@@ -115,8 +123,8 @@ public final class SpreadsheetCsv implements AutoCloseable {
                     .collect(Collectors.joining(", and no column "))
                     + (header.matches == 0 ? ". Is it a CSV file with a header row?" : ""));
         }
-        bytes = new LastByteStream(in);
-        reader = parser(bytes, header.separator);
+        end = new FileEnd(in);
+        reader = parser(end, header.separator);
         records = reader.iterator();
         row = records.next();
         for (int i = 0; i < header.row; i++) {
@@ -141,17 +149,17 @@ public final class SpreadsheetCsv implements AutoCloseable {
                 .anyMatch(i -> !one.get(i).isBlank() && one.get(i).strip().equalsIgnoreCase(other.get(i).strip()));
     }
 
-    private static CsvReader<CsvRecord> parser(InputStream in, char separator) {
+    private static CsvReader<CsvRecord> parser(FileEnd in, char separator) {
         return CsvReader.builder().fieldSeparator(separator).detectBomHeader(true)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE).missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .allowUnclosedQuote(false).trimWhitespacesAroundQuotes(true).maxBufferSize(1 << 20)
-                .ofCsvRecord(in, UTF_8);
+                .build(CsvRecordHandler.of(rows -> rows.fieldModifier(in)), in, UTF_8);
     }
 
     private static Stream<Header> candidates(byte[] start, char separator, String[] required) {
         var sample = new ArrayList<CsvRecord>();
         try {
-            parser(new ByteArrayInputStream(start), separator).forEach(sample::add);
+            parser(new FileEnd(new ByteArrayInputStream(start)), separator).forEach(sample::add);
         } catch (CsvParseException _) {
             // The separator is wrong, or a later row is. The rows before it may still hold the header.
         }
@@ -185,11 +193,19 @@ public final class SpreadsheetCsv implements AutoCloseable {
         if (header.names.lastIndexOf(header.names.get(index)) != index) {
             throw new CommandFailure(file + " has two columns named " + name);
         }
-        List<Character> marks = header.sample.stream().skip(header.row + 1L)
-                .filter(record -> index < record.getFieldCount())
-                .map(record -> Amounts.decimalMarkOf(record.getField(index))).filter(seen -> seen != Amounts.UNKNOWN)
-                .distinct().toList();
-        return new Column(name, index, marks.size() == 1 ? marks.getFirst() : Amounts.UNKNOWN);
+        return new Column(name, index, decimalMark(sampled(index, Long.MAX_VALUE)));
+    }
+
+    private Stream<String> sampled(int index, long beforeLine) {
+        return header.sample.stream().skip(header.row + 1L)
+                .filter(record -> index < record.getFieldCount() && record.getStartingLineNumber() < beforeLine)
+                .map(record -> record.getField(index));
+    }
+
+    private static char decimalMark(Stream<String> cells) {
+        List<Character> marks = cells.map(Amounts::decimalMarkOf).filter(seen -> seen != Amounts.UNKNOWN).distinct()
+                .toList();
+        return marks.size() == 1 ? marks.getFirst() : Amounts.UNKNOWN;
     }
 
     /** Refuses a row above the header that has, in a column, a word that only data would. */
@@ -218,6 +234,7 @@ public final class SpreadsheetCsv implements AutoCloseable {
                 row = records.next();
                 for (int i = row.getFieldCount() - 1; i >= 0; i--) {
                     if (row.getField(i).isBlank()) continue;
+                    unended = end.isWithinLine() && !records.hasNext();
                     requireWhole(i + 1);
                     return true;
                 }
@@ -227,7 +244,8 @@ public final class SpreadsheetCsv implements AutoCloseable {
             unreadable = true;
             Matcher line = LINE.matcher(String.valueOf(e.getMessage()));
             throw new CommandFailure(file + ", line " + (line.find() ? line.group(1) : line() + 1)
-                    + ": the row is not valid CSV; look for a quote that is not closed, or a stray one");
+                    + ": the row is not valid CSV; look for a quote that is not closed, or a stray one"
+                    + (end.isWithinLine() ? MAY_BE_CUT : ""));
         } catch (UncheckedIOException e) {
             unreadable = true;
             throw failure(file, Objects.requireNonNull(e.getCause()));
@@ -245,8 +263,8 @@ public final class SpreadsheetCsv implements AutoCloseable {
             throw problem("the row has more cells than the header; a cell with '" + header.separator
                     + "' in it needs quotes");
         }
-        if (row.getFieldCount() < header.names.size() && !records.hasNext() && !bytes.endsLine())
-            throw problem("the file ends in the middle of this row; if it was not cut off, end the line");
+        if (row.getFieldCount() < header.names.size() && unended)
+            throw atLine("the file ends in the middle of this row; if it was not cut off, end the line");
     }
 
     /** An unquoted 1,250 may have pushed only an empty cell past the header's end. */
@@ -269,22 +287,53 @@ public final class SpreadsheetCsv implements AutoCloseable {
 
     /** The current row's cell, without surrounding space or {@link #asText}'s guard. Empty if there is none. */
     public String text(Column column) {
+        requireEnded(column);
+        return textSoFar(column);
+    }
+
+    /** Refuses the current row's cell if the file may have been cut off in it. */
+    public void requireEnded(Column column) {
+        if (!mayBeCut(column)) return;
+        throw atLine("the file stops at " + column.name() + " \"" + textSoFar(column)
+                + "\" with no line end, so that cell may have been cut off. If it is whole, open the file in a text"
+                + " editor and press Enter after it; if not, get the file again");
+    }
+
+    /** Whether the file ends in this cell of the current row, with no closing quote or line end. */
+    public boolean mayBeCut(Column column) {
+        return unended && column.index == row.getFieldCount() - 1 && !end.lastCellIsQuoted();
+    }
+
+    /** Like {@link #text}, for a caller that can tell a whole value from its start, as with a currency's code. */
+    public String textSoFar(Column column) {
         if (column.index < 0 || column.index >= row.getFieldCount()) return "";
         String cell = row.getField(column.index).replace('\u00a0', ' ').strip();
         boolean guarded = cell.length() > 1 && cell.charAt(0) == '\'' && FORMULA_STARTS.indexOf(cell.charAt(1)) >= 0;
         return guarded ? cell.substring(1) : cell;
     }
 
-    /** The current row's cell, with a currency sign in place of any letters that name the currency. */
+    /** The {@link #textSoFar}, with a currency sign in place of any letters that name the currency. */
     public String amountText(Column column, String currency) {
-        return CurrencyNames.toSign(text(column), currency);
+        return CurrencyNames.toSign(textSoFar(column), currency);
     }
 
     /**
      * The current row's number, exactly, times ten to the power of {@code decimals}; null if the cell is empty. Pass 0
-     * for a whole number, or a currency's exponent to turn major units into minor ones.
+     * for a whole number, or a currency's exponent to turn major units into minor ones. A cut may have taken a minus
+     * from its end, so call {@link #requireEnded} if one was expected.
      */
     public @Nullable Long units(Column column, String currency, int decimals) {
+        Long units = unitsSoFar(column, currency, decimals);
+        if (mayBeCut(column) && !Amounts.hasAllItsDigits(CurrencyNames.toSign(row.getField(column.index), currency),
+                decimals, decimalMark(sampled(column.index, line())),
+                sampled(column.index, line()).anyMatch(PADDED.asMatchPredicate()))) {
+            requireEnded(column);
+        }
+        return units;
+    }
+
+    /** Like {@link #units}, for a number that only checks others. */
+    public @Nullable Long unitsSoFar(Column column, String currency, int decimals) {
         String cell = amountText(column, currency);
         char mark = column.decimalMark == Amounts.UNKNOWN && header.separator == ','
                 ? Amounts.assumedMark(cell, decimals)
@@ -292,12 +341,16 @@ public final class SpreadsheetCsv implements AutoCloseable {
         try {
             return cell.isEmpty() ? null : Amounts.parse(cell, decimals, mark);
         } catch (NumberFormatException e) {
-            throw problem(column.name + " \"" + text(column) + "\" " + e.getMessage());
+            throw problem(column.name + " \"" + textSoFar(column) + "\" " + e.getMessage());
         }
     }
 
     /** An error about the current row, for the caller to throw. */
     public CommandFailure problem(String message) {
+        return atLine(unended ? message + MAY_BE_CUT : message);
+    }
+
+    private CommandFailure atLine(String message) {
         return new CommandFailure(file + ", line " + line() + ": " + message);
     }
 

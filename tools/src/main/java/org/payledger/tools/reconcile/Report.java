@@ -37,9 +37,11 @@ final class Report implements AutoCloseable {
                     + "|(payout|transfer|platform_earning|connect|financing|advance|anticipation|climate_order)(_\\w+)?");
     /** Only this form means the same to everyone. A spreadsheet may have made another of it. */
     private static final Pattern TIME = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)[ T](\\d\\d:\\d\\d:\\d\\d)(\\.\\d+)?Z?");
+    private static final Pattern START_OF_TIME = Pattern.compile("\\d{0,4}|\\d{4}-[-\\d T:]*");
     private static final Pattern ROUNDED_BY_A_SPREADSHEET = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
     /** Words such as "Grand total:", which no id is. */
     private static final Pattern LABEL = Pattern.compile("[^\\d_]+");
+    private static final Pattern LONGEST_ID = Pattern.compile("[a-z]+_[0-9a-f]{48}");
     private static final int MAX_CATEGORIES = 100;
     private static final long MAX_AMOUNT = (1L << 53) - 1;
 
@@ -88,19 +90,36 @@ final class Report implements AutoCloseable {
     @Nullable
     Line next() {
         while (csv.next()) {
-            String name = csv.text(category).toLowerCase(Locale.ROOT).replace(' ', '_');
+            String name = categoryName();
             Category known = CATEGORIES.get(name);
             if (known != null) return line(known, known.part == Part.CHARGE ? "" : subject(known.part));
-            boolean named = !csv.text(payment).isEmpty() || !csv.text(key).isEmpty();
             if (name.isEmpty()) {
                 if (isTotalOrNote()) continue;
                 throw csv.problem("the row names a payment or a source but has no category");
             }
-            if (named && !NOT_THE_PAYERS.matcher(name).matches()) return line(Category.OTHER, name);
+            if (!NOT_THE_PAYERS.matcher(name).matches() && (!paymentId().isEmpty() || !csv.text(key).isEmpty())) {
+                csv.requireEnded(category);
+                return line(Category.OTHER, name);
+            }
             skipped.merge(name, 1L, Long::sum);
             if (skipped.size() > MAX_CATEGORIES) throw csv.problem("the category column does not hold categories");
         }
         return null;
+    }
+
+    private String categoryName() {
+        String name = csv.textSoFar(category).toLowerCase(Locale.ROOT).replace(' ', '_');
+        if (csv.mayBeCut(category) && !code(currency).isEmpty()
+                && CATEGORIES.keySet().stream().anyMatch(other -> other.startsWith(name) && !other.equals(name))) {
+            csv.requireEnded(category);
+        }
+        return name;
+    }
+
+    private String paymentId() {
+        String text = csv.textSoFar(payment).toLowerCase(Locale.ROOT);
+        if (csv.mayBeCut(payment) && !LONGEST_ID.matcher(text).matches()) csv.requireEnded(payment);
+        return text;
     }
 
     /** How many rows of each other category, such as fees and payouts, were passed over. */
@@ -110,7 +129,8 @@ final class Report implements AutoCloseable {
 
     /** Someone may have added such a row. It has no category and names nothing, though its label may be in any column. */
     private boolean isTotalOrNote() {
-        List<String> names = Stream.of(payment, key, source).map(csv::text).filter(text -> !text.isEmpty()).toList();
+        List<String> names = Stream.of(payment, key, source).map(csv::textSoFar).filter(text -> !text.isEmpty())
+                .toList();
         if (names.isEmpty()) return true;
         return csv.text(currency).isEmpty()
                 && (csv.text(gross).isEmpty() || (names.size() == 1 && LABEL.matcher(names.getFirst()).matches()));
@@ -119,12 +139,15 @@ final class Report implements AutoCloseable {
     private Line line(Category kind, String subject) {
         String code = code(currency);
         long amount = required(gross, "gross", code);
-        Long kept = csv.units(fee, code, decimals(code));
-        Long rest = csv.units(net, code, decimals(code));
+        // The minus may have stood last.
+        if (amount > 0 && kind.sign <= 0) csv.requireEnded(gross);
+        Long kept = csv.unitsSoFar(fee, code, decimals(code));
+        Long rest = csv.unitsSoFar(net, code, decimals(code));
         if (kept != null && rest != null && amount - kept != rest) {
             throw csv.problem("net is not gross minus fee; were the amounts edited, or rounded when saved?");
         }
         String original = code(customerCurrency);
+        if (original.isEmpty()) csv.requireEnded(customerCurrency);
         String conversion = "";
         if (!original.isEmpty() && !original.equals(code)) {
             // Without its id, a row that is repeated could not be told from a second capture.
@@ -132,7 +155,7 @@ final class Report implements AutoCloseable {
             amount = Long.signum(amount) * Math.abs(required(customerAmount, "customer_facing_amount", original));
             code = original;
         }
-        String paid = csv.text(payment).toLowerCase(Locale.ROOT);
+        String paid = paymentId();
         // The source of a release is a refund, of which the ledger never hears.
         Column origin = kind.part == Part.CHARGE && !csv.text(charge).isEmpty() ? charge : source;
         return new Line(
@@ -148,9 +171,13 @@ final class Report implements AutoCloseable {
     }
 
     private long booked() {
-        Matcher time = TIME.matcher(csv.text(created));
+        Matcher time = TIME.matcher(csv.textSoFar(created));
+        if (!time.matches()) {
+            if (START_OF_TIME.matcher(csv.textSoFar(created)).matches()) csv.requireEnded(created);
+            return 0;
+        }
         try {
-            return time.matches() ? Clue.micros(Instant.parse(time.group(1) + "T" + time.group(2) + "Z")) : 0;
+            return Clue.micros(Instant.parse(time.group(1) + "T" + time.group(2) + "Z"));
         } catch (DateTimeParseException _) {
             throw csv.problem("created_utc is not a time that exists");
         }
@@ -166,7 +193,7 @@ final class Report implements AutoCloseable {
     }
 
     private String code(Column column) {
-        return csv.text(column).toUpperCase(Locale.ROOT);
+        return csv.textSoFar(column).toUpperCase(Locale.ROOT);
     }
 
     private long required(Column column, String name, String code) {

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.testkit.KnownIssue;
 
 class SpreadsheetCsvTest {
     @TempDir
@@ -35,9 +34,9 @@ class SpreadsheetCsvTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"row_id,amount\na,1.23400E+03\nb,0.50-", "row_id,amount\na,1234.00\nb,-0.5",
+    @ValueSource(strings = {"row_id,amount\na,1.23400E+03\nb,0.50-", "row_id,amount\na,1234.00\nb,-0.5\n",
             "\ufeffGross;Row ID\r\n1.234;a\r\n;\r\n-0,50;b\r\n",
-            "Report, May\n\nrow_id\tamount\t\na\t1 234\t\nb\t(0.50)\t\n", "sep=|\nrow_id|amount\na|$1,234.00\nb|-.5",
+            "Report, May\n\nrow_id\tamount\t\na\t1 234\t\nb\t(0.50)\t\n", "sep=|\nrow_id|amount\na|$1,234.00\nb|-.5\n",
             "\"row_id\", \"amount\"\r a , \"1,234\"\rb,'-0.500\r"})
     void readsTheSameTableHoweverItWasSaved(String text) throws IOException {
         assertThat(read(text, UTF_8)).containsExactly("a 123400", "b -50");
@@ -45,13 +44,13 @@ class SpreadsheetCsvTest {
 
     @Test
     void readsUnicodeText() throws IOException {
-        assertThat(read("\ufeffrow_id\tamount\né\t1", UTF_16LE)).containsExactly("é 100");
+        assertThat(read("\ufeffrow_id\tamount\né\t1\n", UTF_16LE)).containsExactly("é 100");
     }
 
     @Test
     void guardedTextReadsBack() throws IOException {
         assertThat(SpreadsheetCsv.asText("=1+1")).isEqualTo("'=1+1");
-        assertThat(read("row_id,amount\n'=1+1,1\n" + SpreadsheetCsv.asText("'x") + ",", UTF_8))
+        assertThat(read("row_id,amount\n'=1+1,1\n" + SpreadsheetCsv.asText("'x") + ",\n", UTF_8))
                 .containsExactly("=1+1 100", "'x null");
     }
 
@@ -86,7 +85,7 @@ class SpreadsheetCsvTest {
     @ValueSource(strings = {"-1 234,50 €", "€ -1'234.50", "-$ 1,234.50", "($1,234.50)", "$ (1\u202f234.50)",
             "1\u00a0234,50 € -", "\u22121\u2019234.5"})
     void signsAroundANumberAndSpacesBetweenItsGroupsAreRead(String cell) throws IOException {
-        assertThat(read("row_id;amount\na;" + cell, UTF_8)).containsExactly("a -123450");
+        assertThat(read("row_id;amount\na;" + cell + "\n", UTF_8)).containsExactly("a -123450");
     }
 
     @ParameterizedTest
@@ -98,7 +97,7 @@ class SpreadsheetCsvTest {
     @ParameterizedTest
     @ValueSource(strings = {" $-   ", " $ -   ", " -   € ", " -   ", "€\u00a0\u2013", "\u2014", "\u2212", "0E+00"})
     void zeroIsReadInTheAccountingAndScientificFormats(String cell) throws IOException {
-        assertThat(read("row_id;amount\na;" + cell, UTF_8)).containsExactly("a 0");
+        assertThat(read("row_id;amount\na;" + cell + "\n", UTF_8)).containsExactly("a 0");
     }
 
     @ParameterizedTest
@@ -119,7 +118,6 @@ class SpreadsheetCsvTest {
     }
 
     @Test
-    @KnownIssue(symptom = "Expecting code to raise a throwable")
     void aFileThatWasCutOffInItsLastCellIsRefused() {
         refuses("row_id,amount\na,12.50\nb,1", "line 3");
     }

@@ -271,7 +271,7 @@ record CommandsTest(TestCluster cluster) {
             """)
     void aBadFileCreatesNothing(String column, String row, String error, @TempDir Path dir) throws IOException {
         Path file = Files.writeString(dir.resolve("bad.csv"),
-                "id,kind,currency," + column + "\nnever-made,customer,USD,1\n" + row);
+                "id,kind,currency," + column + "\nnever-made,customer,USD,1\n" + row + "\n");
         assertThat(attempt("account import " + file).err()).contains(error);
         assertThat(attempt("show never-made").err()).contains("found no account");
     }

@@ -120,7 +120,7 @@ class ExpiredKeysTest {
     /** The exit code, and then the findings in alphabetical order. */
     private String reconcile(String key, Instant from, Instant to, String... rows) throws IOException {
         Path report = Files.writeString(dir.resolve("report.csv"),
-                "category,source_id,gross,currency,payment_key\n" + String.join("\n", rows).replace("#", key));
+                "category,source_id,gross,currency,payment_key\n" + String.join("\n", rows).replace("#", key) + "\n");
         var run = TestCluster.command("reconcile", report.toString(), "--json", "--dir",
                 cluster.nodes().root().toString(), "--from", from.toString(), "--to", to.toString(), "--lateness", "0");
         return run.status() + run.out().lines().map(Json.MAPPER::readTree).filter(line -> line.has("part"))

@@ -8,13 +8,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.tools.cli.CommandFailure;
 
 class ReportTest {
     private static final String STRIPE_HEADER = "balance_transaction_id,created_utc,currency,gross,fee,net,"
             + "reporting_category,source_id,customer_facing_amount,customer_facing_currency,"
             + "payment_metadata[payledger_payment],payment_metadata[payledger_key],refund_metadata[payledger_refund]\n";
+
+    private static final String ID = "pay_" + "0123456789abcdef".repeat(3);
 
     @TempDir
     Path dir;
@@ -84,7 +90,46 @@ class ReportTest {
         refuses("t,2027-02-30 10:00:00,usd,20,,,charge,,,,pay_1,,", "not a time that exists");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void aCutInAnyLastColumnChangesNoRowOrIsNamed(int column) throws IOException {
+        String header = withLast(column, STRIPE_HEADER.strip()) + "\n";
+        for (String row : List.of("txn_1,2027-01-01 10:00:00,usd,19.99,0.88,19.11,charge,ch_1,19.99,usd," + ID + ",,",
+                "txn_2,,usd,1250.50-,,,refund,re_1,1000,jpy,,order 7,ours", "t,,usd,-5,,,charge_failure,ch_1,,,,,",
+                "t,,usd,-5,,,payout,po_1,,,pay_1,,", "t,,usd,-5,,,other_adjustment,,,,pay_1,,")) {
+            String text = header + withLast(column, row);
+            Report.Line whole = first(text + "\n");
+            for (int length = text.lastIndexOf(',') + 1; length <= text.length(); length++) {
+                try {
+                    assertThat(first(text.substring(0, length))).isEqualTo(whole);
+                } catch (CommandFailure refusal) {
+                    assertThat(refusal).hasMessageContainingAll("line 2", "cut off");
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 8, 9, 10, 11, 12})
+    void aReportNeedsNoFinalLineEndIfItsLastCellIsWholeOrUnused(int column) throws IOException {
+        String text = withLast(column, STRIPE_HEADER.strip()) + "\n"
+                + withLast(column, "txn_1,2027-01-01 10:00:00,usd,1999.00,9,1990,charge,ch_1,1999,usd," + ID + ",,");
+        assertThat(first(text)).isNotNull().isEqualTo(first(text + "\n"));
+    }
+
+    private static String withLast(int column, String row) {
+        var cells = new ArrayList<>(List.of(row.split(",", -1)));
+        cells.add(cells.remove(column));
+        return String.join(",", cells);
+    }
+
+    private Report.@Nullable Line first(String text) throws IOException {
+        try (var report = new Report(Files.writeString(dir.resolve("report.csv"), text), 0)) {
+            return report.next();
+        }
+    }
+
     private void refuses(String row, String message) {
-        assertThatThrownBy(() -> read(STRIPE_HEADER + row)).hasMessageContaining(message);
+        assertThatThrownBy(() -> read(STRIPE_HEADER + row + "\n")).hasMessageContaining(message);
     }
 }
