@@ -36,11 +36,27 @@ The journal records how the dispute stands after a report, and not the report it
 
 Reports begin with cluster version 6. Until then the adapter sends what 0.5.0 did, so its offsets stay until that mode goes. Afterwards a charge's next event sends its old entries as reports, which mends the balance and withdraws the exception.
 
-## What remains
+## Money and state apart
 
-In another currency, the largest withdrawal stands for the disputed amount. If that amount then changes, the report no longer says what the withdrawal was worth, so this is still an exception, and now also when the amount rises.
-Dividing by the stated rate would mend most such cases. It would also change every ordinary converted dispute on an assumption about rates that we could not check.
+Two cases stayed wrong: a withdrawal after a win moved nothing, and a dispute of 30.00 that was withdrawn in pounds and lowered to 20.00 cost 13.33. In both, something other than the balance transactions decided the money:
+the state in one, and the disputed amount in the other. Now **a dispute's money is the net of its longest list of balance transactions, and its state is the furthest that was ever reported.**
 
-A withdrawal after a win is still an exception too. Commit c435965f followed it, by letting a later report with more balance transactions undo the win. The money was right in every order, but a look-up
-then saw a won dispute open again, and the ledger promises that state only moves forward. That promise would hold if each further withdrawal were a dispute of its own. Its id would have to be invented, and stay the same
-whichever wins have been heard of, while `reconcile` and callers join by Stripe's ids. We did not pay that for a case which Stripe's documentation excludes.
+| Option for a withdrawal after a win | Result |
+|---|---|
+| A later report undoes the win (c435965f) | The money was right, but a look-up saw a won dispute open again. Undone |
+| Each further withdrawal is a dispute of its own | Its id would have to be invented, while `reconcile` and callers join by Stripe's. Not built |
+| Hold the money in `disputes:` while the latest report is open | Money would go back from the payer to that account, under a dispute that shows as closed. Not built |
+| **The dispute stays won, and the net goes to the payer** | Chosen. A lost dispute's later movements already did so. `amount_withdrawn` shows it, since `amount_reinstated` is absent both from a whole win and from none |
+
+A win that comes with its balance transactions is ordered by them. Any other, such as an operator's own notification, gives back what was withdrawn up to its time, or everything if it has no time.
+The journal now has a record for a second withdrawal and for a second win, so `reconcile` can end a period between them.
+
+A converted transaction is divided by its own rate. We had not dared to, for want of knowing the rate's units. Stripe's reference for `exchange_rate` defines it between the two `amount` fields, and
+`Automattic/woocommerce-payments`, pull request 2934, reports that it is so for yen too. A result within 0.1% and two units of the disputed amount is taken for that amount, so ordinary disputes move what they did.
+That reference gives every converted transaction a rate. An event that lacks it, of a dispute whose amount changes, does not say what was moved, and is still listed.
+
+One of the adapter's stated limits was a wrong sum too: a refund that had been taken back as a release could never count again, since a failure is final. It now counts under its id with `.recounted` after it.
+Here an invented id is safe, because there is at most one for a refund, and `reconcile` joins the two.
+
+Seeds from 20,000,000,000 tell stories of up to six turns, in which money is withdrawn, lowered, raised and returned in any state, often within one second. The model sums the longest list,
+and now also checks that no look-up of a payment with charges sees a dispute go back, which it had skipped.

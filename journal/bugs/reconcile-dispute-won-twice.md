@@ -10,4 +10,4 @@
 
 **Test.** `JudgeDisputesTest.aDisputeThatIsWonTwiceNeedsTheRowsOfBothRounds`.
 
-**Cost.** None. The ledger records nothing for a second win that follows its withdrawal, so a period that ends between the two may still differ.
+**Cost.** None. A period that ended between the second withdrawal and its win could still differ, until the ledger came to [follow and record both](../whole-dispute-reports.md#money-and-state-apart).

@@ -90,6 +90,7 @@ class Dispute(TypedDict):
     amount: int
     status: Literal["open", "lost", "won"]
     amount_reinstated: NotRequired[int]
+    amount_withdrawn: NotRequired[int]
 
 
 class Payment(_Labelled):

@@ -92,7 +92,13 @@ export interface Payment extends Labelled {
     reported?: boolean;
     presumed?: boolean;
   }[];
-  disputes: { id: string; amount: number; status: 'open' | 'lost' | 'won'; amount_reinstated?: number }[];
+  disputes: {
+    id: string;
+    amount: number;
+    status: 'open' | 'lost' | 'won';
+    amount_reinstated?: number;
+    amount_withdrawn?: number;
+  }[];
   entries: Entry[];
 }
 

@@ -1630,7 +1630,7 @@ components:
         reference: {$ref: '#/components/schemas/Reference'}
         created: {$ref: '#/components/schemas/Time'}
         amount_refunded: {type: integer, format: int64, description: 'Succeeded refunds, capped at the amount.'}
-        amount_disputed: {type: integer, format: int64, description: 'Open and lost disputes, less what was reinstated, capped at the amount.'}
+        amount_disputed: {type: integer, format: int64, description: 'Open and lost disputes, less what was reinstated, and what was withdrawn since a win, capped at the amount.'}
         charge: {type: string, description: "The processor's charge that the payment is bound to, if it is."}
         processor_account: {type: string, description: The connected account that made that charge.}
         amount_captured: {type: integer, format: int64, description: What that charge has collected. The rest has gone back.}
@@ -1657,6 +1657,7 @@ components:
               amount: {type: integer, format: int64}
               status: {type: string, enum: [open, lost, won]}
               amount_reinstated: {type: integer, format: int64, description: 'What the processor has given back, if anything.'}
+              amount_withdrawn: {type: integer, format: int64, description: 'What the processor has taken for a won dispute since its win, and not given back, if anything.'}
         entries:
           type: array
           description: The payment's current net for each account.
@@ -1702,6 +1703,7 @@ components:
         processor_account: {type: string}
         amount_captured: {type: integer, format: int64, description: "The charge's running total."}
         amount_reinstated: {type: integer, format: int64, description: "The dispute's running total."}
+        amount_withdrawn: {type: integer, format: int64, description: 'What the processor has taken for a won dispute since its win, and not given back, if anything.'}
         refund_request: {type: string, description: The ledger's id of the refund that this one carries out.}
         movements: {type: integer, format: int64, description: "How often Stripe has withdrawn or returned money for the dispute. A fact that has this gives the dispute's whole state, and replaces its earlier facts."}
         charge_amount: {type: integer, format: int64, description: What the charge was made for.}

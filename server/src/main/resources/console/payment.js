@@ -25,7 +25,8 @@ function step({ type, fact, entries, pending, time: stamp }) {
 export async function paymentPage(id) {
   const [payment, timeline] = await Promise.all([get(path`/v1/payments/${id}`), get(path`/v1/payments/${id}/timeline`, { limit: 1000 })]);
   const amount = value => money(value, payment.currency);
-  const remark = part => part.amount_reinstated ? [amount(part.amount_reinstated), ' reinstated']
+  const remark = part => part.amount_withdrawn ? [amount(part.amount_withdrawn), ' withdrawn since']
+    : part.amount_reinstated ? [amount(part.amount_reinstated), ' reinstated']
     : [part.merchant && `of ${part.merchant}`, part.processor_id && `reported as ${part.processor_id}`, part.reported === false && 'not reported by the processor',
       part.presumed && 'presumed to be a request with no id'].filter(Boolean).join(', ');
   const status = part => [badge(part.status), remark(part) && muted(remark(part))];

@@ -144,7 +144,7 @@ final class Documents {
 
     private static Payment.Adjustment adjustment(JsonParser json) {
         String id = null, status = null, processorId = null, merchant = null;
-        Long amount = null, reinstated = null;
+        Long amount = null, reinstated = null, withdrawn = null;
         Boolean reported = null, presumed = null;
         for (String name = firstName(json); name != null; name = nextName(json)) {
             switch (name) {
@@ -154,13 +154,14 @@ final class Documents {
                 case "merchant" -> merchant = text(json);
                 case "processor_id" -> processorId = text(json);
                 case "amount_reinstated" -> reinstated = json.getLongValue();
+                case "amount_withdrawn" -> withdrawn = json.getLongValue();
                 case "reported" -> reported = json.getBooleanValue();
                 case "presumed" -> presumed = json.getBooleanValue();
                 default -> json.skipChildren();
             }
         }
         return new Payment.Adjustment(got(json, id), got(json, amount), got(json, status), processorId, reinstated,
-                reported, presumed, merchant);
+                reported, presumed, merchant, withdrawn);
     }
 
     private static Split split(JsonParser json) {

@@ -35,8 +35,9 @@ public record Payment(String id, Status status, @Nullable String customer, @Null
      * @param reported false for a refund that the processor has yet to report, and otherwise null
      * @param presumed true if a request with no id is taken for this refund only because their amounts are equal, and
      *        otherwise null
+     * @param amountWithdrawn what the processor has taken for a won dispute since its win, if anything
      */
     public record Adjustment(String id, long amount, String status, @Nullable String processorId,
             @Nullable Long amountReinstated, @Nullable Boolean reported, @Nullable Boolean presumed,
-            @Nullable String merchant) {}
+            @Nullable String merchant, @Nullable Long amountWithdrawn) {}
 }

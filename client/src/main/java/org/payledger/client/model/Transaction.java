@@ -22,9 +22,11 @@ public record Transaction(String id, String type, Instant time, List<Entry> entr
      *
      * @param trusted false if its account was not known to speak for the payment, and otherwise null
      * @param movements how often money has moved for a dispute, if this fact replaces its earlier ones
+     * @param amountWithdrawn what the processor has taken for a won dispute since its win, if anything
      */
     public record Fact(String type, @Nullable String refund, @Nullable String dispute, @Nullable Long amount,
             @Nullable String charge, @Nullable String processorAccount, @Nullable Long amountCaptured,
             @Nullable Long amountReinstated, @Nullable String refundRequest, @Nullable Instant chargeCreated,
-            @Nullable Boolean trusted, @Nullable Long chargeAmount, @Nullable Long movements) {}
+            @Nullable Boolean trusted, @Nullable Long chargeAmount, @Nullable Long movements,
+            @Nullable Long amountWithdrawn) {}
 }

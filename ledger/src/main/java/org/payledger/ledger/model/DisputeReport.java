@@ -30,6 +30,10 @@ public record DisputeReport(int movements, long second, Fact.Type type, long amo
         return type == Fact.Type.DISPUTE_LOST && movements == 0 && net() == 0;
     }
 
+    public boolean isAfter(long micros) {
+        return second > MICROSECONDS.toSeconds(micros);
+    }
+
     public boolean isBefore(long micros) {
         return second < MICROSECONDS.toSeconds(micros);
     }

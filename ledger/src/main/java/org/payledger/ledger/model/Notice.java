@@ -102,13 +102,13 @@ public sealed interface Notice {
     /**
      * @param reinstated how much of the disputed amount the processor has given back
      * @param movements present if it is a whole {@link DisputeReport}. Otherwise both amounts only grow
+     * @param withdrawn only in the journal: what a dispute that counts as won has taken since, if anything
      */
     @Tag(6)
-    record Dispute(Charge charge, Fact fact, long reinstated, long time, @Since(6) @Nullable Integer movements)
-            implements
-                Notice {
+    record Dispute(Charge charge, Fact fact, long reinstated, long time, @Since(6) @Nullable Integer movements,
+            @Since(6) @Nullable Long withdrawn) implements Notice {
         public Dispute(Charge charge, Fact fact, long reinstated, long time) {
-            this(charge, fact, reinstated, time, null);
+            this(charge, fact, reinstated, time, null, null);
         }
 
         public Dispute {

@@ -22,9 +22,11 @@ public record PaymentView(PaymentTotals totals, @Nullable Charge charge, List<Li
      * @param ended present for the latter
      * @param presumed present if a request with no id is taken for this refund only because their amounts are equal
      * @param split the one that a refund was asked of, if the payment has several
+     * @param withdrawn what a dispute that counts as won has taken since, if anything
      */
     public record Line(Fact fact, String processorId, boolean reported, long reinstated,
-            @Since(5) @Nullable Ended ended, @Since(6) @Nullable Presumed presumed, @Since(6) @Nullable Integer split) {
+            @Since(5) @Nullable Ended ended, @Since(6) @Nullable Presumed presumed, @Since(6) @Nullable Integer split,
+            @Since(6) @Nullable Long withdrawn) {
         public enum Ended {
             WITH_ITS_CHARGE
         }
@@ -34,15 +36,21 @@ public record PaymentView(PaymentTotals totals, @Nullable Charge charge, List<Li
         }
 
         public Line(Fact fact, String processorId, boolean reported, long reinstated) {
-            this(fact, processorId, reported, reinstated, null, null, null);
+            this(fact, processorId, reported, reinstated, null, null, null, null);
         }
 
         public Line asPresumed() {
-            return new Line(fact, processorId, reported, reinstated, ended, Presumed.BY_AMOUNT, split);
+            return new Line(fact, processorId, reported, reinstated, ended, Presumed.BY_AMOUNT, split, withdrawn);
         }
 
         public Line of(@Nullable Integer named) {
-            return new Line(fact, processorId, reported, reinstated, ended, presumed, named);
+            return new Line(fact, processorId, reported, reinstated, ended, presumed, named, withdrawn);
+        }
+
+        public Line withdrawing(long amount) {
+            return amount == 0
+                    ? this
+                    : new Line(fact, processorId, reported, reinstated, ended, presumed, split, amount);
         }
 
         /** The id that it was reported under, if it has been. */

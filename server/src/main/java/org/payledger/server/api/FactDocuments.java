@@ -35,6 +35,7 @@ final class FactDocuments {
             if (line.split() != null) json.field("merchant", terms.splits().get(line.split()).merchant());
             optional(json, "processor_id", line.processorId());
             optional(json, "amount_reinstated", line.reinstated());
+            if (line.withdrawn() != null) json.field("amount_withdrawn", line.withdrawn());
             if (!line.reported() && line.fact().type() != Fact.Type.REFUND_FAILED) json.field("reported", false);
             if (line.presumed() != null) json.field("presumed", true);
             json.endObject();
@@ -69,6 +70,7 @@ final class FactDocuments {
             case Notice.Dispute dispute -> {
                 fact(json, dispute.fact());
                 optional(json, "amount_reinstated", dispute.reinstated());
+                if (dispute.withdrawn() != null) json.field("amount_withdrawn", dispute.withdrawn());
                 if (dispute.movements() != null) json.field("movements", dispute.movements());
             }
         }

@@ -57,7 +57,7 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
      * A dispute's balance transactions.
      *
      * @param movements how many moved more than a fee
-     * @param convertedFrom the disputed amount that the largest withdrawal stands for if they are in another currency, or 0
+     * @param convertedFrom the disputed amount that the largest withdrawal stands for if it is in another currency and states no rate, or 0
      */
     record Booked(int movements, long convertedFrom) {}
 
@@ -118,7 +118,7 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
             reinstated = funds.claimed();
             nature = Nature.RELEASE;
         }
-        var booked = new Booked(funds.movements(), funds.converted() ? StripeMoney.of(dispute, "amount").amount() : 0);
+        var booked = new Booked(funds.movements(), funds.estimated() ? StripeMoney.of(dispute, "amount").amount() : 0);
         return Optional.of(new Adjustment(id, type, funds.claimed(), StripeMoney.currency(dispute), reinstated, "",
                 event.time(), new Origin(nature, 0, "", withdrawn ? WITHDRAWN : ""), booked));
     }
@@ -214,6 +214,11 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
     /** What takes a refund back that turns out to be none. */
     Adjustment voided() {
         return new Adjustment(id, Fact.Type.REFUND_FAILED, amount, currency, 0, request, time, origin);
+    }
+
+    /** What counts a refund that was taken back by mistake, since its failure is final under its own id. */
+    Adjustment again() {
+        return new Adjustment(id + Stripe.AGAIN, type, amount, currency, 0, request, time, origin);
     }
 
     Optional<Notice> notice(Charge charge) {

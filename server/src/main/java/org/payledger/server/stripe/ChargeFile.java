@@ -361,6 +361,7 @@ final class ChargeFile {
                 one.voided().notice(charge(one.currency())).ifPresent(notices::add);
                 notes = notes.takingBack(one.id());
             }
+            if (version6) recount(one, verdict, verdicts).ifPresent(notices::add);
             if (verdict != Verdict.COUNTS || !(entry.owed || entry.sent || one.isDismissal())) return entry;
             if (version6 && !one.isRefund()) {
                 reports.add(one);
@@ -373,6 +374,15 @@ final class ChargeFile {
             DisputeReports.each(reports).flatMap(one -> one.notices(this::charge)).forEach(notices::add);
         if (payment.isEmpty()) moves = moves.refusing(notices);
         return notices;
+    }
+
+    /** A refund that was taken back by mistake goes on under another id. */
+    private Optional<Notice> recount(Adjustment one, Verdict verdict, Adjustments verdicts) {
+        if (!notes.takenBack().contains(one.id())) return Optional.empty();
+        Adjustment again = one.again();
+        if (!verdicts.wronglyTakenBack(List.of(one.id())).isEmpty()) notes = notes.takingBack(again.id());
+        if (one.type() == null || !notes.takenBack().contains(again.id())) return Optional.empty();
+        return (verdict == Verdict.VOID ? again.voided() : again).notice(charge(one.currency()));
     }
 
     /** Whether it names an id that the ledger never issued. */

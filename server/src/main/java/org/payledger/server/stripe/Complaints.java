@@ -165,7 +165,7 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
         List<String> complaints = new ArrayList<>(DisputeReports.contradictions(file.all(), file.version6));
         Adjustments adjustments = file.adjustments();
         file.labels.astray().forEach(label -> complaints.addAll(astray(label, file, adjustments)));
-        adjustments.wronglyTakenBack(file.notes.takenBack()).forEach(one -> complaints
+        adjustments.wronglyTakenBack(file.version6 ? List.of() : file.notes.takenBack()).forEach(one -> complaints
                 .add(TAKEN_BACK + one.describe() + ", which is a refund after all and no longer counts"));
         List<Payout> payouts = adjustments.paidOutOfFailedCharge();
         boolean mayCount = !payouts.isEmpty() && requestsOutliveCharges && !requests.get().isEmpty();

@@ -15,8 +15,8 @@ import org.payledger.ledger.model.Notice;
 import org.payledger.server.stripe.Adjustment.Booked;
 
 /**
- * All that events have said of one dispute. A win is final in the ledger, so it cannot follow a withdrawal after one. It takes the
- * amounts of the latest report, but before cluster version 6 it keeps the largest, and cannot follow a dispute that is lowered.
+ * All that events have said of one dispute. The ledger takes its money from the latest report. Before cluster version 6 it
+ * keeps the largest amounts and takes a win as final, so it follows neither a lowered dispute nor a withdrawal after a win.
  */
 record DisputeReports(List<Adjustment> reports) {
     private static final String PREFIX = "the dispute ";
@@ -35,14 +35,19 @@ record DisputeReports(List<Adjustment> reports) {
     Stream<Notice> notices(Function<String, Charge> chargeIn) {
         return reports.stream().sorted(Comparator.comparing(this::whole, DisputeReport.ORDER.reversed()))
                 .map(one -> new Notice.Dispute(chargeIn.apply(one.currency()), fact(one), one.reinstated(), one.time(),
-                        movements(one)));
+                        movements(one), null));
     }
 
     /** What Stripe has withdrawn for it, and has not given back. */
     long withdrawn() {
-        DisputeReport latest = reports.stream().map(this::whole).max(DisputeReport.ORDER).orElseThrow();
-        boolean won = reports.stream().anyMatch(one -> one.type() == Fact.Type.DISPUTE_WON);
+        DisputeReport latest = latest();
+        boolean won = reports.stream().anyMatch(one -> one.type() == Fact.Type.DISPUTE_WON && !one.isWithdrawn()
+                && !latest.isAfter(one.time()));
         return won || latest.movements() == 0 ? 0 : latest.net();
+    }
+
+    private DisputeReport latest() {
+        return reports.stream().map(this::whole).max(DisputeReport.ORDER).orElseThrow();
     }
 
     private DisputeReport whole(Adjustment one) {
@@ -68,7 +73,8 @@ record DisputeReports(List<Adjustment> reports) {
         if (amounts.getMin() >= amounts.getMax()) return Optional.empty();
         Adjustment any = reports.getFirst();
         return Optional.of(PREFIX + any.id() + " was for both " + amounts.getMin() + " and " + amounts.getMax() + " "
-                + any.currency() + " while its money was withdrawn in another currency, so its sums may be wrong");
+                + any.currency()
+                + " while its money was withdrawn in another currency at no stated rate, so its sums may be wrong");
     }
 
     static boolean isContradiction(String complaint) {
@@ -76,9 +82,9 @@ record DisputeReports(List<Adjustment> reports) {
     }
 
     private Optional<String> contradiction(boolean version6) {
+        if (version6) return latest().type() == Fact.Type.DISPUTE_WON ? Optional.empty() : unconvertible();
         List<Adjustment> wins = reports.stream().filter(one -> one.type() == Fact.Type.DISPUTE_WON).toList();
-        if (!wins.isEmpty()) return withdrawnAfter(wins);
-        return version6 ? unconvertible() : lowered();
+        return wins.isEmpty() ? lowered() : withdrawnAfter(wins);
     }
 
     private Optional<String> withdrawnAfter(List<Adjustment> wins) {
@@ -86,16 +92,10 @@ record DisputeReports(List<Adjustment> reports) {
                 .filter(one -> one.type() != Fact.Type.DISPUTE_WON && one.isWithdrawn()
                         && one.amount() > one.reinstated())
                 .filter(one -> wins.stream()
-                        .allMatch(win -> win.isWithdrawn() ? hasMovedMore(one, win) : one.time() > win.time()))
+                        .allMatch(win -> win.isWithdrawn() ? one.amount() > win.amount() : one.time() > win.time()))
                 .max(Comparator.comparingLong(Adjustment::amount))
                 .map(one -> PREFIX + one.id() + " counts as won, but Stripe has withdrawn money for it since, making "
                         + one.amount() + " " + one.currency() + " in all");
-    }
-
-    private static boolean hasMovedMore(Adjustment one, Adjustment other) {
-        return (one.booked() == null || other.booked() == null)
-                ? one.amount() > other.amount()
-                : one.booked().movements() > other.booked().movements();
     }
 
     private Optional<String> lowered() {

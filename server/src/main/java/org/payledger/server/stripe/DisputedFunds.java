@@ -12,11 +12,11 @@ import tools.jackson.databind.JsonNode;
  * @param claimed all that was withdrawn, and whatever the first withdrawal left of the disputed amount
  * @param reinstated all that came back, and that same rest
  * @param movements how many transactions moved more than a fee
- * @param converted whether any is in another currency
+ * @param estimated whether the first withdrawal is in another currency and states no rate, so that it stands for the disputed amount
  * @param returned whether any gave money back
  * @param whole whether all has come back, as nearly as exchange rates can tell
  */
-record DisputedFunds(long claimed, long reinstated, int movements, boolean converted, boolean returned, boolean whole) {
+record DisputedFunds(long claimed, long reinstated, int movements, boolean estimated, boolean returned, boolean whole) {
     /** Exchange rates move between a withdrawal and its return. This is how far, if Stripe does not state the rate. */
     private static final double DRIFT = 0.1;
     /** A stated rate is rounded, and so is each amount that was converted. */
@@ -35,12 +35,29 @@ record DisputedFunds(long claimed, long reinstated, int movements, boolean conve
             return Math.abs((double) units);
         }
 
-        /** In the dispute's currency, where {@code first} withdrew all that is disputed. */
+        boolean lacksRate() {
+            return converted && rate <= 0;
+        }
+
+        /** The share by which its worth, or a sum with it, may be off. */
+        double rounding() {
+            return ROUNDING_OF_RATES + ROUNDING_OF_UNITS / size();
+        }
+
+        /** In the dispute's currency, if it is the first withdrawal. That is the disputed amount, unless its rate says otherwise. */
+        double worthAsFirst(long disputed) {
+            return lacksRate() || Math.abs(size() / rate - disputed) <= rounding() * disputed
+                    ? disputed
+                    : Math.min(size() / rate, (double) Long.MAX_VALUE);
+        }
+
         BigDecimal worth(Move first, long disputed) {
             if (!converted) return BigDecimal.valueOf(units).abs();
-            double share = size() / first.size() * disputed;
+            double whole = first.converted ? first.worthAsFirst(disputed) : disputed;
+            double share = size() / first.size() * whole;
             if (rate > 0 && !equals(first)) share = first.rate > 0 ? share * first.rate / rate : size() / rate;
-            return BigDecimal.valueOf(Math.min(share, (double) disputed));
+            return BigDecimal
+                    .valueOf(Math.min(share, lacksRate() || first.rate <= 0 ? whole : (double) Long.MAX_VALUE));
         }
     }
 
@@ -61,12 +78,13 @@ record DisputedFunds(long claimed, long reinstated, int movements, boolean conve
         long rest = out.isEmpty() ? money.amount() : Math.max(0, money.amount() - sum(List.of(first), first, dispute));
         long claimed = StripeMoney.capped(sum(out, first, dispute) + rest);
         long reinstated = Math.min(claimed, sum(in, first, dispute) + (out.isEmpty() ? 0 : rest));
-        double slack = !converted
-                ? 0
-                : in.stream().allMatch(move -> move.rate > 0)
-                        ? ROUNDING_OF_RATES + ROUNDING_OF_UNITS / first.size()
-                        : DRIFT;
-        return new DisputedFunds(claimed, reinstated, moves.size(), converted, !in.isEmpty(),
+        // What is left of a lowered dispute is its new amount, which rounding must not blur.
+        if (converted && reinstated > 0 && claimed > money.amount()
+                && Math.abs(claimed - reinstated - money.amount()) <= first.rounding() * claimed) {
+            reinstated = claimed - money.amount();
+        }
+        double slack = !converted ? 0 : in.stream().allMatch(move -> move.rate > 0) ? first.rounding() : DRIFT;
+        return new DisputedFunds(claimed, reinstated, moves.size(), first.lacksRate(), !in.isEmpty(),
                 !in.isEmpty() && claimed - reinstated <= slack * money.amount());
     }
 

@@ -17,7 +17,8 @@ import tools.jackson.databind.JsonNode;
  * What a charge's file knows of the order of its refunds. Times are in microseconds.
  *
  * @param totals the running total of refunds in each {@code charge.refunded}, the latest first
- * @param takenBack the ids that the ledger was told had failed, since they seemed to be releases. That is final there
+ * @param takenBack the ids that the ledger was told had failed, since they seemed to be releases. That is final there, so it
+ *        also holds the {@linkplain Adjustment#again new id} of each that has counted since
  * @param turns the latest of each refund
  */
 record RefundNotes(List<Total> totals, List<Failure> failures, List<String> takenBack, List<Turn> turns) {

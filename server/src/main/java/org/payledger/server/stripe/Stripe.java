@@ -23,6 +23,9 @@ import tools.jackson.databind.JsonNode;
 
 /** A node's connection to Stripe. */
 public final class Stripe implements AutoCloseable {
+    /** Follows the id of a refund that counts again, after it was taken for a release and reported as failed. */
+    public static final String AGAIN = ".recounted";
+
     /** Stripe allows 25 requests a second to each endpoint, and as many in all to a sandbox. */
     private static final Duration SPACING = Duration.ofMillis(50);
 

@@ -24,28 +24,38 @@ import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
 import org.payledger.server.api.Notification;
-import org.payledger.testkit.KnownIssue;
 
 /** A dispute counts for what Stripe has withdrawn and not given back. */
 class StripeDisputesTest extends StripeScript {
     private static final int ORDERS = 6;
     /**
      * Each step is an event: the disputed amount, a status, and the balance transaction that it adds, if any. Then come what the
-     * merchant keeps, what is held, and whether cluster version 5 lists a contradiction.
+     * merchant keeps, what is held, and how many contradictions cluster version 5 lists.
      */
     private static final String TURNS = """
-            3000 needs_response, 2000 needs_response -2000, 2000 lost                          |  8000 |    0 | true
-            3000 needs_response, 2000 lost                                                     |  8000 |    0 | true
-            3000 needs_response, 2000 prevented                                                | 10000 |    0 | true
-            3000 needs_response, 2000 appeal_needs_response                                    |  8000 | 2000 | true
-            3000 needs_response -1000, 1000 under_review, 1000 lost 400                        |  9400 |    0 | true
-            3000 needs_response -3000, 2000 under_review 1000                                  |  8000 | 2000 | false
-            3000 needs_response -3000, 3000 won 3000, 3000 needs_response                      | 10000 |    0 | false
-            2000 needs_response, 3000 lost -3000                                               |  7000 |    0 | false
-            3000 under_review -1000, 3000 under_review -1000, 3000 under_review -500           |  7500 | 2500 | false
-            3000 needs_response, 3000 prevented, 3000 lost -3000                               |  7000 |    0 | false
-            3000 needs_response, 2000 needs_response -2000, 2000 won 2000                      | 10000 |    0 | false
-            3000 needs_response -3000, 3000 won 3000, 3000 needs_response -3000, 3000 won 3000 | 10000 |    0 | false
+            3000 needs_response, 2000 needs_response -2000, 2000 lost                          |  8000 |    0 | 1
+            3000 needs_response, 2000 lost                                                     |  8000 |    0 | 1
+            3000 needs_response, 2000 prevented                                                | 10000 |    0 | 1
+            3000 needs_response, 2000 appeal_needs_response                                    |  8000 | 2000 | 1
+            3000 needs_response -1000, 1000 under_review, 1000 lost 400                        |  9400 |    0 | 1
+            3000 needs_response -3000, 2000 under_review 1000                                  |  8000 | 2000 | 0
+            3000 needs_response -3000, 3000 won 3000, 3000 needs_response                      | 10000 |    0 | 0
+            2000 needs_response, 3000 lost -3000                                               |  7000 |    0 | 0
+            3000 under_review -1000, 3000 under_review -1000, 3000 under_review -500           |  7500 | 2500 | 0
+            3000 needs_response, 3000 prevented, 3000 lost -3000                               |  7000 |    0 | 0
+            3000 needs_response, 2000 needs_response -2000, 2000 won 2000                      | 10000 |    0 | 0
+            3000 needs_response -3000, 3000 won 3000, 3000 needs_response -3000, 3000 won 3000 | 10000 |    0 | 0
+            3000 needs_response -3000, 3000 won 3000, 3000 needs_response -3000                |  7000 |    0 | 1
+            3000 needs_response -3000, 3000 won 3000, 3000 won -3000, 3000 lost 500            |  7500 |    0 | 2
+            3000 needs_response -3000, 3000 won 3000, 1000 under_review -1000                  |  9000 |    0 | 1
+            3000 won, 3000 needs_response -3000                                                |  7000 |    0 | 1
+            3000 needs_response -2400g, 2000 lost 800g                                         |  8000 |    0 | 0
+            3001 needs_response -2401g, 1999 under_review 802g                                 |  8001 | 1999 | 0
+            3000 needs_response -2400g, 2000 under_review                                      |  7000 | 3000 | 0
+            2000 needs_response -1600g, 3000 lost -800g                                        |  7000 |    0 | 0
+            1000 needs_response -800g, 3000 lost -1600g                                        |  7000 |    0 | 0
+            3000 needs_response -800g                                                          |  9000 | 1000 | 0
+            3000 needs_response -2400g, 3000 won 2400g, 2000 lost -1600g                       |  8000 |    0 | 2
             """;
 
     StripeDisputesTest(@TempDir Path dir) throws IOException {
@@ -145,14 +155,14 @@ class StripeDisputesTest extends StripeScript {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = TURNS)
     void aDisputeThatVersion5OnlyListedIsFollowedFromItsNextEventAfterTheUpgrade(String steps, long kept, long held,
-            boolean listed) throws IOException, InterruptedException {
+            int listed) throws IOException, InterruptedException {
         restartBeforeFinalizing();
         List<Event> repeated = new ArrayList<>();
         for (int seed = 0; seed < ORDERS; seed++) {
             List<Event> events = tell(steps, seed);
             rig.send(events);
             assertThat(rig.exceptionKinds()).as("seed %d", seed)
-                    .isEqualTo(Collections.nCopies(listed ? seed + 1 : 0, "contradiction"));
+                    .isEqualTo(Collections.nCopies(listed * (seed + 1), "contradiction"));
             events.stream().filter(event -> event.getType().equals("charge.dispute.updated")).findFirst()
                     .ifPresent(repeated::add);
         }
@@ -183,12 +193,15 @@ class StripeDisputesTest extends StripeScript {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            3000 needs_response -2400g, 2000 lost 800g                  | true
-            2000 needs_response -1600g, 3000 lost -800g                 | true
+            3000 needs_response -2400g, 2000 lost 800g                  | false
+            3000 needs_response -2400x, 2000 lost 800x                  | true
+            2000 needs_response -1600x, 3000 lost -800x                 | true
+            3000 needs_response -2400x, 3000 won 2400x, 1000 lost -800x | true
+            3000 needs_response -2400x, 2000 lost 800x, 2000 won 1600x  | false
             3000 needs_response, 2000 lost -1600g                       | false
             3000 needs_response -2400g, 2000 lost 800g, 2000 won 1600g  | false
             """)
-    void aConvertedDisputeWhoseAmountChangesAfterItsWithdrawalIsListed(String steps, boolean listed) {
+    void aConvertedDisputeWhoseAmountChangesAfterItsWithdrawalIsListedOnlyIfItHasNoRate(String steps, boolean listed) {
         for (int seed = 0; seed < ORDERS; seed++) {
             rig.send(tell(steps, seed));
         }
@@ -208,7 +221,6 @@ class StripeDisputesTest extends StripeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "the balance after a lowered dispute] expected: 8000L but was: 8667L")
     void aConvertedDisputeThatIsLoweredCostsOnlyTheLowerAmount() {
         rig.send(tell("3000 needs_response -2400g, 2000 lost 800g", 0));
         assertThat(rig.node.balance("order-0")).as("the balance after a lowered dispute").isEqualTo(8_000);
@@ -234,24 +246,32 @@ class StripeDisputesTest extends StripeScript {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"3000 needs_response -3000, 3000 won 3000, 3000 needs_response -3000",
-            "3000 needs_response -3000, 3000 won 3000, 1000 under_review -1000", "3000 won, 3000 needs_response -3000"})
-    void aWithdrawalAfterAWinIsListedInAnyOrder(String steps) throws IOException {
-        for (boolean finalized : List.of(true, false)) {
-            if (!finalized) restartBeforeFinalizing();
-            for (int seed = 0; seed < ORDERS; seed++) {
-                rig.send(tell(steps, seed));
-                assertThat(rig.exceptionKinds()).as("seed %d", seed)
-                        .isEqualTo(Collections.nCopies(seed + 1, "contradiction"));
-            }
+    @CsvSource({"-100, 7000", "100, 10000", ", 10000"})
+    void aWinInTheLedgersOwnFormatGivesBackWhatWasWithdrawnBeforeIt(@Nullable Long secondsLater, long kept) {
+        for (int place = 0; place < 2; place++) {
+            String key = "order-" + place;
+            String payment = rig.pay(key, 10_000);
+            Sale sale = rig.sale(key, 10_000).pay();
+            Dispute dispute = sale.withdraw(sale.inquire(3_000), "needs_response");
+            var won = new Notice.Plain(new Fact(Fact.Type.DISPUTE_WON, dispute.getId(), 3_000),
+                    secondsLater == null ? 0 : (rig.account.second + secondsLater) * 1_000_000);
+            if (place == 1) rig.push();
+            rig.background.call(new Notification(payment, false, won)::deliver).join();
+            rig.push();
+            assertThat(rig.node.balance(key)).isEqualTo(kept);
         }
     }
 
     @Test
-    @KnownIssue(symptom = "the balance after a second withdrawal] expected: 7000L but was: 10000L")
     void aWithdrawalAfterAWinIsTakenFromTheMerchant() {
         rig.send(tell("3000 needs_response -3000, 3000 won 3000, 3000 needs_response -3000", 0));
         assertThat(rig.node.balance("order-0")).as("the balance after a second withdrawal").isEqualTo(7_000);
+        var payment = rig.node.get("/v1/payments?key=order-0").json();
+        assertThat(payment.at("/disputes/0/status").asString()).isEqualTo("won");
+        assertThat(payment.at("/disputes/0/amount_withdrawn").asLong()).isEqualTo(3_000);
+        assertThat(payment.required("amount_disputed").asLong()).isEqualTo(3_000);
+        var timeline = rig.node.get("/v1/payments/" + payment.required("id").asString() + "/timeline").json();
+        assertThat(timeline.findValuesAsString("amount_withdrawn")).containsExactly("3000");
     }
 
     @ParameterizedTest
@@ -388,10 +408,11 @@ class StripeDisputesTest extends StripeScript {
         expect("succeeded 10000");
     }
 
+    /** An amount that ends in {@code g} or {@code x} is in pounds, and only the former has a rate. */
     private void book(Dispute dispute, String amount) {
-        boolean pounds = amount.endsWith("g");
-        var move = rig.account.book("dispute", Long.parseLong(amount.replace("g", "")), pounds ? "gbp" : "usd");
-        if (pounds) move.setExchangeRate(new BigDecimal("0.8"));
+        String units = amount.replaceAll("[gx]", "");
+        var move = rig.account.book("dispute", Long.parseLong(units), units.equals(amount) ? "usd" : "gbp");
+        if (amount.endsWith("g")) move.setExchangeRate(new BigDecimal("0.8"));
         dispute.getBalanceTransactions().add(move);
     }
 }

@@ -187,7 +187,7 @@ class StripeRefundsTest extends StripeScript {
     }
 
     @Test
-    void aRefundThatWasTakenBackAsAReleaseIsListedOnceTheReleaseComes() throws IOException {
+    void aRefundThatWasTakenBackAsAReleaseCountsAgainOnceTheReleaseComes() throws IOException {
         restart(false, false);
         Sale sale = sale().authorize().captureWithOldSdk(7_000);
         Map<Boolean, List<Event>> late = rig.account.take().stream()
@@ -195,11 +195,16 @@ class StripeRefundsTest extends StripeScript {
         rig.send(late.getOrDefault(false, List.of()));
         var failing = sale.refund(3_000);
         rig.account.second--;
-        sale.refund(3_000);
+        var standing = sale.refund(3_000);
         sale.finish(failing, false);
         rig.push();
         rig.send(late.getOrDefault(true, List.of()));
-        expect("succeeded 7000", "contradiction");
+        expect("succeeded 4000");
+        rig.send(late.getOrDefault(true, List.of()));
+        expect("succeeded 4000");
+        sale.finish(standing, false);
+        rig.push();
+        expect("succeeded 7000");
     }
 
     @ParameterizedTest

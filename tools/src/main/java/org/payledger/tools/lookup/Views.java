@@ -146,6 +146,8 @@ public final class Views {
             var words = new StringJoiner(", ").add(Money.format(part.amount(), currency)).add(part.status());
             Long reinstated = part.amountReinstated();
             if (reinstated != null) words.add(Money.format(reinstated, currency) + " reinstated");
+            Long withdrawn = part.amountWithdrawn();
+            if (withdrawn != null) words.add(Money.format(withdrawn, currency) + " withdrawn since");
             if (part.merchant() != null) words.add("of " + part.merchant());
             if (part.processorId() != null) words.add("reported as " + part.processorId());
             if (Objects.equals(part.reported(), false)) words.add("not reported by the processor");

@@ -91,17 +91,23 @@ public sealed interface Clue {
      * @param charged when the processor made the charge
      * @param entries what the ledger posted for it
      * @param movements how often money has moved for a dispute, if this is its whole state
+     * @param withdrawn what a won dispute has taken since its win
      */
     @Tag(3)
     record Learned(String payment, String account, boolean trusted, News news, String subject, String request,
             long amount, long reinstated,
             String charge, long claimed, long captured, long charged, List<Net> entries, long time,
-            @Nullable Long movements) implements Clue {
+            @Nullable Long movements, long withdrawn) implements Clue {
         Learned(String payment, String account, boolean trusted, News news, String subject, String request, long amount,
                 long reinstated, String charge, long claimed, long captured, long charged, List<Net> entries,
                 long time) {
             this(payment, account, trusted, news, subject, request, amount, reinstated, charge, claimed, captured,
-                    charged, entries, time, null);
+                    charged, entries, time, null, 0);
+        }
+
+        Learned about(String other) {
+            return new Learned(payment, account, trusted, news, other, request, amount, reinstated, charge, claimed,
+                    captured, charged, entries, time, movements, withdrawn);
         }
     }
 
@@ -143,7 +149,7 @@ public sealed interface Clue {
                 requireNonNullElse(fact.chargeAmount(), 0L), requireNonNullElse(fact.amountCaptured(), 0L),
                 fact.chargeCreated() == null ? 0 : micros(fact.chargeCreated()),
                 transaction.entries().stream().map(entry -> new Net(entry.account(), entry.amount())).toList(), time,
-                fact.movements()));
+                fact.movements(), requireNonNullElse(fact.amountWithdrawn(), 0L)));
     }
 
     static long micros(Instant time) {

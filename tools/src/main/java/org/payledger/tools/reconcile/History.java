@@ -12,9 +12,12 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.payledger.client.model.Net;
+import org.payledger.server.stripe.Stripe;
 import org.payledger.tools.reconcile.Clue.Category;
 import org.payledger.tools.reconcile.Clue.Learned;
 import org.payledger.tools.reconcile.Clue.Made;
@@ -55,7 +58,7 @@ final class History {
         facts.forEach(this::post);
         // Any connected account can happen to use the payment's key.
         Set<String> trusted = facts.stream().filter(Learned::trusted).map(Learned::account).collect(Collectors.toSet());
-        facts.stream().filter(fact -> trusted.contains(fact.account())).forEach(this::learn);
+        withoutMistakenFailures(facts).filter(fact -> trusted.contains(fact.account())).forEach(this::learn);
         Map<String, Story> carriers = pairByLabel();
         unheardOf = rows.stream().filter(row -> row.category() == Category.CHARGE).map(Row::source)
                 .filter(source -> areNamed() && !source.isEmpty() && !charges.containsKey(source))
@@ -64,6 +67,21 @@ final class History {
         charges.forEach((id, one) -> charge.rows.stream().filter(row -> row.source().equals(id))
                 .forEach(one.rows::add));
         pairByAmount();
+    }
+
+    /** A refund that {@linkplain Stripe#AGAIN counts again} is one refund at the processor, and had not failed there. */
+    private static Stream<Learned> withoutMistakenFailures(List<Learned> facts) {
+        Set<String> again = new HashSet<>();
+        for (Learned fact : facts) {
+            if (fact.subject().endsWith(Stripe.AGAIN)) again.add(fact.subject());
+        }
+        if (again.isEmpty()) return facts.stream();
+        Predicate<Learned> mistaken = fact -> fact.news() == News.REFUND_FAILED
+                && again.contains(fact.subject() + Stripe.AGAIN);
+        Map<String, String> ids = facts.stream().filter(mistaken).map(Learned::subject).distinct()
+                .collect(Collectors.toMap(id -> id + Stripe.AGAIN, id -> id));
+        return facts.stream().filter(mistaken.negate())
+                .map(fact -> fact.about(ids.getOrDefault(fact.subject(), fact.subject())));
     }
 
     /** The stories that must each match if this one is to. A charge's are its attempts', if each row and fact names its own. */

@@ -171,20 +171,18 @@ final class Story {
     /** Takes in news of this refund or dispute, in the order in which the ledger had it. */
     void learn(Learned fact) {
         Long movements = fact.movements();
-        if (movements != null && undone && fact.amount() > amount) {
-            // More was withdrawn after a win. The win stands, so the ledger expects that to come back too.
-            reinstated = amount;
-            undone = false;
-        }
-        if (movements == null || fact.news() == News.DISPUTE_WON) {
+        if (movements == null) {
             learn(fact, fact.amount(), fact.reinstated());
             return;
         }
+        // A whole state replaces even a win.
+        if (undone) reinstated = amount;
+        undone = false;
+        long returned = fact.news() == News.DISPUTE_WON ? fact.amount() - fact.withdrawn() : fact.reinstated();
         // The sums here only grow, so a whole state counts on top of whatever it takes back.
-        boolean dismissed = movements == 0 && fact.reinstated() == fact.amount();
-        long base = Math.max(dismissed ? 0 : dismissedAmount,
-                Math.max(amount - fact.amount(), reinstated - fact.reinstated()));
-        learn(fact, base + fact.amount(), base + fact.reinstated());
+        boolean dismissed = movements == 0 && returned == fact.amount();
+        long base = Math.max(dismissed ? 0 : dismissedAmount, Math.max(amount - fact.amount(), reinstated - returned));
+        learn(fact, base + fact.amount(), base + returned);
         if (dismissed) dismissedAmount = amount;
     }
 
@@ -206,7 +204,7 @@ final class Story {
         plain |= !request && !reported && fact.charge().isEmpty();
         reported |= !request;
         reinstated = Math.max(reinstated, returned);
-        undone |= fact.news() == News.REFUND_FAILED || fact.news() == News.DISPUTE_WON;
+        undone |= fact.news() == News.REFUND_FAILED || (fact.news() == News.DISPUTE_WON && fact.withdrawn() == 0);
         moveTo(undone ? 0 : Math.min(0, reinstated - amount), fact.time(), basis,
                 inPieces && fact.news() == News.DISPUTE_OPENED);
     }

@@ -126,7 +126,12 @@ final class Clues {
     /** A fact that gives a dispute's whole state. */
     static Clue disputeIs(News news, long amount, long reinstated, long movements, long held, long time) {
         return new Learned("p", "", true, news, "du", "", amount, reinstated, "ch", 0, 1000, 2,
-                List.of(new Net("disputes:USD", held)), time, movements);
+                List.of(new Net("disputes:USD", held)), time, movements, 0);
+    }
+
+    static Clue wonYetWithdrawn(long amount, long withdrawn, long toPayer, long time) {
+        return new Learned("p", "", true, News.DISPUTE_WON, "du", "", amount, amount - withdrawn, "ch", 0, 1000, 2,
+                List.of(new Net("c", toPayer)), time, 3L, withdrawn);
     }
 
     static Clue dispute(long amount) {

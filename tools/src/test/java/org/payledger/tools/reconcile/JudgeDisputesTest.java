@@ -16,6 +16,7 @@ import static org.payledger.tools.reconcile.Clues.judge;
 import static org.payledger.tools.reconcile.Clues.learned;
 import static org.payledger.tools.reconcile.Clues.reopened;
 import static org.payledger.tools.reconcile.Clues.row;
+import static org.payledger.tools.reconcile.Clues.wonYetWithdrawn;
 
 import java.util.List;
 import java.util.function.Function;
@@ -66,13 +67,26 @@ class JudgeDisputesTest {
 
     @Test
     void aDisputeThatIsWonTwiceNeedsTheRowsOfBothRounds() {
-        for (long reinstated : List.of(0L, 300L)) {
-            List<Clue> heard = List.of(OLD, charged(2, 2), disputeIs(News.DISPUTE_OPENED, 300, 0, 1, 300, 120),
-                    disputeIs(News.DISPUTE_WON, 300, 0, 2, -300, 130),
-                    disputeIs(News.DISPUTE_WON, 600, reinstated, reinstated == 0 ? 4 : 3, 0, 140));
+        Clue opened = disputeIs(News.DISPUTE_OPENED, 300, 0, 1, 300, 120);
+        Clue won = disputeIs(News.DISPUTE_WON, 300, 0, 2, -300, 130);
+        for (List<Clue> heard : List.of(
+                List.of(OLD, charged(2, 2), opened, won, disputeIs(News.DISPUTE_WON, 600, 0, 4, 0, 140)),
+                List.of(OLD, charged(2, 2), opened, won, wonYetWithdrawn(600, 300, 300, 135),
+                        disputeIs(News.DISPUTE_WON, 600, 0, 4, -300, 140)))) {
             assertThat(judge(heard, dispute(-300), dispute(300), dispute(-300), dispute(300))).isEmpty();
             assertThat(judge(heard, dispute(-300), dispute(300), dispute(-300))).isEqualTo("dispute differs");
         }
+    }
+
+    @Test
+    void aPeriodMayEndBetweenADisputesSecondWithdrawalAndItsSecondWin() {
+        List<Clue> heard = List.of(OLD, charged(2, 2), disputeIs(News.DISPUTE_OPENED, 300, 0, 1, 300, 120),
+                disputeIs(News.DISPUTE_WON, 300, 0, 2, -300, 130), wonYetWithdrawn(600, 300, 300, 140),
+                disputeIs(News.DISPUTE_WON, 600, 0, 4, -300, 250));
+        assertThat(judge(heard, dispute(-300), dispute(300), dispute(-300)) + judge(AFTER, heard, dispute(300)))
+                .isEmpty();
+        assertThat(judge(heard, dispute(-300), dispute(300))).isEqualTo("dispute differs");
+        assertThat(judge(AFTER, heard)).isEqualTo("dispute missing in report");
     }
 
     @Test

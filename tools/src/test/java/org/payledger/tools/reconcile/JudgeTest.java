@@ -348,4 +348,13 @@ class JudgeTest {
         assertThat(judge(OLD, collected(2), refunded(110))).isEqualTo("refund missing in report");
         assertThat(judge(OLD, collected(2), refunded(109))).isEqualTo("refund excused");
     }
+
+    @Test
+    void aRefundThatCountsAgainUnderAnotherIdNeedsOneRow() {
+        List<Clue> heard = List.of(OLD, collected(2), learned(News.REFUND_SUCCEEDED, "re", 300, 300, 120),
+                learned(News.REFUND_FAILED, "re", 300, -300, 130),
+                learned(News.REFUND_SUCCEEDED, "re.recounted", 300, 300, 140));
+        assertThat(judge(heard, row(Category.REFUND, "re", -300, "USD"))).isEmpty();
+        assertThat(judge(heard)).isEqualTo("refund missing in report");
+    }
 }

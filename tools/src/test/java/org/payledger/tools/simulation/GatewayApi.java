@@ -237,7 +237,8 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
         long withdrawn = turn.moves().stream().mapToLong(move -> Math.max(0, -move)).sum();
         long returned = turn.moves().stream().mapToLong(move -> Math.max(0, move)).sum();
         return new Notice.Dispute(charge, new Fact(fact.type(), fact.id(), Math.max(fact.amount(), withdrawn)),
-                fact.type() == Fact.Type.DISPUTE_WON ? 0 : returned, turn.second() * 1_000_000, turn.moves().size());
+                fact.type() == Fact.Type.DISPUTE_WON ? 0 : returned, turn.second() * 1_000_000, turn.moves().size(),
+                null);
     }
 
     private CompletableFuture<Map<String, Object>> page(URI target, GatewayViews views) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.payledger.tools.chaos.history.Listing;
 import org.payledger.tools.chaos.history.Operation.Channel;
 import org.payledger.tools.chaos.history.Operation.Notify;
+import org.payledger.tools.chaos.load.Acquirers;
 import org.payledger.tools.chaos.load.Clients;
 
 /** A quick share of the seeds. {@link Seeds} runs more. */
@@ -77,6 +78,18 @@ final class SimulationTest {
                     if (exchange.operation() instanceof Notify notify) channels.add(notify.channel().getClass());
                 })));
         assertThat(channels).contains(Channel.OwnCharge.class, Channel.DisputeTurn.class);
+    }
+
+    @Test
+    void keepsEveryPromiseWhenADisputesMoneyMovesAgain() {
+        Set<Integer> movements = ConcurrentHashMap.newKeySet();
+        LongStream.range(0, 4).parallel().forEach(number -> Run.of(Acquirers.FIRST_SEED_WITH_APPEALS + number, _ -> {},
+                history -> history.exchanges().forEach(exchange -> {
+                    if (exchange.operation() instanceof Notify notify
+                            && notify.channel() instanceof Channel.DisputeTurn turn)
+                        movements.add(turn.moves().size());
+                })));
+        assertThat(movements).contains(3, 4);
     }
 
     @Test

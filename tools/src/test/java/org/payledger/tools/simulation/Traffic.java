@@ -104,7 +104,7 @@ final class Traffic {
             stories.addAll(new Cards(callers, people, random).stories());
         if (withOffice) stories.addAll(new BackOffice(callers, people, readers, random, this::watch).stories());
         if (seed >= Clients.FIRST_SEED_WITH_ACQUIRERS)
-            stories.addAll(new Acquirers(callers, people, random, ledger.rules().window()).stories());
+            stories.addAll(new Acquirers(callers, people, random, ledger.rules().window(), seed).stories());
     }
 
     void openAccounts() {

@@ -232,21 +232,25 @@ public sealed interface PaymentPart {
     }
 
     /**
-     * A dispute's amounts are those of its latest whole report, if it has one. Its state only moves forward.
+     * A dispute's money is that of its latest whole report, if it has one. Its state only moves forward.
      *
      * @param furthest the furthest state and the largest amount of all its notices
      * @param lostAt the latest time at which the processor said so, 0 if it gave none, or {@link #NEVER}
+     * @param wonAt the same, or {@link #AMONG_MOVEMENTS}
      */
     @Tag(2)
     record Dispute(int attempt, Fact furthest, boolean varied, long mostReinstated, long lostAt, long wonAt,
             @Since(6) @Nullable DisputeReport latest) implements PaymentPart {
         public static final long NEVER = -1;
+        /** A win was reported with its movements, which place it among the other reports better than any time. */
+        private static final long AMONG_MOVEMENTS = Long.MAX_VALUE;
 
         public static Dispute of(int attempt, Fact fact, long reinstated, long time, @Nullable DisputeReport report) {
             long at = Math.max(0, time);
             long givenBack = report != null && report.isDismissal() ? 0 : reinstated;
+            long wonAt = report != null && report.movements() > 0 ? AMONG_MOVEMENTS : at;
             return new Dispute(attempt, fact, false, givenBack, fact.type() == Fact.Type.DISPUTE_LOST ? at : NEVER,
-                    fact.type() == Fact.Type.DISPUTE_WON ? at : NEVER, report);
+                    fact.type() == Fact.Type.DISPUTE_WON ? wonAt : NEVER, report);
         }
 
         /** @param mayGrow whether the other's amount is a running total, so that two amounts are no contradiction */
@@ -272,6 +276,12 @@ public sealed interface PaymentPart {
                     ? mostReinstated
                     : latest.reinstated();
         }
+
+        /** What the processor has taken in spite of a win. One with neither movements nor a time comes after every report. */
+        public long withdrawnSinceWin() {
+            if (furthest.type() != Fact.Type.DISPUTE_WON || latest == null || latest.movements() == 0) return 0;
+            return wonAt == AMONG_MOVEMENTS || (wonAt > 0 && latest.isAfter(wonAt)) ? latest.net() : 0;
+        }
     }
 
     static List<Effect> effects(PaymentPart part) {
@@ -286,9 +296,11 @@ public sealed interface PaymentPart {
             }
             case Dispute dispute -> {
                 long net = Math.max(0, dispute.fact().amount() - dispute.reinstated());
-                Fact.Type type = dispute.fact().type();
-                yield List.of(new Effect(dispute.attempt, Deductions.of(0, type == Fact.Type.DISPUTE_LOST ? net : 0,
-                        type == Fact.Type.DISPUTE_OPENED ? net : 0), 0, 0, 0));
+                yield List.of(new Effect(dispute.attempt, switch (dispute.fact().type()) {
+                    case DISPUTE_OPENED -> Deductions.of(0, 0, net);
+                    case DISPUTE_LOST -> Deductions.of(0, net, 0);
+                    default -> Deductions.of(0, dispute.withdrawnSinceWin(), 0);
+                }, 0, 0, 0));
             }
         };
     }

@@ -118,7 +118,7 @@ final class PaymentDraft {
         return notice instanceof Notice.Dispute report && report.movements() != null
                 && part(false, report.fact().id()) instanceof Dispute now && now.latest() != null
                         ? new Notice.Dispute(report.charge(), now.fact(), now.reinstated(), report.time(),
-                                now.latest().movements())
+                                now.latest().movements(), now.withdrawnSinceWin() == 0 ? null : now.withdrawnSinceWin())
                         : notice;
     }
 
@@ -287,7 +287,8 @@ final class PaymentDraft {
             case Dispute dispute -> {
                 if (dispute.varied()) matters.add(PaymentCase.amountsDiffer(dispute.fact()));
                 boolean both = dispute.lostAt() != Dispute.NEVER && dispute.wonAt() != Dispute.NEVER;
-                if (both && (dispute.lostAt() == 0 || dispute.wonAt() <= dispute.lostAt())) {
+                if (both && dispute.withdrawnSinceWin() == 0
+                        && (dispute.lostAt() == 0 || dispute.wonAt() <= dispute.lostAt())) {
                     matters.add(new PaymentCase(Case.Kind.CONTRADICTION, "dispute " + dispute.fact().id()
                             + " was reported as both won and lost, and counts as won"));
                 }

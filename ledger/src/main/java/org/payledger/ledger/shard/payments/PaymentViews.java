@@ -31,7 +31,8 @@ final class PaymentViews {
         List<Counted> refunds = new ArrayList<>();
         for (PaymentPart part : parts) {
             if (part instanceof Dispute dispute && binding.counts(dispute.attempt())) {
-                lines.add(new Line(dispute.fact(), "", true, dispute.reinstated()));
+                lines.add(new Line(dispute.fact(), "", true, dispute.reinstated())
+                        .withdrawing(dispute.withdrawnSinceWin()));
             } else if (part instanceof Refund refund) {
                 boolean reported = refund.attempts().stream().anyMatch(binding::counts);
                 Effect effect = reported ? refund.asReported() : refund.asAsked();
@@ -110,7 +111,7 @@ final class PaymentViews {
             boolean failed = (refund.failed() || refund.noticed() == 0)
                     && !paidOut.contains(refund.id());
             return new Line(new Fact(failed ? Fact.Type.REFUND_FAILED : Fact.Type.REFUND_SUCCEEDED, refund.id(),
-                    counted.effect.amount()), "", false, 0, Line.Ended.WITH_ITS_CHARGE, null, null);
+                    counted.effect.amount()), "", false, 0, Line.Ended.WITH_ITS_CHARGE, null, null, null);
         }
         Fact.Type type = counted.reported ? refund.fact().type() : Fact.Type.REFUND_SUCCEEDED;
         return new Line(new Fact(type, renamed ? alias : refund.id(), counted.effect.amount()),

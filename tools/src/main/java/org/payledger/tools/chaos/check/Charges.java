@@ -1,12 +1,12 @@
 package org.payledger.tools.chaos.check;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -33,8 +33,8 @@ final class Charges {
         final String id;
         final Set<Fact> facts = new HashSet<>();
         final Map<String, Long> reinstated = new HashMap<>();
-        /** Its one dispute that has dated turns, by their seconds. Only the last counts. */
-        final NavigableMap<Long, Fact> turns = new TreeMap<>();
+        /** Its one dispute that has dated turns. */
+        final Map<Notify, DisputeTurn> turns = new HashMap<>();
         String currency;
         boolean trusted = true;
         long created;
@@ -49,6 +49,19 @@ final class Charges {
             facts.add(fact);
             captured = Math.max(captured, total);
             if (fact.dispute() != null) reinstated.merge(fact.dispute(), givenBack, Math::max);
+        }
+
+        /** That dispute takes the sum of its longest list of movements, if it has any. It holds that until it first closes. */
+        Fact turned() {
+            var last = Collections.max(turns.entrySet(), Map.Entry.comparingByValue(Comparator
+                    .comparingInt((DisputeTurn turn) -> turn.moves().size()).thenComparingLong(DisputeTurn::second)));
+            Fact fact = last.getKey().fact();
+            List<Long> moves = last.getValue().moves();
+            boolean open = turns.keySet().stream().allMatch(turn -> turn.fact().type().equals("dispute.opened"));
+            return moves.isEmpty()
+                    ? fact
+                    : new Fact(open ? "dispute.opened" : "dispute.lost", null, fact.dispute(),
+                            -moves.stream().mapToLong(Long::longValue).sum());
         }
 
         boolean failed() {
@@ -85,7 +98,7 @@ final class Charges {
                 charge.add(fact, own.captured(), own.reinstated());
                 if (fact.confirms()) charge.facts.add(Fact.SUCCEEDED);
             }
-            case DisputeTurn turn -> charge.turns.put(turn.second(), fact);
+            case DisputeTurn turn -> charge.turns.put(notify, turn);
         }
         sent.merge(notify, window, Window::firstOf);
     }
@@ -138,7 +151,7 @@ final class Charges {
             if (believed().anyMatch(Charge::failed)) state.join(Fact.FAILED);
         } else {
             state.leaveUncaptured(terms.amount() - bound.captured);
-            if (!bound.turns.isEmpty()) state.join(bound.turns.sequencedValues().getLast());
+            if (!bound.turns.isEmpty()) state.join(bound.turned());
             for (Fact fact : bound.facts) {
                 if (fact.equals(Fact.PROCESSING)) continue;
                 state.join(new Fact(fact.type(), fact.refund(), fact.dispute(),

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Journal.Commit;
 import org.payledger.tools.chaos.check.Outcomes.Outcome;
@@ -146,6 +147,7 @@ final class PaymentCheck {
             return;
         }
         Payment shown = exchange.reply().as(Payment.class);
+        lookUps.computeIfAbsent(payment.id(), _ -> new ArrayList<>(1)).add(exchange);
         Charges charges = payments.chargesOf(payment);
         if (charges != null) {
             if (!charges.isSettledBefore(window)) return;
@@ -173,7 +175,6 @@ final class PaymentCheck {
                     && !payments.names().noticed(shown.id(), name).before(window),
                     () -> refund + " should be listed once, as " + name + ": " + exchange);
         }
-        lookUps.computeIfAbsent(payment.id(), _ -> new ArrayList<>(1)).add(exchange);
     }
 
     private void lookUp(Exchange exchange, Payment shown, Terms terms, PaymentState state) {
@@ -185,8 +186,12 @@ final class PaymentCheck {
 
     /** Call after every look-up has been passed in. */
     void neverWentBack() {
-        for (List<Exchange> reads : lookUps.values()) {
-            if (reads.size() == 1) continue;
+        for (Known payment : payments.all()) {
+            List<Exchange> reads = lookUps.getOrDefault(payment.id(), List.of());
+            if (reads.size() <= 1) continue;
+            BiPredicate<PaymentState, PaymentState> follows = payments.chargesOf(payment) == null
+                    ? PaymentState::covers
+                    : PaymentState::reopensNothingOf;
             List<PaymentState> states = reads.stream()
                     .map(read -> PaymentState.of(read.reply().as(Payment.class), payments.names()))
                     .toList();
@@ -195,7 +200,7 @@ final class PaymentCheck {
                     Exchange earlier = reads.get(i);
                     Exchange later = reads.get(j);
                     if (!earlier.window().before(later.window())) continue;
-                    findings.expect(FACTS, states.get(j).covers(states.get(i)),
+                    findings.expect(FACTS, follows.test(states.get(j), states.get(i)),
                             () -> "went back from " + earlier + " to " + later);
                 }
             }

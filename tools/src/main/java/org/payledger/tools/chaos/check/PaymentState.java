@@ -57,6 +57,12 @@ final class PaymentState {
                 && covers(REFUND_ORDER, refunds, other.refunds) && covers(DISPUTE_ORDER, disputes, other.disputes);
     }
 
+    /** Whether no dispute that both list is in an earlier state here. With charges, amounts and the list itself may change. */
+    boolean reopensNothingOf(PaymentState other) {
+        return disputes.values().stream().allMatch(part -> part.status().equals(
+                higher(DISPUTE_ORDER, part.status(), other.disputes.getOrDefault(part.id(), part).status())));
+    }
+
     long refunded(Terms terms) {
         return Math.min(terms.amount(), sum(refunds, "succeeded"));
     }

@@ -42,8 +42,9 @@ public sealed interface Operation {
          * Stripe's dated event about a dispute of a captured charge.
          *
          * @param moves the dispute's balance transactions so far. A withdrawal is negative
+         * @param converted whether Stripe books them in another currency
          */
-        record DisputeTurn(Stripe capture, long second, List<Long> moves) implements OfCharge {
+        record DisputeTurn(Stripe capture, long second, List<Long> moves, boolean converted) implements OfCharge {
             @Override
             public String charge() {
                 return capture.charge();

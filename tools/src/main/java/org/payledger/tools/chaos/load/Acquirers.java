@@ -19,8 +19,12 @@ import org.payledger.tools.chaos.history.Operation.Refund;
  * Stories of charges in the ledger's own notices, and of Stripe's disputes that turn. They need cluster version 6.
  *
  * @param window how long the ledger lets a notice wait for its payment
+ * @param seed the run's
  */
-public record Acquirers(Caller caller, Population people, RandomGenerator random, Duration window) {
+public record Acquirers(Caller caller, Population people, RandomGenerator random, Duration window, long seed) {
+    /** Only the seeds from this one on have money that moves again for a dispute, so that earlier ones stay what they were. */
+    public static final long FIRST_SEED_WITH_APPEALS = 20_000_000_000L;
+
     private static final long PRICE = 1000;
     private static final int LONGEST_WAIT_MILLIS = 3000;
 
@@ -69,33 +73,53 @@ public record Acquirers(Caller caller, Population people, RandomGenerator random
         });
     }
 
-    /** Its amount may change until its money is withdrawn. */
     private void turningDispute() {
         caller.whenApplied(sale(true), id -> {
             var charge = new Channel.Stripe("ch_" + id, Cards.CHARGED_AT, PRICE, PRICE, 0, CONTENDED);
             caller.send(new Notify(newId(random), id, null, Fact.SUCCEEDED, charge),
-                    _ -> turns(charge).forEach(event -> report(id, event)));
+                    _ -> (seed >= FIRST_SEED_WITH_APPEALS && random.nextBoolean() ? appeals(charge) : turns(charge))
+                            .forEach(event -> report(id, event)));
         });
     }
 
+    /** Its amount may change until its money is withdrawn. */
     private List<Event> turns(Channel.Stripe charge) {
         List<Event> turns = new ArrayList<>();
         List<Long> moves = new ArrayList<>();
         long amount = 0;
         for (int left = random.nextInt(1, 4); left > 0; left--) {
             amount = 100L * random.nextInt(1, 5);
-            turns.add(turn(charge, turns.size(), "opened", amount, moves));
+            turns.add(turn(charge, turns.size(), "opened", amount, moves, false));
         }
         for (String state : List.of("opened", "lost", "won").subList(0, random.nextInt(4))) {
             if (!state.equals("lost")) moves.add(state.equals("won") ? amount : -amount);
-            turns.add(turn(charge, turns.size(), state, amount, moves));
+            turns.add(turn(charge, turns.size(), state, amount, moves, false));
         }
         return turns;
     }
 
-    private static Event turn(Channel.Stripe charge, int number, String state, long amount, List<Long> moves) {
+    /** Whatever its state, its money may be withdrawn, lowered, raised and returned. Its events may share a second. */
+    private List<Event> appeals(Channel.Stripe charge) {
+        List<Event> turns = new ArrayList<>();
+        List<Long> moves = new ArrayList<>();
+        boolean converted = random.nextBoolean();
+        int pace = random.nextInt(2);
+        long out = 0;
+        for (int left = random.nextInt(2, 7); left > 0; left--) {
+            boolean wins = out > 0 && random.nextBoolean();
+            long next = wins ? 0 : 100L * random.nextInt(1, 5);
+            if (next != out) moves.add(out - next);
+            String state = wins ? "won" : random.nextInt(3) == 0 ? "lost" : "opened";
+            turns.add(turn(charge, pace * turns.size(), state, wins ? out : next, moves, converted));
+            out = next;
+        }
+        return turns;
+    }
+
+    private static Event turn(Channel.Stripe charge, int number, String state, long amount, List<Long> moves,
+            boolean converted) {
         return new Event(Fact.ofDispute(state, "dp_" + charge.charge(), amount),
-                new Channel.DisputeTurn(charge, charge.created() + number, List.copyOf(moves)));
+                new Channel.DisputeTurn(charge, charge.created() + number, List.copyOf(moves), converted));
     }
 
     private List<Event> charges() {

@@ -59,7 +59,7 @@ public final class Clients implements AutoCloseable {
     private final HttpCaller keylessCaller;
     /** It has no key of its own either, but writes, and is no more patient than the other callers. */
     private final HttpCaller checkoutCaller;
-    private final boolean withAcquirers;
+    private final long seed;
     private @Nullable Processors processors;
     private final List<Future<?>> pacers = new ArrayList<>();
     private final List<CompletableFuture<?>> reading = new ArrayList<>();
@@ -84,7 +84,7 @@ public final class Clients implements AutoCloseable {
         checkoutCaller = new HttpCaller(callers.getFirst().loop(),
                 HttpCaller.withoutKey(settings.withConnections(16, 1)), requests, recorder,
                 new SplittableRandom(~seed));
-        withAcquirers = seed >= FIRST_SEED_WITH_ACQUIRERS;
+        this.seed = seed;
     }
 
     /** Whether nothing was ever posted to the ledger. The checks account for all that it holds. */
@@ -137,9 +137,9 @@ public final class Clients implements AutoCloseable {
         if (list != null)
             pace(first, OFFICE_STORIES_PER_SECOND,
                     new BackOffice(first, people, onLoop, seeds.split(), officeReads::add)::next);
-        if (list != null && withAcquirers) {
+        if (list != null && seed >= FIRST_SEED_WITH_ACQUIRERS) {
             pace(first, ACQUIRER_STORIES_PER_SECOND,
-                    new Acquirers(first, people, seeds.split(), Rules.DEFAULTS.window())::next);
+                    new Acquirers(first, people, seeds.split(), Rules.DEFAULTS.window(), seed)::next);
             pace(first, CHECKOUT_STORIES_PER_SECOND,
                     new Checkouts(first, checkoutCaller, newKey("payments"), people, seeds.split())::next);
         }

@@ -13,6 +13,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Facts as Stripe's signed events. */
 record StripeWebhooks(String secret) {
+    private static final double RATE = 10.87;
+
     Request of(Notify notify, Stripe charge) {
         Fact fact = notify.fact();
         String chargeId = charge.charge();
@@ -37,7 +39,11 @@ record StripeWebhooks(String secret) {
             if (notify.channel() instanceof DisputeTurn turn) {
                 event.put("created", turn.second());
                 var moves = object.putArray("balance_transactions");
-                turn.moves().forEach(amount -> moves.addObject().put("amount", amount));
+                for (long amount : turn.moves()) {
+                    ObjectNode move = moves.addObject().put("amount", amount);
+                    if (turn.converted())
+                        move.put("amount", Math.round(amount * RATE)).put("currency", "nok").put("exchange_rate", RATE);
+                }
             } else if (charge.reinstated() > 0) {
                 var moves = object.putArray("balance_transactions");
                 moves.addObject().put("amount", -fact.amount());
