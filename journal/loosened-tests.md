@@ -496,3 +496,9 @@ It waits for every pass instead, allows an hour more, and tries delays of 14 to 
 
 A last cell that [may have been cut off](bugs/cut-csv-looks-whole.md) is now refused. The files of five tests in `SpreadsheetCsvTest`, of `ReportTest.namesDamage`, of `ExpiredKeysTest` and of `CommandsTest.aBadFileCreatesNothing` ended in
 such a cell, so each got a line end. No check changed. `CutFileTest` and `ReportTest` list the files that still need none.
+
+## Disputes whose money moves after a win
+
+`aWithdrawalAfterAWinIsListedInAnyOrder` wanted an exception, as did two rows of converted disputes and one test of a refund that was taken for a release. The ledger [now follows these](whole-dispute-reports.md#money-and-state-apart),
+so the same steps have their money checked instead, and the disputes still their exceptions under cluster version 5. In `stories/0.6.0.gz`, the logs with a win among balance transactions keep their entries and have new hashes.
+`checks.txt` has a new digest for `Notice.Dispute`, which gained a field and no check.
