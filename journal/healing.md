@@ -86,6 +86,7 @@ After an upgrade the sweeps begin `backfill_seconds` back, as a first reading do
 
 Reading old events again has a trap. A refund that names a key on its tenth day is applied, and 28 days later that key has expired, so the repeat would be listed as `unmatched`.
 Stripe's events are safe, since the charge's file remembers the payment. A mark for each such event in the ledger's own format would stay in memory for good.
-So the sweeps from one day on pass over an event whose key has expired. It could move no money, and if it really is new, `reconcile` shows it.
+A reviewer found a second trap: an event whose key had not paid would wait again at each sweep, and go to a payment made days later.
+So from one day on, a sweep applies an event by key only if that key names a payment made within a day of the window that it reads. If any other event really is new, `reconcile` shows it.
 
 `LateEventsTest` replaces the test of the known issue, which waited only for the pass at 12 hours. It keeps that case and its check of the money.

@@ -8,17 +8,18 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Tracked;
 import org.payledger.server.api.Notification;
 import org.payledger.server.http.Fields;
 
 /**
  * A list whose events are the ledger's own notifications, as the simulated processor serves it.
  *
- * @param skipsExpiredKeys whether to pass over an event whose key has expired. It can move no money, and nothing shows
- *        whether it was applied in time
+ * @param old whether its events are read again after days
  */
-public record NativeEventList(Remote remote, boolean skipsExpiredKeys) implements EventList {
-    private record Event(RawPage.Event raw, Window window, boolean skipsExpiredKey) implements Listed {
+public record NativeEventList(Remote remote, boolean old) implements EventList {
+    private record Event(RawPage.Event raw, Window window, boolean old) implements Listed {
         @Override
         public String name() {
             return raw.name(window);
@@ -27,12 +28,17 @@ public record NativeEventList(Remote remote, boolean skipsExpiredKeys) implement
         @Override
         public CompletableFuture<?> apply(Gateway gateway) {
             Notification notification = Notification.read(Fields.parse(raw.json()));
-            CompletableFuture<Boolean> skips = skipsExpiredKey && notification.byKey()
-                    ? gateway.hasEndedUse(notification.payment())
-                    : CompletableFuture.completedFuture(false);
-            return skips.thenCompose(skip -> skip
-                    ? skips
-                    : notification.deliver(gateway, window.to() * 1_000_000).thenApply(_ -> false));
+            long listedMicros = window.to() * 1_000_000;
+            if (!old || !notification.byKey()) return notification.deliver(gateway, listedMicros);
+            // It may have had its day already. It must not wait again, go to a later payment, or be listed since its key has expired.
+            long latestMicros = listedMicros + gateway.rules().windowMicros();
+            return gateway.findByKey(notification.payment()).thenCompose(found -> {
+                boolean paidInTime = found.orElse(null) instanceof Outcome.Applied<Tracked> paid
+                        && paid.value().recorded().time() <= latestMicros;
+                return paidInTime
+                        ? notification.deliver(gateway, listedMicros).thenApply(_ -> true)
+                        : CompletableFuture.completedFuture(false);
+            });
         }
     }
 
@@ -80,7 +86,7 @@ public record NativeEventList(Remote remote, boolean skipsExpiredKeys) implement
                     // An answer without this array is no page.
                     rest.array("data");
                     return new Page(
-                            page.events().stream().<Listed>map(raw -> new Event(raw, window, skipsExpiredKeys))
+                            page.events().stream().<Listed>map(raw -> new Event(raw, window, old))
                                     .toList(),
                             rest.optionalString("next_cursor"), answer.date());
                 });

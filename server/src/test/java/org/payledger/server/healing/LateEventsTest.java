@@ -145,6 +145,20 @@ class LateEventsTest {
     }
 
     @Test
+    void anEventThatHadItsDayDoesNotGoToAPaymentMadeDaysLater() throws Exception {
+        listRefund("tardy", 1);
+        try (var _ = healer()) {
+            awaitStart();
+            goOnTo(14);
+            ledger.skip(Duration.ofDays(4));
+            goOnTo(100);
+            node.pay("tardy", 500);
+            goOnTo(220);
+        }
+        assertThat(node.get("/v1/payments?key=tardy").json().required("amount_refunded").asLong()).isZero();
+    }
+
+    @Test
     void clocksThatWereAheadTakeNoSweepBackBeforeHealingBegan() throws Exception {
         events.add(new Event(start - 25 * HOUR, "{}"));
         try (var _ = healer()) {
