@@ -29,4 +29,4 @@ Nothing is stored: a new leader or a restarted one checks again. A copy that has
 
 ## Cost
 
-Nothing while a second source answers. Every seed of the simulation demands that the pass finds nothing.
+Nothing while a second source answers. A real survivor with 4.3 million payments took 15 s over its pass, in one run on a machine with twice as much work as cores. Every seed of the simulation demands that the pass finds nothing.

@@ -38,9 +38,10 @@ public final class Proof implements ReplyVerifier.Fallback {
     /** One whose quorum was forced has been down for minutes. */
     private static final long SURVIVOR_PATIENCE_NANOS = SECONDS.toNanos(20);
     /** No check is faster, so nothing waits for one that cannot end in time. */
-    private static final long LEAST_NANOS_PER_RECORD = 500;
+    private static final long LEAST_NANOS_PER_RECORD = 1_000;
     /** A follower that comes and goes must not have the rows checked without end. */
     private static final long FRESH_NANOS = MINUTES.toNanos(10);
+    private static final long FIRST_PAUSE_NANOS = PATIENCE_NANOS / 4;
 
     private final int shard;
     private final Loop loop;
@@ -110,7 +111,7 @@ public final class Proof implements ReplyVerifier.Fallback {
     }
 
     private void standAlone(long patienceNanos) {
-        if (alone) return;
+        if (alone && (latest == null || latest.whole.getNow(true))) return;
         alone = true;
         Run run = run();
         if (run.whole.isDone() || isAwaited()) return;
@@ -137,9 +138,10 @@ public final class Proof implements ReplyVerifier.Fallback {
         /** Completes with false if it could not read them all. */
         private final CompletableFuture<Boolean> whole = new CompletableFuture<>();
         private final CompletableFuture<Long> records = new CompletableFuture<>();
-        private final Check check = checks.begin(wrongRows);
+        private Check check = checks.begin(wrongRows);
         private final long beganNanos = loop.nanoTime();
         private long endedNanos;
+        private long pauseNanos = FIRST_PAUSE_NANOS;
 
         boolean isOfUse() {
             return !whole.isDone() || (whole.getNow(false) && loop.nanoTime() - endedNanos < FRESH_NANOS);
@@ -164,10 +166,17 @@ public final class Proof implements ReplyVerifier.Fallback {
             });
         }
 
-        /** No answer gets past a file that cannot be read, and the scrub sees to its repair. */
+        /** A replica that stands alone tries again, ever less often. Waiting would not help if a file is damaged. */
         private void fail(Throwable failure) {
             LOG.warn("Could not check the rows of shard {} against its journal: {}", shard, failure.toString());
-            whole.complete(false);
+            if (!alone || !equals(latest)) {
+                whole.complete(false);
+                return;
+            }
+            if (replica.reportFault(failure)) wait.complete(wrongRows.isEmpty());
+            check = checks.begin(wrongRows);
+            loop.schedule(pauseNanos, this::step);
+            pauseNanos = Math.min(2 * pauseNanos, FRESH_NANOS);
         }
 
         private void end() {

@@ -1,0 +1,89 @@
+package org.payledger.server.host.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.consensus.Replica;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.store.Table;
+import org.payledger.runtime.Loop;
+import org.payledger.server.host.log.ShardState;
+import org.payledger.server.host.log.WrongRows;
+import org.payledger.simulator.Simulation;
+import org.payledger.storage.Storage;
+
+final class ProofTest {
+    private final Simulation simulation = new Simulation(1);
+    private final Loop loop = simulation.machine(0).start(1).loops().first();
+    private final Replica<?> replica = (Replica<?>) Proxy.newProxyInstance(Replica.class.getClassLoader(),
+            new Class<?>[]{Replica.class}, (_, method, given) -> {
+                if (method.getName().equals("readLocal")) loop.schedule(10_000_000, (Runnable) given[0]);
+                return false;
+            });
+    private final ShardState state;
+    private final Proof proof;
+    private Predicate<WrongRows> step = _ -> true;
+
+    ProofTest(@TempDir Path directory) throws IOException {
+        state = new ShardState(Storage.create(16 << 20), loop, directory,
+                store -> new Shard(0, LedgerRules.defaults(1), SlotMap.even(1), store));
+        state.restore(null);
+        proof = new Proof(0, loop, state, replica, found -> _ -> step.test(found));
+    }
+
+    @AfterEach
+    void close() {
+        state.close();
+    }
+
+    @Test
+    void anAnswerThatWaitedIsWithheldIfTheCheckFindsAWrongRow() {
+        step = ProofTest::findOne;
+        assertThat(vouch()).isFalse();
+    }
+
+    @Test
+    void aLongCheckGoesOnOnceAnswersNoLongerWaitForIt() {
+        step = _ -> false;
+        assertThat(vouch()).isTrue();
+        assertStillChecks();
+    }
+
+    @Test
+    void aCheckThatFailsIsMadeAgain() {
+        step = _ -> {
+            throw new IllegalStateException("the view has gone");
+        };
+        assertThat(vouch()).isTrue();
+        assertStillChecks();
+    }
+
+    private void assertStillChecks() {
+        step = ProofTest::findOne;
+        simulation.scheduler().runFor(Duration.ofSeconds(5));
+        assertThat(proof.wrongRows().isEmpty()).isFalse();
+    }
+
+    private static boolean findOne(WrongRows found) {
+        found.add(Table.STATES, WrongRows.only(new byte[1]));
+        return true;
+    }
+
+    private boolean vouch() {
+        return simulation.await(loop, Duration.ofMillis(1_100), () -> {
+            var given = new CompletableFuture<Boolean>();
+            proof.vouch(given::complete);
+            return given;
+        });
+    }
+}
