@@ -350,10 +350,11 @@ public sealed interface Reply {
      * @param positions that one's, and then those that a query is likely to need next
      * @param volumes that hold them, the first one's first, and those into which the walks may lead
      * @param walks that go on from some of them, and that the gateway can follow without asking at each step
+     * @param seek that the first is a step of, and that the gateway can also follow
      */
     @Tag(250)
     @Since(6)
-    record Archived(List<Long> positions, List<Volume> volumes, List<Walk> walks) implements Reply {}
+    record Archived(List<Long> positions, List<Volume> volumes, List<Walk> walks, @Nullable Seek seek) implements Reply {}
 
     /**
      * @param frozen the era that is on its way to the archive

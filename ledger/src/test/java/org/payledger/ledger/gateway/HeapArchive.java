@@ -32,6 +32,7 @@ final class HeapArchive implements VolumePort {
     int rounds;
     /** Of the records that it has given. */
     long bytes;
+    int records;
 
     private final World world;
     private final Set<List<Volume>> seenSources = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -60,6 +61,7 @@ final class HeapArchive implements VolumePort {
             Volume volume = sources.stream().filter(any -> any.era().covers(position)).findFirst().orElseThrow();
             Subject found = Objects.requireNonNull(volumes.get(volume.digest()))
                     .get((int) (position - volume.era().first()));
+            records++;
             bytes += found.record().length;
             return found;
         }));

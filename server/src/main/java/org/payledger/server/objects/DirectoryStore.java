@@ -83,13 +83,13 @@ public record DirectoryStore(Path root) implements ObjectStore {
 
     @Override
     public void download(String name, Path file) throws IOException {
-        if (Files.notExists(root.resolve(name))) throw BadObject.missing(this, name);
+        if (isAbsent(name)) throw BadObject.missing(this, name);
         Files.copy(root.resolve(name), file, StandardCopyOption.REPLACE_EXISTING);
     }
 
     @Override
     public List<Listed> list(String folder, String after, String before) throws IOException {
-        if (Files.notExists(root.resolve(folder))) return List.of();
+        if (isAbsent(folder)) return List.of();
         List<Listed> listed = new ArrayList<>();
         for (Path entry : Disk.list(root.resolve(folder))) {
             String name = entry.getFileName().toString();
@@ -122,6 +122,16 @@ public record DirectoryStore(Path root) implements ObjectStore {
     @Override
     public String describe(String name) {
         return root.resolve(name).toString();
+    }
+
+    /** {@link Files#notExists} would also say so of what lies behind a root that is no directory. */
+    private boolean isAbsent(String name) throws IOException {
+        try {
+            root.getFileSystem().provider().checkAccess(root.resolve(name));
+            return false;
+        } catch (NoSuchFileException _) {
+            return true;
+        }
     }
 
     private Path draftOf(Path file) throws IOException {

@@ -44,6 +44,12 @@ public final class CommandFailure extends RuntimeException {
         return known.exitCode;
     }
 
+    /** Whether running the command again may end otherwise. */
+    public static boolean isRetryable(Throwable failure) {
+        CommandFailure known = known(failure);
+        return known != null && known.exitCode == UNKNOWN;
+    }
+
     /** What went wrong, for a message that says more. */
     public static String describe(Throwable failure) {
         CommandFailure known = known(failure);

@@ -35,11 +35,13 @@ import picocli.CommandLine.Parameters;
 @Command(name = "reconcile", sortOptions = false, description = {
         "Match a processor's settlement report against the ledger.",
         "It lists what is missing on either side and what differs, and exits with 4 if anything does. It exits with 3 "
-                + "if nothing does but something is undecided, and says what would decide. Without --from "
-                + "and --to, the report must cover the whole ledger."})
+                + "if nothing does but something is undecided, and says what would decide. It exits with 5 if the "
+                + "cluster did not answer. Without --from and --to, the report must cover the whole ledger."})
 public final class ReconcileCommand implements Callable<Integer> {
     /** The exit code when the report was read and does not match. */
     public static final int MISMATCH = 4;
+    /** The exit code when the ledger could not be read. The usual one for that stands for a verdict here. */
+    public static final int NO_VERDICT = 5;
     private static final int ROWS_PER_TABLE = 50_000;
 
     private record Summary(long rows, long missingInLedger, long missingInReport, long differs, long undecided,
@@ -84,6 +86,16 @@ public final class ReconcileCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        try {
+            return reconcile();
+        } catch (RuntimeException e) {
+            if (!CommandFailure.isRetryable(e)) throw e;
+            throw new CommandFailure("no verdict, since the ledger could not be read; run it again: "
+                    + CommandFailure.describe(e), NO_VERDICT);
+        }
+    }
+
+    private int reconcile() throws IOException {
         if ((from != null && to != null && !from.isBefore(to)) || latenessSeconds < 0) {
             throw new CommandFailure("--from must be before --to, and --lateness not negative",
                     CommandLine.ExitCode.USAGE);

@@ -42,9 +42,6 @@ final class Reconciliation {
     private static final int MAX_LOADED_CLUES = 150_000;
     private static final int LOOK_UPS = 128;
     private static final int KEY_LOOK_UPS = 8_192;
-    private static final int FEED_READERS = 8;
-    /** Partitions are cut by time into about this many slices in all, so that a few shards still fill the readers. */
-    private static final int SLICES = 64;
 
     private final LedgerClient ledger;
     private final int partitions;
@@ -114,16 +111,12 @@ final class Reconciliation {
                         row -> found
                                 .accept(Difference.unknown(row.payment().isEmpty() ? row.of("(none named)") : row)))) {
             var sides = new Workers(2);
-            sides.run(() -> {
-                Consumer<Clue> sources = clue -> {
-                    if (clue instanceof Clue.Learned fact) attribution.add(fact);
-                };
-                readFeed(from, end, sources.andThen(spill::add));
+            sides.run(() -> readFeed(transaction -> Clue.of(transaction).ifPresent(clue -> {
+                if (clue instanceof Clue.Learned fact) attribution.add(fact);
                 // A row at an edge may have its fact beyond that.
-                Consumer<Clue> nearby = sources.andThen(clue -> spill.add(new Clue.Nearby(clue.payment())));
-                readFeed(earliest, from, nearby);
-                readFeed(end, latest, nearby);
-            });
+                boolean isBeyond = transaction.time().isBefore(from) || !transaction.time().isBefore(end);
+                spill.add(isBeyond ? new Clue.Nearby(clue.payment()) : clue);
+            })));
             for (int number = 0; number < files.size(); number++) {
                 try (var report = new Report(files.get(number), number)) {
                     readReport(report, keys, attribution);
@@ -166,41 +159,22 @@ final class Reconciliation {
         byKey.awaitAll();
     }
 
-    private void readFeed(Instant from, Instant end, Consumer<Clue> clues) {
-        if (!from.isBefore(end)) return;
-        var readers = new Workers(FEED_READERS);
-        int slices = Math.ceilDiv(SLICES, partitions);
-        for (int next = 0; next < partitions; next++) {
-            int partition = next;
-            List<Transaction> first = page(partition, from).data();
-            if (first.isEmpty() || !first.getFirst().time().isBefore(end)) continue;
-            Instant start = first.getFirst().time();
-            Duration slice = Duration.between(start, end).dividedBy(slices).truncatedTo(ChronoUnit.MICROS)
-                    .plusMillis(1);
-            for (Instant at = start; at.isBefore(end); at = at.plus(slice)) {
-                Instant since = at;
-                Instant until = at.plus(slice).isBefore(end) ? at.plus(slice) : end;
-                readers.run(() -> readSlice(partition, since, until, clues));
+    private void readFeed(Consumer<Transaction> transactions) {
+        var feed = new FeedReader.Feed<Transaction>() {
+            @Override
+            public Page<Transaction> from(int partition, Instant time) {
+                return time.equals(Instant.EPOCH)
+                        ? ledger.feed(partition, null)
+                        : ledger.feedAfter(partition, time.minus(1, ChronoUnit.MICROS));
             }
-        }
-        readers.awaitAll();
-    }
 
-    private Page<Transaction> page(int partition, Instant since) {
-        return since.equals(Instant.EPOCH)
-                ? ledger.feed(partition, null)
-                : ledger.feedAfter(partition, since.minus(1, ChronoUnit.MICROS));
-    }
-
-    private void readSlice(int partition, Instant since, Instant until, Consumer<Clue> clues) {
-        for (Page<Transaction> page = page(partition, since); !page.data().isEmpty(); page = ledger.feed(partition,
-                page.nextCursor())) {
-            for (Transaction transaction : page.data()) {
-                if (!transaction.time().isBefore(until)) return;
-                Clue.of(transaction).ifPresent(clues);
-                progress.add(1);
+            @Override
+            public Page<Transaction> after(int partition, Page<Transaction> page) {
+                return ledger.feed(partition, page.nextCursor());
             }
-        }
+        };
+        new FeedReader<>(feed, Transaction::time, transactions.andThen(_ -> progress.add(1))).read(partitions, earliest,
+                latest);
     }
 
     /** Rows whose id the feed lacks may name a payment that was lost, and belong with those of its replacement. */

@@ -22,11 +22,22 @@ final class Workers {
         start(() -> CompletableFuture.runAsync(task, Thread::startVirtualThread));
     }
 
+    /** Starts a blocking task if there is room, and none has failed. A running task may call this. */
+    boolean tryRun(Runnable task) {
+        boolean hasRoom = failure.get() == null && room.tryAcquire();
+        if (hasRoom) watch(CompletableFuture.runAsync(task, Thread::startVirtualThread));
+        return hasRoom;
+    }
+
     /** Waits for room, then starts a task that does not block. */
     void start(Supplier<CompletableFuture<?>> task) {
         room.acquireUninterruptibly();
         rethrow();
-        task.get().whenComplete((_, problem) -> {
+        watch(task.get());
+    }
+
+    private void watch(CompletableFuture<?> task) {
+        task.whenComplete((_, problem) -> {
             if (problem != null) failure.compareAndSet(null, problem);
             room.release();
         });

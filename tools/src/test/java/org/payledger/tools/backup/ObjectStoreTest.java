@@ -1,5 +1,6 @@
 package org.payledger.tools.backup;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,6 +47,14 @@ class ObjectStoreTest {
         if (kind == Kind.DIRECTORY) return new DirectoryStore(root.resolve("objects"));
         if (server == null) server = new S3Server(serverDirectory);
         return server.store(root.getFileName() + "/");
+    }
+
+    @Test
+    void aDirectoryThatCannotBeReadIsNotTakenToBeEmpty(@TempDir Path folder) throws IOException {
+        var store = new DirectoryStore(Files.createFile(folder.resolve("archive")));
+        assertThatThrownBy(() -> store.list("ledger/")).hasMessageContaining("Not a directory");
+        assertThatThrownBy(() -> store.download("ledger/one", folder.resolve("copy")))
+                .hasMessageContaining("Not a directory");
     }
 
     @ParameterizedTest

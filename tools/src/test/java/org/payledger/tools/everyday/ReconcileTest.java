@@ -1,5 +1,7 @@
 package org.payledger.tools.everyday;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -118,6 +120,16 @@ class ReconcileTest {
                         start.toString()))
                 .isEqualTo(1);
         assertThat(errors.toString()).contains("cannot write to standard output");
+    }
+
+    @Test
+    void aClusterThatDoesNotAnswerGivesNeitherTheExitCodeNorTheSummaryOfAVerdict() throws IOException {
+        try (var silent = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            var run = TestCluster.command("reconcile", "--json", "--url", "http://127.0.0.1:" + silent.getLocalPort(),
+                    "--api-key", "key", "--timeout", "1", file(CHARGE));
+            assertThat(run.status()).isEqualTo(5);
+            assertThat(run.out()).isEmpty();
+        }
     }
 
     @Test

@@ -93,10 +93,13 @@ public final class Calls {
     public final class Outbox {
         private final int shard;
         private final ShardPort.Access access;
+        /** Whether its calls are those of a {@link Recall}, which sees to what they still lack. */
+        private final boolean isOfRecalls;
         private final Encoder frame = new Encoder(256);
         private final List<Receiver> waiting = new ArrayList<>();
 
-        private Outbox(int shard, ShardPort.Access access) {
+        private Outbox(int shard, ShardPort.Access access, boolean isOfRecalls) {
+            this.isOfRecalls = isOfRecalls;
             this.shard = shard;
             this.access = access;
         }
@@ -139,7 +142,7 @@ public final class Calls {
                     fail(sent, 0, failure);
                     return;
                 }
-                int settled = deliver(shard, replies, sent, new SentFrame(Calls.this, shard, access, calls));
+                int settled = deliver(shard, replies, sent, isOfRecalls ? null : new SentFrame(Calls.this, shard, access, calls));
                 if (settled == sent.length) return;
                 if (access == ShardPort.Access.READ && settled > 0) {
                     send(Frames.withoutQueries(calls, settled), Arrays.copyOfRange(sent, settled, sent.length));
@@ -159,6 +162,7 @@ public final class Calls {
     /** For the shards that a forced quorum has touched. */
     private final Map<Integer, Command.Pass> passes = new HashMap<>();
     private @Nullable Outbox[] outboxes = {};
+    private final Map<Integer, Outbox> recallOutboxes = new HashMap<>();
     private VolumePort archive = VolumePort.NONE;
     private long clock;
 
@@ -325,7 +329,7 @@ public final class Calls {
         if (index >= outboxes.length) outboxes = Arrays.copyOf(outboxes, index + 1);
         Outbox outbox = outboxes[index];
         if (outbox == null) {
-            outbox = new Outbox(shard, access);
+            outbox = new Outbox(shard, access, false);
             outboxes[index] = outbox;
         }
         return outbox;
@@ -335,6 +339,16 @@ public final class Calls {
         for (Outbox outbox : filled)
             port.whenWritable(outbox.shard, outbox::send);
         filled.clear();
+    }
+
+    /** Gives the reply as it is. Only such queries share its frame, so that they hold up no others. */
+    CompletableFuture<Reply> readAided(int shard, Query.Aided query) {
+        Outbox outbox = recallOutboxes.computeIfAbsent(shard, _ -> new Outbox(shard, ShardPort.Access.READ, true));
+        boolean isBulky = query.bulky();
+        if (isBulky) outbox.send();
+        CompletableFuture<Reply> reply = outbox.add(Frames.QUERIES, query, new FutureReply());
+        if (isBulky) outbox.send();
+        return reply;
     }
 
     /** Sends so many calls as a frame of their own, and gives the reply to the last as it is. */

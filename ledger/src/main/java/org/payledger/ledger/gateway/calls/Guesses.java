@@ -1,5 +1,11 @@
 package org.payledger.ledger.gateway.calls;
 
+import org.payledger.ledger.protocol.Volume;
+import org.payledger.ledger.protocol.Era;
+import org.payledger.ledger.protocol.Seek;
+import org.payledger.ledger.model.RecordHead;
+import org.payledger.codec.Decoder;
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +33,7 @@ final class Guesses {
     static final int ROUND_BYTES = 1200 << 10;
 
     private static final int MOST_AT_ONCE = 2048;
-    /** Records within so many positions and bytes of each other most likely share a block or two, and are read in turn. */
+    /** Records of one volume within so many positions and bytes most likely share a block or two, and are read in turn. */
     private static final int NEAR_POSITIONS = 512;
     private static final int NEAR_BYTES = 64 << 10;
     /** A read ends early if its records turn out so many times larger than expected. */
@@ -45,6 +51,7 @@ final class Guesses {
 
     /** @param room how many bytes it may give, beside the rest of a walk that the query is on */
     CompletableFuture<List<Subject>> read(Reply.Archived lack, long room) {
+        if (lack.seek() != null) return readEach(lack, List.of(lack.seek()), Guesses::follow);
         long budget = Math.clamp(room, 0, ROUND_BYTES);
         Map<Boolean, List<Walk>> walks = lack.walks().stream()
                 .collect(Collectors.partitioningBy(walk -> walk.from() == lack.positions().getFirst()));
@@ -66,7 +73,7 @@ final class Guesses {
     /** Those that no walk begins at, the soonest needed first. */
     private List<Long> positions(Reply.Archived lack, long budget) {
         Set<Long> walked = lack.walks().stream().map(Walk::from).collect(Collectors.toSet());
-        return Stream.concat(lack.positions().stream(), ahead(lack.positions().getFirst())).distinct().skip(1)
+        return (lack.positions().size() > 1 ? lack.positions().stream() : ahead(lack.positions().getFirst())).skip(1)
                 .filter(position -> !isBrought.test(position) && !walked.contains(position) && reaches(lack, position))
                 .limit(Math.min(MOST_AT_ONCE, budget / recordBytes)).toList();
     }
@@ -80,7 +87,9 @@ final class Guesses {
     private CompletableFuture<List<Subject>> readInOrder(Reply.Archived lack, List<Long> positions) {
         long near = Math.clamp(NEAR_BYTES / recordBytes, 1, NEAR_POSITIONS);
         List<List<Long>> groups = List.copyOf(positions.stream().sorted()
-                .collect(Collectors.groupingBy(position -> position / near, TreeMap::new, Collectors.toList()))
+                .collect(Collectors.groupingBy(
+                        position -> Math.max(position - position % near, eraOf(lack, position).orElseThrow().first()),
+                        TreeMap::new, Collectors.toList()))
                 .values());
         return readEach(lack, groups, (group, at) -> upTo(SLACK * NEAR_BYTES, group.stream().map(at::apply)))
                 .thenApply(found -> {
@@ -108,6 +117,15 @@ final class Guesses {
         return found;
     }
 
+    private static List<Subject> follow(Seek seek, LongFunction<Subject> at) {
+        List<Subject> found = new ArrayList<>();
+        var _ = seek.find(position -> {
+            found.add(new Subject(position, at.apply(position).record(), null));
+            return new RecordHead().read(new Decoder(found.getLast().record())).time;
+        });
+        return found;
+    }
+
     private static List<Subject> upTo(long bytes, Stream<Subject> subjects) {
         List<Subject> taken = new ArrayList<>();
         long left = bytes;
@@ -117,6 +135,10 @@ final class Guesses {
     }
 
     private static boolean reaches(Reply.Archived lack, long position) {
-        return lack.volumes().stream().anyMatch(volume -> volume.era().covers(position));
+        return eraOf(lack, position).isPresent();
+    }
+
+    private static Optional<Era> eraOf(Reply.Archived lack, long position) {
+        return lack.volumes().stream().map(Volume::era).filter(era -> era.covers(position)).findFirst();
     }
 }

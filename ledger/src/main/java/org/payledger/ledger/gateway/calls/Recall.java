@@ -30,29 +30,29 @@ final class Recall {
     private static final int MOST_BYTES = 6 << 20;
     /** A transaction's rows come along unasked up to this size. Beyond a page, even a query has them thawed. */
     private static final int FEW_ROW_BYTES = 256;
+    /** The same for the one that a query has stopped at, which is most often what it is about. */
+    private static final int NEEDED_ROW_BYTES = 8 << 10;
 
     private final Calls calls;
     private final VolumePort archive;
     private final int shard;
     private byte[] call;
-    private final Function<byte[], CompletableFuture<Reply>> sender;
     private final NavigableMap<Long, Subject> brought = new TreeMap<>();
     private final Set<Volume> sources = new LinkedHashSet<>();
     private final Guesses guesses;
     private long broughtBytes;
 
-    /** @param sender sends one call as the first was sent */
-    Recall(Calls calls, VolumePort archive, int shard, byte[] call, Function<byte[], CompletableFuture<Reply>> sender) {
+    Recall(Calls calls, VolumePort archive, int shard, byte[] call) {
         this.calls = calls;
         this.archive = archive;
         this.shard = shard;
         this.call = call;
-        this.sender = sender;
         guesses = new Guesses(archive, brought::containsKey);
     }
 
-    CompletableFuture<Reply> command(Reply.Archived first) {
-        return until(first, lack -> needed(lack).thenCompose(subject -> thaw(lack, subject)).thenApply(_ -> call));
+    /** @param sender sends one call as the first was sent */
+    CompletableFuture<Reply> command(Reply.Archived first, Function<byte[], CompletableFuture<Reply>> sender) {
+        return until(first, lack -> needed(lack).thenCompose(subject -> thaw(lack, subject)).thenCompose(_ -> sender.apply(call)));
     }
 
     CompletableFuture<Reply> query(Reply.Archived first) {
@@ -62,17 +62,15 @@ final class Recall {
             for (var in = new Decoder(prepared.subjects()); in.hasMore();)
                 add(Subject.CODEC.read(in), true);
         }
-        return until(first,
-                lack -> fetch(lack)
-                        .thenApply(_ -> Frames.QUERIES.encode(aided())))
+        return until(first, lack -> fetch(lack).thenCompose(_ -> calls.readAided(shard, aided())))
                 .whenComplete((_, failure) -> calls.recalls.note(shard, Frames.QUERIES.decode(call),
                         failure == null ? aided() : null));
     }
 
     private CompletableFuture<Reply> until(Reply.Archived first,
-            Function<Reply.Archived, CompletableFuture<byte[]>> nextCall) {
+            Function<Reply.Archived, CompletableFuture<Reply>> again) {
         Reply[] last = {first};
-        return Futures.loop(first, lack -> nextCall.apply(lack).thenCompose(sender).thenApply(reply -> {
+        return Futures.loop(first, lack -> again.apply(lack).thenApply(reply -> {
             last[0] = reply;
             return reply instanceof Reply.Archived more ? Optional.of(more) : Optional.empty();
         })).thenApply(_ -> last[0]);
@@ -96,7 +94,7 @@ final class Recall {
         if (before != null && needed.rowBytes() > Frames.FULL_PAGE_BYTES) return thaw(lack, needed);
         if (broughtBytes > MOST_BYTES) throw Unavailable.ofArchive("it needs too much of that at once");
 
-        add(needed, before != null);
+        add(needed, before != null || needed.rowBytes() <= NEEDED_ROW_BYTES);
         likely.forEach(subject -> add(subject, false));
         lack.volumes().stream()
                 .filter(volume -> !brought.subMap(volume.era().first(), volume.era().last() + 1).isEmpty())

@@ -32,8 +32,8 @@ final class SentFrame {
     /** Gives the receiver of the call at an index the reply that it gets once the shard has what it lacks. */
     void recall(int index, Reply.Archived lack, VolumePort archive, Calls.Receiver receiver) {
         if (split.isEmpty()) split = split();
-        var recall = new Recall(calls, archive, shard, split.get(index), this::send);
-        (access == ShardPort.Access.READ ? recall.query(lack) : recall.command(lack)).thenAccept(reply -> {
+        var recall = new Recall(calls, archive, shard, split.get(index));
+        (access == ShardPort.Access.READ ? recall.query(lack) : recall.command(lack, this::send)).thenAccept(reply -> {
             var out = new Encoder(256);
             Frames.start(out);
             Frames.REPLIES.write(out, reply);
@@ -48,7 +48,7 @@ final class SentFrame {
     /** A command goes with the pass that it had, or none, since what it brings is no newer than that. */
     private CompletableFuture<Reply> send(byte[] call) {
         byte[] first = split.getFirst();
-        boolean hasPass = access != ShardPort.Access.READ && Byte.toUnsignedInt(first[0]) == PASS;
+        boolean hasPass = Byte.toUnsignedInt(first[0]) == PASS;
         var out = new Encoder(call.length + 64);
         Frames.start(out);
         if (hasPass) out.writeRaw(first, 0, first.length);

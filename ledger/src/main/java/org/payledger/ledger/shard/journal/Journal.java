@@ -1,5 +1,6 @@
 package org.payledger.ledger.shard.journal;
 
+import org.payledger.ledger.protocol.Seek;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
@@ -385,24 +386,31 @@ public final class Journal {
                 if (!(recorded.cause() instanceof Cause.Seal)) page.add(recorded);
             }
         } catch (Evicted evicted) {
-            throw evicted.foreseeing(LongStream.rangeClosed(start + 1, Math.min(start + limit, lastPosition())).boxed(),
-                    this::read);
+            throw foreseePage(evicted, start, limit);
         }
         return page.reply();
+    }
+
+    /** A page reaches further by as many rows as it has seals, and at most every other record is one. */
+    private Evicted foreseePage(Evicted evicted, long start, int limit) {
+        int[] seals = {0};
+        return evicted.foreseeing(following(start, limit), position -> {
+            if (read(position).cause() instanceof Cause.Seal) seals[0]++;
+        }).foreseeing(following(start + limit, 2 * seals[0]), this::read);
+    }
+
+    private Stream<Long> following(long position, int count) {
+        return LongStream.rangeClosed(position + 1, Math.min(position + count, lastPosition())).boxed();
     }
 
     /** The position of the last record that is not later than a time, or 0. */
     public long lastUpTo(long time) {
         Era era = floor() > 0 && time < hot.catalogue.floorTime() ? hot.catalogue.eraAfter(time) : null;
-        long low = era == null ? floor() : era.first() - 1;
-        for (long high = era == null ? lastPosition() : era.last(); low < high && time > 0;) {
-            long middle = (low + high + 1) >>> 1;
-            if (head(middle).time <= time) {
-                low = middle;
-            } else {
-                high = middle - 1;
-            }
+        Seek seek = era == null ? new Seek(time, floor(), lastPosition()) : new Seek(time, era.first() - 1, era.last());
+        try {
+            return seek.find(position -> head(position).time);
+        } catch (Evicted evicted) {
+            throw evicted.during(seek);
         }
-        return low;
     }
 }

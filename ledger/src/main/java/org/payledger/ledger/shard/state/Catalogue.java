@@ -85,7 +85,11 @@ public final class Catalogue {
     public Reply replyTo(Evicted evicted) {
         List<Long> positions = evicted.positions();
         Map<Integer, Volume> named = new LinkedHashMap<>();
-        positions.forEach(position -> named.computeIfAbsent(numberOf(position), this::volume));
+        Era last = null;
+        for (long position : positions) {
+            if (last == null || !last.covers(position))
+                last = named.computeIfAbsent(numberOf(position), this::volume).era();
+        }
         for (Walk walk : evicted.walks()) {
             int start = numberOf(walk.from());
             for (int number = start - 1; number >= Math.max(0, start - VOLUMES_PER_WALK); number--) {
@@ -93,7 +97,7 @@ public final class Catalogue {
                 if (era.first() <= walk.above() || era.time() < walk.afterTime()) break;
             }
         }
-        return new Reply.Archived(positions, List.copyOf(named.values()), evicted.walks());
+        return new Reply.Archived(positions, List.copyOf(named.values()), evicted.walks(), evicted.seek());
     }
 
     public void freeze(Store store, Era era) {

@@ -1,5 +1,7 @@
 package org.payledger.ledger.shard.state;
 
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.protocol.Seek;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,10 +13,11 @@ import org.payledger.ledger.protocol.Walk;
 
 /** Ends a read that needs a transaction which has left the nodes. That is neither absent nor lost. */
 public final class Evicted extends RuntimeException {
-    private static final int MOST_POSITIONS = 256;
+    private static final int MOST_POSITIONS = 2048;
 
     private final Set<Long> positions = new LinkedHashSet<>();
     private final Map<Long, Walk> walks = new LinkedHashMap<>();
+    private @Nullable Seek seek;
 
     Evicted(long position) {
         super(null, null, false, false);
@@ -38,6 +41,17 @@ public final class Evicted extends RuntimeException {
     public Evicted during(Walk walk) {
         walks.put(walk.from(), walk);
         return this;
+    }
+
+    /** Says that the read was a step of a seek. */
+    public Evicted during(Seek search) {
+        seek = search;
+        return this;
+    }
+
+    @Nullable
+    Seek seek() {
+        return seek;
     }
 
     List<Walk> walks() {
