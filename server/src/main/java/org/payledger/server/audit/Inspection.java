@@ -50,7 +50,12 @@ final class Inspection {
      */
     record Progress(boolean busy, long records, long accounts, long keys, long keyHorizon, List<Finding> findings,
             List<Integer> uncompared, @Nullable String failure,
-            @Since(value = 6, ignorable = true) @Nullable Boolean mended) {}
+            @Since(value = 6, ignorable = true) @Nullable Boolean mended) {
+        Progress {
+            // Nobody asks a replica again that has failed, so nobody may wait for it.
+            busy = busy && failure == null;
+        }
+    }
 
     private final Site site;
     private final Peers peers;
@@ -95,8 +100,10 @@ final class Inspection {
     Progress progress() {
         askedNanos = System.nanoTime();
         boolean running = busy;
+        // Before the findings, which a failing step adds first.
+        String failed = failure;
         return new Progress(running, records, accounts, running ? 0 : keys.keyed(), keyHorizon, findings.all(),
-                List.copyOf(uncompared), failure, mended ? true : null);
+                List.copyOf(uncompared), failed, mended ? true : null);
     }
 
     /** What it has found that a mending could explain, and that so does not stand until the verification has ended. */
