@@ -1,5 +1,10 @@
 package org.payledger.ledger.gateway;
 
+import org.payledger.ledger.gateway.accounts.Balance;
+import org.payledger.ledger.gateway.calls.Futures;
+import org.payledger.ledger.model.AccountKind;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Reply;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -54,6 +59,29 @@ final class OldReadCostTest extends CardScript {
         }
     }
 
+    @Test
+    void aPageOfPastBalancesEndsOnceItHasReadAFewThousandRecords() {
+        List<String> customers = IntStream.range(0, 600)
+                .mapToObj(number -> create(on(0, number + "-"), AccountKind.CUSTOMER, USD, 100, 0)).toList();
+        long opened = world.await(gateway.snapshot()).asOf();
+        for (int round = 0; round < 20; round++) {
+            String prefix = round + ":";
+            world.await(Futures.all(customers, id -> gateway.submit(prefix + id, transfer(id, shop, 1))));
+        }
+        List<Balance> before = all(cursor -> gateway.balances(opened, cursor, 1000));
+        gateway.calls.readHistoryFrom(archive);
+        sweepAfter(40 * DAY);
+        evict();
+
+        costOf(reader -> reader.balances(opened, null, 1000)).assertAtMost(8, 2500);
+        assertThat(all(cursor -> gateway.balances(opened, cursor, 1000))).isEqualTo(before);
+    }
+
+    private void evict() {
+        world.await(new Evictor(gateway.calls, 0).run(new Query.Evictable(0, true),
+                frozen -> completedFuture(archive.write(0, frozen))));
+    }
+
     private Cost costOf(Function<Gateway, CompletableFuture<?>> read) {
         var port = new HoldingPort(world.newPort());
         var reader = new Gateway(port, gateway.rules(), world::map);
@@ -78,8 +106,7 @@ final class OldReadCostTest extends CardScript {
             long end = paid.get(era * PAYMENTS / volumes - 1).time() + DAY / 2;
             var summed = (Reply.Summed) world.await(gateway.calls.read(0, new Query.Summing(end, null)));
             world.send(0, new Command.Freeze(summed.turnover()));
-            world.await(new Evictor(gateway.calls, 0).run(new Query.Evictable(0, true),
-                    frozen -> completedFuture(archive.write(0, frozen))));
+            evict();
         }
         assertThat(new Catalogue(world.store(0)).volumes()).hasSize(volumes);
     }

@@ -127,7 +127,7 @@ public record DirectoryStore(Path root) implements ObjectStore {
     /** {@link Files#notExists} would also say so of what lies behind a root that is no directory. */
     private boolean isAbsent(String name) throws IOException {
         try {
-            root.getFileSystem().provider().checkAccess(root.resolve(name));
+            Files.newByteChannel(root.resolve(name)).close();
             return false;
         } catch (NoSuchFileException _) {
             return true;

@@ -33,7 +33,6 @@ final class VolumeReads implements VolumePort {
     private final class Read extends CompletableFuture<List<Subject>> {
         final List<Volume> sources;
         final Function<LongFunction<Subject>, List<Subject>> reads;
-        boolean begun;
         private @Nullable VolumeReader reader;
 
         Read(List<Volume> sources, Function<LongFunction<Subject>, List<Subject>> reads) {
@@ -73,23 +72,27 @@ final class VolumeReads implements VolumePort {
         if (waiting.size() >= MOST_WAITING)
             return CompletableFuture.failedFuture(new Unavailable("too many requests wait for the archive", true));
         var read = new Read(sources, reads);
-        Loop.Timer timer = loop.schedule(TIMEOUT_NANOS, () -> {
-            if (read.begun) overdue++;
-            read.completeExceptionally(silence());
-        });
         waiting.add(read);
         resume();
-        return read.whenComplete((_, _) -> timer.cancel());
+        return read;
+    }
+
+    /** A read's time runs from its start, so a queue behind an archive that answers is not taken for silence. */
+    private void giveUp(Read read) {
+        overdue++;
+        read.completeExceptionally(silence());
+        while (overdue >= MOST_OVERDUE && !waiting.isEmpty())
+            waiting.remove().completeExceptionally(silence());
     }
 
     private void resume() {
         while (workers < MOST_WORKERS && !waiting.isEmpty()) {
             Read read = waiting.remove();
-            if (read.isDone()) continue;
-            read.begun = true;
+            Loop.Timer timer = loop.schedule(TIMEOUT_NANOS, () -> giveUp(read));
             workers++;
             loop.offload(Loop.Workers.URGENT, read::run).whenComplete((found, failure) -> {
                 workers--;
+                timer.cancel();
                 if (read.isDone()) overdue--;
                 if (failure != null && failure.getCause() instanceof BadObject bad) volumes.met(bad, loop.nanoTime());
                 if (failure == null) read.complete(found);

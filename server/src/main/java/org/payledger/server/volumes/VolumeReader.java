@@ -1,5 +1,6 @@
 package org.payledger.server.volumes;
 
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,13 +26,16 @@ public final class VolumeReader {
     private static final int LEAST_ROOT_BYTES = 512;
     private static final int MEMORY_PER_HEAD_BYTE = 3;
 
+    /** A block's items, and where each starts, so that a read decodes only its own. */
+    private record Unpacked(long first, byte[] plain, int[] starts) {}
+
     private final VolumeFiles files;
     private final Volume volume;
     private final VolumeCache cache;
     private final boolean inOrder;
     private @Nullable Piece held;
     private byte @Nullable [] heldBytes;
-    private List<Subject> latest = List.of();
+    private Unpacked latest = new Unpacked(0, new byte[0], new int[0]);
 
     /** @param inOrder whether all of it will be read, so that each next piece is fetched whole */
     public VolumeReader(VolumeFiles files, Volume volume, VolumeCache cache, boolean inOrder) {
@@ -47,12 +51,13 @@ public final class VolumeReader {
 
     public Subject read(long position) throws IOException {
         if (!era().covers(position)) throw new IllegalArgumentException("no position " + position + " in " + volume);
-        if (latest.isEmpty() || position < latest.getFirst().position() || position > latest.getLast().position())
-            latest = blockOf(position);
-        return latest.get((int) (position - latest.getFirst().position()));
+        if (position < latest.first || position >= latest.first + latest.starts.length) latest = blockOf(position);
+        int start = latest.starts[(int) (position - latest.first)];
+        Item item = Item.CODEC.read(new Decoder(latest.plain, start, latest.plain.length - start));
+        return new Subject(position, item.record(), item.rows());
     }
 
-    private List<Subject> blockOf(long position) throws IOException {
+    private Unpacked blockOf(long position) throws IOException {
         Root root = cache.get(volume.digest(), Root.class,
                 LEAST_ROOT_BYTES + (era().last() - era().first()) / POSITIONS_PER_ROOT_BYTE,
                 () -> files.root(VolumeFiles.Name.of(volume)));
@@ -64,14 +69,17 @@ public final class VolumeReader {
             held = piece;
         }
         Block block = holding(head.blocks(), position);
-        var in = new Decoder(cache.get(block.digest(), byte[].class, block.plainBytes(),
-                () -> files.plain(piece, block, piece.equals(held) ? heldBytes : null)));
-        List<Subject> subjects = new ArrayList<>();
-        while (in.hasMore()) {
-            Item item = Item.CODEC.read(in);
-            subjects.add(new Subject(block.first() + subjects.size(), item.record(), item.rows()));
-        }
-        return subjects;
+        // Blocks with the same contents share their place in the cache.
+        Unpacked found = cache.get(block.digest(), Unpacked.class, block.plainBytes() + block.plainBytes() / 4,
+                () -> unpack(files.plain(piece, block, piece.equals(held) ? heldBytes : null)));
+        return new Unpacked(block.first(), found.plain, found.starts);
+    }
+
+    private static Unpacked unpack(byte[] plain) {
+        IntStream.Builder starts = IntStream.builder();
+        for (var in = new Decoder(plain); in.hasMore(); Item.CODEC.read(in))
+            starts.add(in.position());
+        return new Unpacked(0, plain, starts.build().toArray());
     }
 
     private static <T extends Stretch> T holding(List<T> stretches, long position) {

@@ -165,6 +165,7 @@ public final class Calls {
     private final Map<Integer, Outbox> recallOutboxes = new HashMap<>();
     private VolumePort archive = VolumePort.NONE;
     private long clock;
+    long recalled;
 
     public Calls(ShardPort port, Supplier<SlotMap> map) {
         this.port = port;
@@ -173,6 +174,11 @@ public final class Calls {
 
     public void readHistoryFrom(VolumePort volumes) {
         archive = volumes;
+    }
+
+    /** How many records this gateway's queries have brought from the archive so far. */
+    public long recalled() {
+        return recalled;
     }
 
     /** The latest time of any shard that has replied. */

@@ -95,6 +95,7 @@ final class Recall {
         if (broughtBytes > MOST_BYTES) throw Unavailable.ofArchive("it needs too much of that at once");
 
         add(needed, before != null || needed.rowBytes() <= NEEDED_ROW_BYTES);
+        calls.recalled += 1 + likely.size();
         likely.forEach(subject -> add(subject, false));
         lack.volumes().stream()
                 .filter(volume -> !brought.subMap(volume.era().first(), volume.era().last() + 1).isEmpty())

@@ -35,6 +35,8 @@ public final class Snapshots {
     private static final int QUERY_COST = 100;
     /** More for a query that stopped within its range, and so may have looked at thousands of rows. */
     private static final int SCAN_COST = 2000;
+    /** For each record that comes from the archive meanwhile. Other requests' count too, so pages shrink while it is busy. */
+    private static final int RECALL_COST = 20;
     /** With the pauses of {@link Calls#pause}, about ten seconds. */
     private static final int MAX_RECOUNT_TRIES = 200;
 
@@ -112,21 +114,23 @@ public final class Snapshots {
                 .thenCompose(page -> traces.checkLedger(from.trace, from.asOf).thenApply(_ -> page));
     }
 
-    private CompletableFuture<Page<Balance>> fill(Cursor from, int limit, List<Balance> before, int cost) {
+    private CompletableFuture<Page<Balance>> fill(Cursor from, int limit, List<Balance> before, long cost) {
         if (from.slot >= from.endSlot) return completedFuture(new Page<>(before, null));
         if (before.size() == limit || cost >= PAGE_COST) {
             return completedFuture(new Page<>(before, Cursors.format(Cursor.class, from)));
         }
         Query query = new Query.Homes(from.slot, from.id, from.endSlot, from.asOf, limit - before.size());
+        long recalled = calls.recalled();
         return calls.atOwner(from.slot, shard -> calls.read(shard, query)).thenCompose(reply -> {
             Reply.Homes homes = (Reply.Homes) reply;
-            int spent = cost + QUERY_COST + (homes.nextId().isEmpty() ? 0 : SCAN_COST)
+            long spent = cost + QUERY_COST + (homes.nextId().isEmpty() ? 0 : SCAN_COST)
                     + homes.homes().stream().mapToInt(home -> home.links().size()).sum();
             return Futures.all(homes.homes(), home -> spans.balanceAt(home, from.asOf)
                     .thenApply(balance -> new Balance(home.id(), home.currency(), balance.toBigInteger())))
                     .thenCompose(found -> fill(
                             new Cursor(from.asOf, homes.nextSlot(), homes.nextId(), from.endSlot, from.trace),
-                            limit, Stream.concat(before.stream(), found.stream()).toList(), spent));
+                            limit, Stream.concat(before.stream(), found.stream()).toList(),
+                            spent + RECALL_COST * (calls.recalled() - recalled)));
         });
     }
 

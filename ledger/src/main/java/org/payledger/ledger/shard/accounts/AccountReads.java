@@ -23,7 +23,8 @@ public final class AccountReads {
     /** How many more rows a query may look at, since most may be of accounts that were opened after its time. */
     private static final int ROWS_PER_QUERY = 2000;
     private static final int LINKS_PER_QUERY = 5000;
-    private static final int ROWS_FORESEEN = 128;
+    /** A query for a time that has left the nodes gives no more accounts, since each takes a walk through the archive. */
+    private static final int ROWS_FORESEEN = 64;
 
     private static final int OUTLINE_OF = Codec.tagOf(Query.OutlineOf.class);
     private static final int OUTLINED = Codec.tagOf(Reply.Outlined.class);
@@ -84,13 +85,14 @@ public final class AccountReads {
         byte[] next = RowKeys.account(query.slot(), query.id());
         int links = 0;
         Effort effort = history.effort();
+        int limit = history.isEvicted(query.asOf()) ? Math.min(query.limit(), ROWS_FORESEEN) : query.limit();
         // The first rows are nearly always enough.
-        for (int count : new int[]{Math.min(query.limit(), ROWS_PER_QUERY), ROWS_PER_QUERY}) {
-            if (next.length == 0 || views.size() == query.limit()) break;
+        for (int count : new int[]{Math.min(limit, ROWS_PER_QUERY), ROWS_PER_QUERY}) {
+            if (next.length == 0 || views.size() == limit) break;
             Rows.Page<byte[]> page = book.rows.page(next, key -> RowKeys.slotOf(key) < end, count, stored -> stored);
             next = page.next();
             for (Rows.Row<byte[]> row : page.rows()) {
-                if (views.size() == query.limit() || links >= LINKS_PER_QUERY || effort.isSpent()) {
+                if (views.size() == limit || links >= LINKS_PER_QUERY || effort.isSpent()) {
                     next = row.key();
                     break;
                 }

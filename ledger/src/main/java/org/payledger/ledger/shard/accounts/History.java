@@ -59,6 +59,11 @@ public final class History {
         return journal.effort();
     }
 
+    /** Whether some record after a time has left the nodes. */
+    boolean isEvicted(long time) {
+        return time > 0 && time < journal.timeOf(journal.floor());
+    }
+
     Exact balanceAt(Account account, long time) {
         if (account.lastTime <= time) return account.balance();
         Mark mark = marksAfter(account, time, LAST_POSITION, 1).getFirst();

@@ -1,5 +1,6 @@
 package org.payledger.ledger.shard.state;
 
+import java.util.HashMap;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,6 +32,8 @@ public final class Catalogue {
     private record Stored(int volumes, long floor, long floorTime, @Nullable Era frozen) {}
 
     private final StoreReader rows;
+    /** Those that have been read, by number. One query may look for thousands of positions among them. */
+    private final Map<Integer, Volume> known = new HashMap<>();
     private Stored state;
 
     public Catalogue(StoreReader rows) {
@@ -114,6 +117,7 @@ public final class Catalogue {
     public void relocate(Store store, Volume volume) {
         int number = numberOf(volume.era().last());
         store.put(Table.REGISTERS, key(number), VOLUME.encode(volume(number).at(volume.location())));
+        known.remove(number);
     }
 
     private void save(Store store, Stored next) {
@@ -137,7 +141,8 @@ public final class Catalogue {
     }
 
     private Volume volume(int number) {
-        return VOLUME.decode(Objects.requireNonNull(rows.get(Table.REGISTERS, key(number))));
+        return known.computeIfAbsent(number,
+                _ -> VOLUME.decode(Objects.requireNonNull(rows.get(Table.REGISTERS, key(number)))));
     }
 
     private static byte[] key(int number) {
