@@ -87,8 +87,8 @@ These are seconds for `limit=1000`. The two versions alternated three times on t
 | A customer's statement of small records | 0.04-0.07 | 0.07-0.11 |
 | A merchant's small payments | 0.4-0.9 | 0.6-0.9 |
 
-Some small pages were slower afterwards. The old version had been warmed by its hundreds of round trips, but we did not show that to be the cause. A list of payments still looks each one up in a frame of its own.
-`reconcile` took over 30 s for a few thousand rows among dozens of small volumes. Each of its 64 slices reads at least a whole page, which may be why.
+Some small pages were slower afterwards. The old version had been warmed by its hundreds of round trips, but we did not show that to be the cause.
+The feed, lists of payments and pages of balances [were made cheaper later](bugs/old-pages-never-finish.md).
 
 Seed 2000100405 timed out on pages of one row, both before and after this change. It passes at 80a84682, which reads an account's home once for a page.
 

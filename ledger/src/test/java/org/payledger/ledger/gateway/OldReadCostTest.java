@@ -1,12 +1,5 @@
 package org.payledger.ledger.gateway;
 
-import org.payledger.ledger.gateway.accounts.Balance;
-import org.payledger.ledger.gateway.calls.Futures;
-import org.payledger.ledger.model.AccountKind;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.protocol.Reply;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,15 +7,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.gateway.accounts.Balance;
+import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.history.Range;
 import org.payledger.ledger.gateway.janitor.Evictor;
+import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Split;
+import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.state.Catalogue;
 
 /** Counts what a read of 3,000 evicted payments takes, with that history in one volume and in sixty. */

@@ -1,11 +1,10 @@
 package org.payledger.server.volumes;
 
-import java.util.stream.IntStream;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Decoder;
 import org.payledger.ledger.protocol.Era;

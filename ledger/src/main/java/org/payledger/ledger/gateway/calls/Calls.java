@@ -142,7 +142,8 @@ public final class Calls {
                     fail(sent, 0, failure);
                     return;
                 }
-                int settled = deliver(shard, replies, sent, isOfRecalls ? null : new SentFrame(Calls.this, shard, access, calls));
+                int settled = deliver(shard, replies, sent,
+                        isOfRecalls ? null : new SentFrame(Calls.this, shard, access, calls));
                 if (settled == sent.length) return;
                 if (access == ShardPort.Access.READ && settled > 0) {
                     send(Frames.withoutQueries(calls, settled), Arrays.copyOfRange(sent, settled, sent.length));

@@ -1,16 +1,11 @@
 package org.payledger.ledger.gateway.calls;
 
-import org.payledger.ledger.protocol.Volume;
-import org.payledger.ledger.protocol.Era;
-import org.payledger.ledger.protocol.Seek;
-import org.payledger.ledger.model.RecordHead;
-import org.payledger.codec.Decoder;
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +15,13 @@ import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.payledger.codec.Decoder;
+import org.payledger.ledger.model.RecordHead;
+import org.payledger.ledger.protocol.Era;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.Seek;
 import org.payledger.ledger.protocol.Subject;
+import org.payledger.ledger.protocol.Volume;
 import org.payledger.ledger.protocol.Walk;
 
 /**

@@ -52,7 +52,8 @@ final class Recall {
 
     /** @param sender sends one call as the first was sent */
     CompletableFuture<Reply> command(Reply.Archived first, Function<byte[], CompletableFuture<Reply>> sender) {
-        return until(first, lack -> needed(lack).thenCompose(subject -> thaw(lack, subject)).thenCompose(_ -> sender.apply(call)));
+        return until(first,
+                lack -> needed(lack).thenCompose(subject -> thaw(lack, subject)).thenCompose(_ -> sender.apply(call)));
     }
 
     CompletableFuture<Reply> query(Reply.Archived first) {

@@ -1,6 +1,5 @@
 package org.payledger.ledger.shard.journal;
 
-import org.payledger.ledger.protocol.Seek;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +27,7 @@ import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.PaymentOrder;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.Seek;
 import org.payledger.ledger.protocol.SuccessNotice;
 import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.ledger.shard.state.Effort;

@@ -1,7 +1,5 @@
 package org.payledger.ledger.shard.state;
 
-import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.protocol.Seek;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,6 +7,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.protocol.Seek;
 import org.payledger.ledger.protocol.Walk;
 
 /** Ends a read that needs a transaction which has left the nodes. That is neither absent nor lost. */
