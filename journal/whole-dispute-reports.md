@@ -52,7 +52,9 @@ A win that comes with its balance transactions is ordered by them. Any other, su
 The journal now has a record for a second withdrawal and for a second win, so `reconcile` can end a period between them.
 
 A converted transaction is divided by its own rate. We had not dared to, for want of knowing the rate's units. Stripe's reference for `exchange_rate` defines it between the two `amount` fields, and
-`Automattic/woocommerce-payments`, pull request 2934, reports that it is so for yen too. A result within 0.1% and two units of the disputed amount is taken for that amount, so ordinary disputes move what they did.
+`Automattic/woocommerce-payments`, pull request 2934, reports that it is so for yen too. A net within rounding of the disputed amount is taken for that amount, so ordinary disputes move what they did.
+At first we did that to the first withdrawal, within 0.1%. The independent tester, a model, found that a slighter lowering then counted twice, in 10 of 745 stories. It also found `reconcile` undecided about raised disputes,
+since a report counted what its first withdrawal had left as withdrawn and given back. Only cluster version 5 needs that, so a report now has just the two sums of its list.
 That reference gives every converted transaction a rate. An event that lacks it, of a dispute whose amount changes, does not say what was moved, and is still listed.
 
 One of the adapter's stated limits was a wrong sum too: a refund that had been taken back as a release could never count again, since a failure is final. It now counts under its id with `.recounted` after it.

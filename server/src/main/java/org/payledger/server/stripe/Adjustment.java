@@ -58,8 +58,9 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
      *
      * @param movements how many moved more than a fee
      * @param convertedFrom the disputed amount that the largest withdrawal stands for if it is in another currency and states no rate, or 0
+     * @param rest what the first withdrawal left of the disputed amount, if anything
      */
-    record Booked(int movements, long convertedFrom) {}
+    record Booked(int movements, long convertedFrom, @Since(6) @Nullable Long rest) {}
 
     Adjustment(String id, Fact.@Nullable Type type, long amount, String currency, long reinstated, String request,
             long time, Origin origin) {
@@ -118,7 +119,8 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
             reinstated = funds.claimed();
             nature = Nature.RELEASE;
         }
-        var booked = new Booked(funds.movements(), funds.estimated() ? StripeMoney.of(dispute, "amount").amount() : 0);
+        var booked = new Booked(funds.movements(), funds.estimated() ? StripeMoney.of(dispute, "amount").amount() : 0,
+                funds.rest() == 0 ? null : funds.rest());
         return Optional.of(new Adjustment(id, type, funds.claimed(), StripeMoney.currency(dispute), reinstated, "",
                 event.time(), new Origin(nature, 0, "", withdrawn ? WITHDRAWN : ""), booked));
     }
@@ -192,9 +194,11 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
                 .learning(same.origin);
     }
 
-    /** As release 0.5.0 stores it. */
+    /** As release 0.5.0 stores it. Its sums may only grow, so what was never withdrawn counts as given back. */
     Adjustment atVersion5() {
-        return new Adjustment(id, type, amount, currency, reinstated, request, time, origin);
+        long rest = booked == null || booked.rest == null ? 0 : booked.rest;
+        return new Adjustment(id, type, StripeMoney.capped(amount + rest), currency,
+                type == Fact.Type.DISPUTE_WON ? 0 : StripeMoney.capped(reinstated + rest), request, time, origin);
     }
 
     /** Whether the two differ at most in which event told of them. */

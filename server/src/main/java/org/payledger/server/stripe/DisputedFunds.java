@@ -9,19 +9,23 @@ import tools.jackson.databind.JsonNode;
  * What a dispute's balance transactions have moved, in ISO minor units of its own currency. The difference of the two
  * sums is what Stripe holds.
  *
- * @param claimed all that was withdrawn, and whatever the first withdrawal left of the disputed amount
- * @param reinstated all that came back, and that same rest
+ * @param claimed all that was withdrawn, or else the disputed amount
+ * @param reinstated all that came back
+ * @param rest what the first withdrawal left of the disputed amount
  * @param movements how many transactions moved more than a fee
  * @param estimated whether the first withdrawal is in another currency and states no rate, so that it stands for the disputed amount
  * @param returned whether any gave money back
  * @param whole whether all has come back, as nearly as exchange rates can tell
  */
-record DisputedFunds(long claimed, long reinstated, int movements, boolean estimated, boolean returned, boolean whole) {
+record DisputedFunds(long claimed, long reinstated, long rest, int movements, boolean estimated, boolean returned,
+        boolean whole) {
     /** Exchange rates move between a withdrawal and its return. This is how far, if Stripe does not state the rate. */
     private static final double DRIFT = 0.1;
-    /** A stated rate is rounded, and so is each amount that was converted. */
-    private static final double ROUNDING_OF_RATES = 0.001;
-    private static final double ROUNDING_OF_UNITS = 2;
+    /** A stated rate has six digits, and a converted amount is in whole units. */
+    private static final double ROUNDING_OF_RATES = 0.00001;
+    private static final double ROUNDING_OF_UNITS = 1;
+    /** A win may lack this share at stated rates, and be whole. */
+    private static final double SHORTFALL = 0.001;
 
     /** One balance transaction. Its rate is 0 if it states none. */
     private record Move(long units, boolean converted, double rate, long created) {
@@ -39,25 +43,17 @@ record DisputedFunds(long claimed, long reinstated, int movements, boolean estim
             return converted && rate <= 0;
         }
 
-        /** The share by which its worth, or a sum with it, may be off. */
-        double rounding() {
-            return ROUNDING_OF_RATES + ROUNDING_OF_UNITS / size();
-        }
-
-        /** In the dispute's currency, if it is the first withdrawal. That is the disputed amount, unless its rate says otherwise. */
-        double worthAsFirst(long disputed) {
-            return lacksRate() || Math.abs(size() / rate - disputed) <= rounding() * disputed
-                    ? disputed
-                    : Math.min(size() / rate, (double) Long.MAX_VALUE);
-        }
-
+        /** In Stripe's units of the dispute's currency. Without rates, {@code first} withdrew all that is disputed. */
         BigDecimal worth(Move first, long disputed) {
             if (!converted) return BigDecimal.valueOf(units).abs();
-            double whole = first.converted ? first.worthAsFirst(disputed) : disputed;
-            double share = size() / first.size() * whole;
-            if (rate > 0 && !equals(first)) share = first.rate > 0 ? share * first.rate / rate : size() / rate;
-            return BigDecimal
-                    .valueOf(Math.min(share, lacksRate() || first.rate <= 0 ? whole : (double) Long.MAX_VALUE));
+            double known = rate > 0 ? rate : first.rate;
+            double worth = known > 0 ? size() / known : size() / first.size() * disputed;
+            return BigDecimal.valueOf(Math.min(worth, (double) (first.lacksRate() ? disputed : Long.MAX_VALUE)));
+        }
+
+        /** The share by which its worth may be off. */
+        double rounding() {
+            return converted ? ROUNDING_OF_RATES + ROUNDING_OF_UNITS / size() : 0;
         }
     }
 
@@ -65,7 +61,7 @@ record DisputedFunds(long claimed, long reinstated, int movements, boolean estim
         StripeMoney money = StripeMoney.of(dispute, "amount");
         List<Move> moves = dispute.path("balance_transactions").valueStream()
                 .map(move -> Move.of(move, money.currency())).filter(move -> move.units != 0).toList();
-        if (moves.isEmpty()) return new DisputedFunds(money.amount(), 0, 0, false, false, false);
+        if (moves.isEmpty()) return new DisputedFunds(money.amount(), 0, 0, 0, false, false, false);
         List<Move> out = moves.stream().filter(move -> move.units < 0).toList();
         List<Move> in = moves.stream().filter(move -> move.units > 0).toList();
         boolean converted = moves.stream().anyMatch(Move::converted);
@@ -75,17 +71,27 @@ record DisputedFunds(long claimed, long reinstated, int movements, boolean estim
                         ? Comparator.comparingDouble(move -> -move.size())
                         : Comparator.comparingLong(Move::created))
                 .orElse(moves.getFirst());
-        long rest = out.isEmpty() ? money.amount() : Math.max(0, money.amount() - sum(List.of(first), first, dispute));
-        long claimed = StripeMoney.capped(sum(out, first, dispute) + rest);
-        long reinstated = Math.min(claimed, sum(in, first, dispute) + (out.isEmpty() ? 0 : rest));
-        // What is left of a lowered dispute is its new amount, which rounding must not blur.
-        if (converted && reinstated > 0 && claimed > money.amount()
-                && Math.abs(claimed - reinstated - money.amount()) <= first.rounding() * claimed) {
-            reinstated = claimed - money.amount();
-        }
-        double slack = !converted ? 0 : in.stream().allMatch(move -> move.rate > 0) ? first.rounding() : DRIFT;
-        return new DisputedFunds(claimed, reinstated, moves.size(), first.lacksRate(), !in.isEmpty(),
-                !in.isEmpty() && claimed - reinstated <= slack * money.amount());
+        long rest = out.isEmpty() ? 0 : money.amount() - Math.min(money.amount(), net(List.of(first), first, dispute));
+        long claimed = out.isEmpty() ? money.amount() : net(out, first, dispute);
+        long back = out.isEmpty() ? sum(in, first, dispute) : claimed - net(moves, first, dispute);
+        long reinstated = Math.clamp(back, 0, claimed);
+        double slack = !converted ? 0 : in.stream().allMatch(move -> move.rate > 0) ? SHORTFALL : DRIFT;
+        return new DisputedFunds(claimed, reinstated, rest, moves.size(), first.lacksRate(), !in.isEmpty(),
+                !in.isEmpty() && claimed - reinstated <= slack * money.amount() + blur(moves, first, dispute));
+    }
+
+    /** What some transactions take together. Where rounding allows that to be the disputed amount, it is. */
+    private static long net(List<Move> moves, Move first, JsonNode dispute) {
+        long net = sum(moves.stream().filter(move -> move.units < 0).toList(), first, dispute)
+                - sum(moves.stream().filter(move -> move.units > 0).toList(), first, dispute);
+        long disputed = StripeMoney.of(dispute, "amount").amount();
+        long off = Math.abs(net - disputed);
+        return off <= blur(moves, first, dispute) && off < net ? disputed : net;
+    }
+
+    private static double blur(List<Move> moves, Move first, JsonNode dispute) {
+        return Math
+                .ceil(moves.stream().mapToDouble(move -> move.rounding() * sum(List.of(move), first, dispute)).sum());
     }
 
     boolean moved() {

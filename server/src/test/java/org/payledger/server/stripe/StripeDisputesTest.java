@@ -220,6 +220,22 @@ class StripeDisputesTest extends StripeScript {
         expect("succeeded 8500");
     }
 
+    @ParameterizedTest
+    @CsvSource({"10000 needs_response -8000g, 9994 lost 5g, 6", "10000 needs_response -8000g, 9994 lost, 0",
+            "9990 needs_response -7992g, 9996 lost -5g, 4"})
+    void aSlightChangeOfAConvertedDisputeCountsOnce(String first, String second, long kept) {
+        rig.send(tell(first + ", " + second, 0));
+        assertThat(rig.node.balance("order-0")).isEqualTo(kept);
+    }
+
+    @Test
+    void aRaisedDisputeShowsNothingAsReinstated() {
+        rig.send(tell("1000 needs_response -1000, 3000 lost -2000", 0));
+        var dispute = rig.node.get("/v1/payments?key=order-0").json().at("/disputes/0");
+        assertThat(dispute.required("amount").asLong()).isEqualTo(3_000);
+        assertThat(dispute.has("amount_reinstated")).isFalse();
+    }
+
     @Test
     void aConvertedDisputeThatIsLoweredCostsOnlyTheLowerAmount() {
         rig.send(tell("3000 needs_response -2400g, 2000 lost 800g", 0));
