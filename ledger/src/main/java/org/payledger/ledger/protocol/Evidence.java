@@ -53,6 +53,11 @@ public sealed interface Evidence {
     @Since(6)
     record Status(String account, AccountStatus status) implements Evidence {}
 
+    /** During this request, the account's shards held an opening balance of this amount and time, or none if both are 0. */
+    @Tag(12)
+    @Since(6)
+    record PaidAtOpening(String account, long amount, long time) implements Evidence {}
+
     /** Comes first. All that the command brings from other shards was learned at this time or later. */
     @Tag(8)
     record Dated(long since) implements Evidence {

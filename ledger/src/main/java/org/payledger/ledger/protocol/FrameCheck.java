@@ -175,7 +175,7 @@ public final class FrameCheck {
             case Evidence.Yield yielded -> counters(yielded.counters());
             case Evidence.Grant grant -> counters(grant.counters());
             case Evidence.Solvency solvency -> amount(solvency.inflow());
-            case Evidence.Unknown _,Evidence.Bound _,Evidence.Exhausted _,Evidence.Swept _,Evidence.Status _,Evidence.Dated _,Evidence.Amended _ ->
+            case Evidence.Unknown _,Evidence.Bound _,Evidence.Exhausted _,Evidence.Swept _,Evidence.Status _,Evidence.PaidAtOpening _,Evidence.Dated _,Evidence.Amended _ ->
                 {
                 }
         }

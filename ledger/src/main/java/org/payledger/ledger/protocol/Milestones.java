@@ -53,6 +53,11 @@ public record Milestones(int shard, boolean isCopy, Recovery recovery, List<Forc
     /** What a fence tells of the {@link Doubt} that it was put up for. Other shards may have dropped one that has expired. */
     public record Fence(int shard, int forcedQuorums, long after, @Nullable Long id, boolean hasExpired) {}
 
+    /** A time that is no earlier than anything which an older release's order kept. Release 0.3.0 noted none. */
+    public long endOfOldLosses(long now) {
+        return recovery.inDoubt || older.forcedMicros == 0 ? now : older.forcedMicros;
+    }
+
     /** How many shards there are at least. */
     public int shardsNamed() {
         return Stream.concat(Stream.of(shard), forcings.stream().map(Forcing::shard)).mapToInt(number -> number + 1)

@@ -108,6 +108,11 @@ public sealed interface Reply {
     @Tag(11)
     record Unopened(int shard, List<String> accounts) implements Reply {}
 
+    /** Nothing was done. The account came back with no definition, so opening it needs {@link Evidence.PaidAtOpening}. */
+    @Tag(126)
+    @Since(6)
+    record Undefined(HomeView home) implements Reply {}
+
     /** The shard lacks rights. */
     @Tag(12)
     record Lacking(int shard, List<Shortage> shortages) implements Reply {

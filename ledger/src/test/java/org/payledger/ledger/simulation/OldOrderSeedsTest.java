@@ -65,6 +65,14 @@ final class OldOrderSeedsTest {
     }
 
     @Test
+    void keysPayOnceThoughTheOlderReleaseMovedSlotsOnAfterItsMending() {
+        StorySeeds.tell(StorySeeds.oneIn(20), seed -> {
+            OldOrderStory story = new OldOrderStory(seed, true).withDeposedLeaders();
+            (seed % 2 == 0 ? story : story.withRefundsAndTags()).runWithLateUpgrade();
+        });
+    }
+
+    @Test
     void aBackupCarriesTheMending() {
         play(StorySeeds.oneIn(20), seed -> {
             OldOrderStory story = new OldOrderStory(seed, seed % 4 == 3).withRestores();

@@ -148,6 +148,27 @@ final class OldOrderStory extends LossStory {
         }
     }
 
+    /** The older release ends its mending and moves slots on. The review then runs beside more payments and moves. */
+    void runWithLateUpgrade() {
+        openAccounts();
+        trade(30);
+        lose(losers(), random.nextBoolean());
+        race();
+        sweep(12);
+        trade(30);
+        world.follow(RuleVersion.LATEST);
+        for (int round = 0; round < 3; round++) {
+            janitors.forEach(Janitor::run);
+            trade(4);
+        }
+        sweep(6);
+        checkKeys();
+        openAccounts();
+        sweep(3);
+        check();
+        checkOpenings(List.of());
+    }
+
     void moveAndUpgrade() {
         for (int i = random.nextInt(1, 4); i > 0; i--) {
             for (int paid = 0; paid < 12; paid++) {

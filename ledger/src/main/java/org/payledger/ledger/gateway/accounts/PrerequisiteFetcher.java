@@ -76,7 +76,7 @@ public final class PrerequisiteFetcher {
 
     private static boolean isObstacle(Reply reply) {
         return reply instanceof Reply.Unopened || reply instanceof Reply.Lacking || reply instanceof Reply.Later
-                || reply instanceof Reply.Outdated;
+                || reply instanceof Reply.Outdated || reply instanceof Reply.Undefined;
     }
 
     private static List<Evidence> evidence(Reply reply) {
@@ -130,6 +130,8 @@ public final class PrerequisiteFetcher {
                             ? gather(need, home, lack.doubted())
                             : ask(shard, need).thenApply(evidence -> vouch(lack, evidence));
                 });
+                case Reply.Undefined(HomeView home) ->
+                    new OldOpenings(calls).searchFor(home).thenApply(found -> List.of(List.of(found)));
                 default -> completedFuture(List.of());
             };
         }

@@ -13,6 +13,7 @@ import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Soundness;
 import org.payledger.ledger.gateway.moves.SlotMover;
 import org.payledger.ledger.gateway.recovery.LossRecovery;
+import org.payledger.ledger.gateway.recovery.OldLossReview;
 import org.payledger.ledger.gateway.recovery.Reclaimer;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Move;
@@ -70,6 +71,8 @@ public final class Janitor {
     private final List<Chore> chores;
     private final Reclaimer reclaimer;
     private @Nullable LossRecovery mender;
+    private @Nullable OldLossReview review;
+    private boolean hasVersion6;
     private int forcedQuorums;
     private long soundMicros;
 
@@ -86,7 +89,7 @@ public final class Janitor {
         SharedHorizon horizon = new SharedHorizon(gateway);
         Summer summer = new Summer(calls, shard);
         chores = List.of(new Chore(
-                cursor -> calls.write(shard, new Command.Tick()).thenAccept(summer::saw).thenApply(_ -> cursor)),
+                cursor -> calls.write(shard, new Command.Tick()).thenAccept(reply -> saw(reply, summer)).thenApply(_ -> cursor)),
                 new Chore(SUMMED_PAGES_PER_RUN, _ -> summer.step().thenApply(more -> new byte[more ? 1 : 0])),
                 new Chore(DEBT_PAGES_PER_RUN, cursor -> eachName(new Query.Debtors(cursor), this::repay)),
                 new Chore(cursor -> eachName(new Query.IdleParts(cursor), this::retire)),
@@ -99,7 +102,8 @@ public final class Janitor {
                 new Chore(cursor -> shard == 0 ? horizon.runIfDue().thenApply(_ -> cursor) : completedFuture(cursor)),
                 new Chore(cursor -> finishMove().thenApply(_ -> cursor)),
                 new Chore(cursor -> reclaimer.run(forcedQuorums, soundMicros).thenApply(_ -> cursor)),
-                new Chore(cursor -> mender == null ? completedFuture(cursor) : mender.run().thenApply(_ -> cursor)));
+                new Chore(cursor -> mender == null ? completedFuture(cursor) : mender.run().thenApply(_ -> cursor)),
+                new Chore(cursor -> hasVersion6 && review != null ? review.run().thenApply(_ -> cursor) : completedFuture(cursor)));
     }
 
     /** Has every shard forget its expired keys now, as shard 0's janitor does from time to time. */
@@ -119,7 +123,10 @@ public final class Janitor {
 
     /** Says how often the shard's quorum has been forced. Later runs mend its keys and accounts after each time. */
     public void noteForcedQuorums(int count) {
-        if (mender == null || count != forcedQuorums) mender = new LossRecovery(gateway, shard, count);
+        if (mender == null || count != forcedQuorums) {
+            mender = new LossRecovery(gateway, shard, count);
+            review = new OldLossReview(gateway, shard);
+        }
         forcedQuorums = count;
     }
 
@@ -136,6 +143,13 @@ public final class Janitor {
 
     public void run() {
         chores.forEach(Chore::run);
+    }
+
+    private void saw(Reply tick, Summer summer) {
+        if (tick instanceof Reply.Status(var status) && status.version() != null && status.version() >= Calls.VERSION_6) {
+            hasVersion6 = true;
+            summer.saw(status.lastPosition());
+        }
     }
 
     /** One account's unreachable shard must not hold the sweep back from the others. */

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.calls.Calls;
-import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
@@ -23,12 +22,9 @@ final class Summer {
         this.shard = shard;
     }
 
-    /** Takes the reply to a tick. */
-    void saw(Reply reply) {
-        if (reply instanceof Reply.Status(ShardStatus status) && status.version() != null
-                && status.version() >= Calls.VERSION_6) {
-            lastPosition = status.lastPosition();
-        }
+    /** Says how far the journal is, from cluster version 6. */
+    void saw(long position) {
+        lastPosition = position;
     }
 
     /** Returns whether there is more to do. */

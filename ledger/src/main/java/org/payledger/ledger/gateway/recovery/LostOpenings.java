@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.payledger.ledger.gateway.accounts.OldOpenings;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Unavailable;
@@ -25,8 +26,6 @@ import org.payledger.ledger.protocol.Reply;
  * <p>It is frozen, and serves only a ledger that has had an {@link OldLossRecovery}.
  */
 final class LostOpenings {
-    private static final int ENTRIES_PER_PAGE = 100;
-
     private final Calls calls;
     private final int shard;
     /** Accounts that are older than this lost no opening here. */
@@ -80,16 +79,8 @@ final class LostOpenings {
                 .thenCompose(_ -> entries(other, new Query.Entries(home.id(), 0, 0, calls.clock(), 1, null)))
                 .thenCompose(first -> hasOpening(first) || home.home().created() > 0
                         ? completedFuture(hasOpening(first))
-                        : isAmongEntriesOf(other, home.id(), home.home().opened(), 0)))
+                        : new OldOpenings(calls).between(other, home.id(), home.home().opened(), home.home().opened()).thenApply(found -> !found.isEmpty())))
                 .thenApply(found -> found.contains(true));
-    }
-
-    /** Looks among the account's entries of one time, after a position. */
-    private CompletableFuture<Boolean> isAmongEntriesOf(int other, String account, long time, long position) {
-        return entries(other, new Query.Entries(account, time, position, time, ENTRIES_PER_PAGE, null))
-                .thenCompose(page -> hasOpening(page) || page.isEmpty()
-                        ? completedFuture(hasOpening(page))
-                        : isAmongEntriesOf(other, account, time, page.getLast().position()));
     }
 
     private CompletableFuture<List<Recorded>> entries(int other, Query.Entries query) {

@@ -40,7 +40,7 @@ import org.payledger.ledger.protocol.Reply.MoveHistory;
  * may claim and execute keys whose slots the lost replicas went on to give away. And while one of its {@link Rivals} served, any
  * result may have been missing, so that its claim was renewed or lost. After a failure that walk goes on from where it was.
  *
- * <p>It is frozen, and serves only an {@link OldLossRecovery}.
+ * <p>It is frozen, and serves only an {@link OldLossRecovery} and the {@link OldLossReview}.
  */
 final class StrayResults {
     private static final int MOST_UNCLAIMED = 100_000;
@@ -58,6 +58,7 @@ final class StrayResults {
     private final Map<Doubt, byte[]> cursors = new HashMap<>();
     /** Results that tell no tag, and have no claim where a key without one would. */
     private final Set<Parcel.OfClaim> unclaimed = new LinkedHashSet<>();
+    private long latest = Long.MAX_VALUE;
 
     StrayResults(Calls calls, int shard, LedgerRules rules) {
         this.calls = calls;
@@ -69,8 +70,15 @@ final class StrayResults {
     /** No shard may be in doubt. */
     CompletableFuture<Boolean> adopt() {
         return lostTime.exists()
-                .thenCompose(applies -> applies ? ofSentSlots().thenCompose(_ -> ofAllSlots()) : completedFuture(true))
+                .thenCompose(applies -> applies ? ofSentSlots().thenCompose(_ -> ofRivals()) : completedFuture(true))
                 .thenCompose(_ -> withdrawWait()).thenApply(_ -> true);
+    }
+
+    /** The same for every result up to a time, whatever became of its slot. */
+    CompletableFuture<Boolean> adoptUpTo(long time) {
+        latest = time;
+        return calls.read(shard, new Query.FindKey(KeyHash.firstWith(0), time))
+                .thenCompose(any -> any instanceof Reply.Forgotten ? completedFuture(true) : ofAllSlots());
     }
 
     /** Release 0.5.0 listed this if its mending could not end at cluster version 4. It may have been referred to another shard. */
@@ -96,11 +104,13 @@ final class StrayResults {
                 sent -> sent.slots().equals(none) ? completedFuture(true) : adoptAll(sent));
     }
 
+    private CompletableFuture<Boolean> ofRivals() {
+        return new Rivals(calls, shard).areRuledOut()
+                .thenCompose(ruledOut -> ruledOut ? completedFuture(true) : ofAllSlots());
+    }
+
     private CompletableFuture<Boolean> ofAllSlots() {
-        return new Rivals(calls, shard).areRuledOut().thenCompose(ruledOut -> ruledOut
-                ? completedFuture(true)
-                : adoptAll(new Doubt(shard, Doubt.OWN_RESULTS, 0, allOf(shard), null))
-                        .thenCompose(_ -> ofHiddenTags()));
+        return adoptAll(new Doubt(shard, Doubt.OWN_RESULTS, 0, allOf(shard), null)).thenCompose(_ -> ofHiddenTags());
     }
 
     /**
@@ -150,7 +160,7 @@ final class StrayResults {
     }
 
     private CompletableFuture<Boolean> walk(Doubt covered, PageStep step) {
-        long until = calls.clock();
+        long until = Math.min(latest, calls.clock());
         return Futures.loop(cursors.getOrDefault(covered, new byte[0]),
                 cursor -> calls.read(shard, new Query.ImpliedClaims(covered, until, cursor)).thenCompose(reply -> {
                     cursors.put(covered, cursor);

@@ -62,7 +62,7 @@ public final class SubAccounts {
                 case Evidence.Grant grant -> {
                     if (account != null && !account.isHome()) account.receive(grant.counters());
                 }
-                case Evidence.Unknown _,Evidence.Solvency _,Evidence.Bound _,Evidence.Exhausted _,Evidence.Swept _,Evidence.Status _,Evidence.Dated _,Evidence.Amended _ ->
+                case Evidence.Unknown _,Evidence.Solvency _,Evidence.Bound _,Evidence.Exhausted _,Evidence.Swept _,Evidence.Status _,Evidence.PaidAtOpening _,Evidence.Dated _,Evidence.Amended _ ->
                     {
                     }
             }

@@ -115,6 +115,10 @@ public final class Orders {
             define(existing, definition);
             return CREATED;
         }
+        if (existing != null && header.follows(RuleVersion.V0_6)) {
+            Reply instead = unlessUnpaid(existing, definition, evidence);
+            if (instead != null) return instead;
+        }
         useCurrency(definition.currency());
         Posting legs = postings.begin().add(funding, 0, funding.length, definition.currency(), -amount);
         Reply obstacle = postings.unusable(legs, List.of(), evidence);
@@ -122,6 +126,19 @@ public final class Orders {
         legs.add(define(existing, definition), amount);
         postings.post(journal.begin(OPENING), legs);
         return CREATED;
+    }
+
+    /** An older release may have brought a bare account's opening balance back. Returns null if that is known to be lost. */
+    private @Nullable Reply unlessUnpaid(Account bare, AccountDefinition definition, List<Evidence> evidence) {
+        for (Evidence item : evidence) {
+            if (!(item instanceof Evidence.PaidAtOpening(_, long amount, long time))) continue;
+            if (amount == 0) return null;
+            if (amount != definition.openingBalance())
+                return Reply.Refused.of(Refusal.Reason.ACCOUNT_EXISTS, definition.id());
+            AccountRecovery.define(bare, definition, time);
+            return new Reply.Created(true);
+        }
+        return new Reply.Undefined(book.view(bare, Exact.ZERO));
     }
 
     private Account define(@Nullable Account bare, AccountDefinition definition) {

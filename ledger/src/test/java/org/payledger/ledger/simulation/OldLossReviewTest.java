@@ -1,0 +1,163 @@
+package org.payledger.ledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.Case;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.shard.state.RuleVersion;
+
+/** An older release has obeyed orders that this one declines, and has ended their mending before the upgrade. */
+final class OldLossReviewTest extends ForcedLedger {
+    private final Order otherBody = new Order.Transfer("funding:USD", shop, 7, USD, Metadata.NONE);
+
+    @Test
+    void aKeyFindsItsPaymentThoughALostClaimHadReturnedWithItsSlot() {
+        TransactionId paid = bringBackALostClaimOf(deposit);
+        assertThat(world.await(gateway.findByKey(key))).isPresent();
+        assertThat(applied(key, deposit)).isEqualTo(paid);
+    }
+
+    @Test
+    void aLostClaimOfAnotherBodyDoesNotPayBesideTheKeysPayment() {
+        TransactionId paid = bringBackALostClaimOf(otherBody);
+        assertRefused(world.await(gateway.submit(key, otherBody)), Refusal.Reason.IDEMPOTENCY_KEY_REUSED);
+        assertThat(applied(key, deposit)).isEqualTo(paid);
+        assertThat(balance(shop)).isEqualTo(10);
+    }
+
+    @Test
+    void aLostClaimDoesNotPayAfterItsSlotHasGoneOnToThePaymentsShard() {
+        TransactionId paid = bringBackALostClaimOf(deposit);
+        move(slot(), LOSER);
+        assertThat(applied(key, deposit)).isEqualTo(paid);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keysThatPaidTwiceStayListedThoughOtherShardsLoseTheListing(boolean losesAfterTheUpgrade) {
+        open(RuleVersion.V0_5);
+        List<String> keys = IntStream.range(0, 8).mapToObj(i -> key("order" + i)).toList();
+        keys.forEach(each -> applied(each, deposit));
+        Runnable forceTheRival = loseAndMend();
+        move(SlotMap.slotOf(shop), THIRD);
+        keys.forEach(each -> world.await(world.newGateway().submit(each, deposit)));
+        forceTheRival.run();
+        if (losesAfterTheUpgrade) upgrade();
+        List<Integer> unlisted = world.shards.stream().map(SimulatedShard::entries).toList();
+        mend();
+        for (int shard : List.of(SURVIVOR, THIRD)) {
+            world.shards.get(shard).loseAllBut(unlisted.get(shard));
+            mend();
+        }
+        upgrade();
+        mend();
+        assertThat(listed()).hasSameSizeAs(keys).allMatch(each -> each.raised().detail().contains("paid again"));
+    }
+
+    @Test
+    void aKeyThatAnOperatorHasDealtWithIsNotListedAgain() {
+        open(RuleVersion.V0_5);
+        applied(key, deposit);
+        Runnable forceTheRival = loseAndMend();
+        move(SlotMap.slotOf(shop), THIRD);
+        world.await(world.newGateway().submit(key, deposit));
+        forceTheRival.run();
+        mend();
+        Case.Listed first = listed().getFirst();
+        world.send(first.shard(), new Command.CloseCase(first.digest(), "reversed"));
+        upgrade();
+        mend();
+        assertThat(listed()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOpeningBalanceThatARivalBroughtBackIsNotPaidAgain(boolean movesBetweenTheOrders) {
+        open(RuleVersion.V0_5);
+        world.await(gateway.createAccount(bob));
+        if (!movesBetweenTheOrders) move(SlotMap.slotOf(bob.id()), THIRD);
+        Runnable forceTheRival = loseAndMend();
+        if (movesBetweenTheOrders) move(SlotMap.slotOf(bob.id()), THIRD);
+        finishAndUpgrade(forceTheRival);
+
+        var richer = new AccountDefinition(bob.id(), bob.kind(), USD, bob.openingBalance() + 1, 0);
+        assertRefused(world.await(gateway.createAccount(richer)), Refusal.Reason.ACCOUNT_EXISTS);
+        assertThat(world.await(gateway.createAccount(bob))).isEqualTo(new Outcome.Applied<>(bob, true));
+        assertThat(balance(bob.id())).isEqualTo(bob.openingBalance());
+        assertThat(listed()).isEmpty();
+    }
+
+    @Test
+    void anOpeningBalanceThatWasPaidTwiceIsListed() {
+        open(RuleVersion.V0_5);
+        world.await(gateway.createAccount(bob));
+        Runnable forceTheRival = loseAndMend();
+        move(SlotMap.slotOf(bob.id()), THIRD);
+        world.await(gateway.createAccount(bob));
+        finishAndUpgrade(forceTheRival);
+        assertThat(listed()).singleElement().satisfies(only -> {
+            assertThat(only.raised().subject()).isEqualTo(bob.id());
+            assertThat(only.raised().detail()).contains("opening balance");
+        });
+    }
+
+    /** A deposed leader pays the key. Its successor's claim goes to two more shards, and the first of those alone keeps it. */
+    private TransactionId bringBackALostClaimOf(Order lostBody) {
+        open(RuleVersion.V0_5);
+        applied(key("first"), deposit);
+        surviving = loser.entries();
+        TransactionId paid = applied(key, deposit);
+        SimulatedShard.Copy deposed = loser.copy(loser.entries());
+        loser.goBackTo(surviving);
+        applied(key, lostBody);
+        SimulatedShard third = world.shards.get(THIRD);
+        int beforeArrival = third.entries();
+        move(slot(), SURVIVOR);
+        move(slot(), THIRD);
+        deposed.takeOver();
+        loser.force();
+        third.loseAllBut(beforeArrival);
+        mend();
+        assertThat(applied(key, deposit)).isEqualTo(paid);
+        move(slot(), SURVIVOR);
+        assertThat(world.await(gateway.findByKey(key))).as("the key before the upgrade").isEmpty();
+        upgrade();
+        mend();
+        return paid;
+    }
+
+    private Runnable loseAndMend() {
+        Runnable forceTheRival = loser.keepRival();
+        loser.loseAllBut(surviving);
+        mend();
+        return forceTheRival;
+    }
+
+    private void finishAndUpgrade(Runnable forceTheRival) {
+        forceTheRival.run();
+        mend();
+        upgrade();
+        mend();
+    }
+
+    private List<Case.Listed> listed() {
+        return world.await(gateway.cases(true, null, 100)).data();
+    }
+
+    private static void assertRefused(Outcome<?> outcome, Refusal.Reason reason) {
+        assertThat(outcome).isInstanceOfSatisfying(Outcome.Refused.class,
+                refused -> assertThat(refused.refusal().reason()).isEqualTo(reason));
+    }
+}
