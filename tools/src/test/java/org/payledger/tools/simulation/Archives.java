@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.server.archive.ArchiveStatus;
 import org.payledger.server.archive.Restoration;
 import org.payledger.server.archive.RestorePlanner;
+import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.archive.Span;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.tools.chaos.history.History;
@@ -130,6 +131,23 @@ final class Archives {
             Aftermath.require(namesDamage(String.valueOf(e.getMessage())),
                     "a restore fails only on a damaged object, which it names: " + e);
             cluster.diary.reached.add(Rare.DAMAGED_OBJECT_NAMED);
+        }
+    }
+
+    /** Gives the cluster up as it is, and restores the latest time that the archive holds, if there is one. */
+    void restoreNewest(Backups backups, History history, Consumer<String> log) {
+        if (cluster.map().archive() == null) return;
+        try {
+            RestorePoint point = bucket.planner(cluster.map()).orElseThrow(() -> new IOException("no survey")).newest()
+                    .point();
+            long beganNanos = moments.stream().filter(moment -> moment.timeMicros <= point.timeMicros())
+                    .mapToLong(Moment::nanos).max().orElse(-1);
+            backups.check(new Backups.Source(new Restoration("", point, List.of()), bucket.store, beganNanos, false),
+                    history, log);
+            cluster.diary.reached.add(Rare.RESTORED_IN_PLACE_OF_AN_ORDER);
+        } catch (IOException | UncheckedIOException e) {
+            Aftermath.require(namesDamage(String.valueOf(e.getMessage())),
+                    "a restore fails only on a damaged object, which it names: " + e);
         }
     }
 

@@ -129,7 +129,9 @@ final class Backups {
             if (source.isOfFinalHistory) checkJournals(point.timeMicros(), original.feed(), feed);
             if (cluster.lostWrites && !cluster.plan.shortKeys()) {
                 restored.lostWrites = true;
-                feed = new Resending(restored, traffic, List.copyOf(original.exchanges())).check(_ -> false);
+                feed = new Resending(restored, traffic, List.copyOf(original.exchanges())).check(
+                        success -> success.answered() < source.beganNanos
+                                && !cluster.lineages.mayHaveLost(Resending.shardOf(success.reply()), success.window()));
             }
             new Aftermath(restored, traffic.callers, cluster.clocksJumpedByDays()).check(feed);
         }

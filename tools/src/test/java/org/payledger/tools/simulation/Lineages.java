@@ -240,6 +240,19 @@ final class Lineages {
         return Set.copyOf(parted);
     }
 
+    /**
+     * Whether an obeyed order has counted on a copy of some shard, and an earlier survivor's lineage has since overruled that copy on
+     * every node. No order for that shard can then be obeyed.
+     */
+    boolean hasOverruledWhatAnOrderCountedOn() {
+        return countedOn.entrySet().stream().anyMatch(told -> {
+            List<Holder> left = cluster.ids().stream().map(id -> new Holder(id, told.getKey()))
+                    .filter(copy -> logOf(copy).last().index() > 0).toList();
+            return !left.isEmpty() && left.stream().allMatch(copy -> !isOfTheLatest(copy)
+                    && logOf(copy).lineage().overrules(told.getValue().lineage()) && lacks(copy, Fate.LACKS_A_FORCING));
+        });
+    }
+
     int forcings() {
         return forcedShards.size();
     }

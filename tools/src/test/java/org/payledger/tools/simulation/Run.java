@@ -73,7 +73,10 @@ final class Run {
     private Result play(Consumer<String> log, Consumer<History> evidence) {
         History history = traffic.history(List.of());
         try {
-            if (!endureUnlessStranded()) return result(history);
+            if (!endureUnlessARestoreIsDue()) {
+                archives.restoreNewest(backups, traffic.history(List.of()), log);
+                return result(history);
+            }
             if (cluster.lostWrites) {
                 history = judgeLoss();
             } else {
@@ -122,15 +125,15 @@ final class Run {
         Rare.findIn(cluster);
     }
 
-    private boolean endureUnlessStranded() {
+    /** Returns false in the two cases for which the manual says to restore. */
+    private boolean endureUnlessARestoreIsDue() {
         try {
             endure();
             return true;
         } catch (Cluster.Stall stall) {
             var stranding = new Stranding(cluster, traffic);
-            if (!stranding.isListed()) throw stall;
-
-            stranding.check();
+            if (stranding.isListed()) stranding.check();
+            else if (!cluster.diary.reached.contains(Rare.COPY_FROM_THE_ARCHIVE) || !cluster.lineages.hasOverruledWhatAnOrderCountedOn()) throw stall;
             cluster.invariants.compareAll();
             return false;
         }
