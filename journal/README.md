@@ -33,6 +33,7 @@ its test. Those that are still open say so.
 | [One round trip for a step](one-round-trip.md) | A follower of three commits by itself, and questions travel with the log |
 | [Benching](benching.md) | A silent voter stops counting in two committed steps, and an unsure one may then take its place |
 | [The kept log](kept-log.md) | A short absence does not end in a copy |
+| [Reviewing old losses](reviewing-old-losses.md) | A shard that an older release forced ties its old results to their keys again, while it serves |
 | [Mending after a forced quorum](mending.md) | Parts and homes tell each other what they remember |
 | [Milestones](milestones.md) | A copy that missed a move or a forced quorum is declined, and not mended |
 | [Checking an order](checking-an-order.md) | Every shard answers before a quorum is forced, and a tail that conflicts is cut |

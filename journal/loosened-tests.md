@@ -502,3 +502,12 @@ such a cell, so each got a line end. No check changed. `CutFileTest` and `Report
 `aWithdrawalAfterAWinIsListedInAnyOrder` wanted an exception, as did two rows of converted disputes and one test of a refund that was taken for a release. The ledger [now follows these](whole-dispute-reports.md#money-and-state-apart),
 so the same steps have their money checked instead, and the disputes still their exceptions under cluster version 5. In `stories/0.6.0.gz`, the logs with a win among balance transactions keep their entries and have new hashes.
 `checks.txt` has a new digest for `Notice.Dispute`, which gained a field and no check.
+
+## A seed that needs a restore
+
+Seed 97000057 of losses demanded that some order be obeyed, where the manual says to restore. Every copy of shard 0 lacked an order that shard 2 had counted on, and remembered a forced quorum of shard 1 that no disk or archive
+still held. So not even a rule that forgave unobeyed orders would have let it serve.
+
+A stall is now accepted if a replica has taken the archive's copy, and the disks show that an earlier survivor's lineage has overruled the counted-on copy on every node. The operator then restores the archive's latest time, and the seed fails unless that
+works. Every key is sent again, and the books are checked as after any restore. A seed that ends in `stranded_slots` does the same if it has an archive, after its earlier checks.
+That is looser for progress in this one listed state, and stricter for money. Each restore after a loss must now also keep every success from before its time that no loss can have taken, which it never had to.

@@ -201,6 +201,6 @@ The losses under c699a0cf ran on a draft of it, with the same rules for forced q
 | 92000622, 93200054 | The product | [An empty replica](bugs/empty-replica-claims-more-log.md) held up an order, and then had the only copy set aside. Fixed |
 | 93100112 | The product | [A refusal sent the operator to an abandoned copy](bugs/refusal-points-to-abandoned-survivor.md). Fixed |
 | 9210163 | The product | [A key paid twice](bugs/lost-claim-returns-with-its-slot.md) after orders of 0.5.0. Fixed. That is one in 240,000 such stories, so more may remain |
-| 97000057 | The judge, and then a listed wait | A rival had answered another shard's order, and was lost. An empty node took the first survivor's copy from the archive, which set the rival's aside when it returned. Every copy then lacked that order, so the shard waits for a restore. The judge is mended. **The seed still fails there,** since no excuse covers that wait, and its checks of money do not run |
+| 97000057 | The judge, and then a listed wait | A rival had answered another shard's order, and was lost. An empty node took the first survivor's copy from the archive, which set the rival's aside when it returned. Every copy then lacked that order, so the shard waits for a restore. The judge is mended. The operator [now restores there](loosened-tests.md#a-seed-that-needs-a-restore), and the seed passes on that commit's nodes |
 
 Scripted tests show the first two fixes. Their three seeds were not replayed, since they now play differently.

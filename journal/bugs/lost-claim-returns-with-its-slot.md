@@ -12,6 +12,7 @@ It had no result, so it lapsed and was renewed, and the key paid twice.
 
 **Not chosen.** Giving every stray result a new claim would not help a mending that has ended. Nor would letting an arriving claim win over a former owner's, once the slot has returned.
 
-**What stays.** Until such a key is sent again, a look-up by it finds nothing, and by the code `verify` names its transaction. By the code, a lost claim of another body could still pay. No seed has shown that. A growth never sends a slot back, except for rounding with over a hundred shards, or to repair a lost one.
+**What that missed.** A look-up by the key found nothing, a lost claim of another body paid, and so did the same body once the slot had moved on to the result's shard. Scripts showed all three.
+[The review of old losses](../reviewing-old-losses.md) ends them. The first fix stays for the time until the review reaches the key.
 
-**Test.** That seed.
+**Tests.** That seed, and the three tests of lost claims in `OldLossReviewTest`.

@@ -9,6 +9,7 @@ as the runbook says, paid the six a second time. `verify` exits 0, and nothing i
 
 **Why it stayed in 0.5.0.** A fix needs a command that gives a home its definition back from an opening that has returned. There was no time to try that.
 
-**Fix.** Since 0.6.0, [such an order is declined](../checking-an-order.md).
+**Fix.** Since 0.6.0, [such an order is declined](../checking-an-order.md). That left the accounts which 0.5.0 had put in this state, so
+[a bare home now looks for its opening](../reviewing-old-losses.md) before it pays.
 
-**Test.** `RivalSurvivorTest.aMovedAccountWhoseOpeningComesBackIsNotPaidAgain`.
+**Test.** `RivalSurvivorTest.aMovedAccountWhoseOpeningComesBackIsNotPaidAgain`, and `OldLossReviewTest.anOpeningBalanceThatARivalBroughtBackIsNotPaidAgain`.

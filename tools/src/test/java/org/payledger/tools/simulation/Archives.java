@@ -32,7 +32,7 @@ import org.payledger.tools.chaos.history.History;
  * from it to some time of the run.
  */
 final class Archives {
-    private static final boolean ALWAYS = Boolean.getBoolean("simulation.archive");
+    private static final boolean ALWAYS = Boolean.getBoolean("simulation.archive") || Losses.END_IN_A_RESTORE;
 
     /** A ledger time that covers all that was answered before a moment, and how many quorums had been forced by then. */
     private record Moment(long nanos, long timeMicros, int forcings) {}
@@ -101,8 +101,8 @@ final class Archives {
     }
 
     void restore(Backups backups, History history, Consumer<String> log) {
-        RestorePlanner planner = cluster.map().archive() == null ? null : bucket.planner(cluster.map()).orElse(null);
-        if (planner == null || planner.spans().isEmpty()) return;
+        RestorePlanner planner = plannerIfRestorable();
+        if (planner == null) return;
         List<Span> spans = planner.spans();
         if (spans.size() > 1) cluster.diary.reached.add(Rare.ARCHIVE_HAS_A_GAP);
         Span span = spans.get(random.nextInt(spans.size()));
@@ -136,10 +136,10 @@ final class Archives {
 
     /** Gives the cluster up as it is, and restores the latest time that the archive holds, if there is one. */
     void restoreNewest(Backups backups, History history, Consumer<String> log) {
-        if (cluster.map().archive() == null) return;
+        RestorePlanner planner = plannerIfRestorable();
+        if (planner == null) return;
         try {
-            RestorePoint point = bucket.planner(cluster.map()).orElseThrow(() -> new IOException("no survey")).newest()
-                    .point();
+            RestorePoint point = planner.newest().point();
             long beganNanos = moments.stream().filter(moment -> moment.timeMicros <= point.timeMicros())
                     .mapToLong(Moment::nanos).max().orElse(-1);
             backups.check(new Backups.Source(new Restoration("", point, List.of()), bucket.store, beganNanos, false),
@@ -149,6 +149,11 @@ final class Archives {
             Aftermath.require(namesDamage(String.valueOf(e.getMessage())),
                     "a restore fails only on a damaged object, which it names: " + e);
         }
+    }
+
+    private @Nullable RestorePlanner plannerIfRestorable() {
+        if (cluster.map().archive() == null) return null;
+        return bucket.planner(cluster.map()).filter(planner -> !planner.spans().isEmpty()).orElse(null);
     }
 
     /** A leader may write a shorter chunk in place of one that was deleted. The rest of that one is then what is missing. */

@@ -65,6 +65,8 @@ final class Cluster {
     final Lineages lineages = new Lineages(this);
     /** Whether an operator has given up acknowledged writes. */
     boolean lostWrites;
+    /** Whether no node may start again. */
+    boolean isGivenUp;
 
     private final RandomGenerator random;
     /** The map that each node was installed with. */
@@ -251,7 +253,7 @@ final class Cluster {
     /** Starts a node, unless it runs already. */
     void start(int id) {
         Machine machine = machine(id);
-        if (machine.process() != null) return;
+        if (machine.process() != null || isGivenUp) return;
         diary.note("node " + id + " starts");
         machine.setStumbles(random.nextInt(4) == 0);
         SimulatedProcess process = machine.start(random.nextInt(1, plan.mostLoops() + 1));

@@ -14,6 +14,9 @@ import org.payledger.simulator.SimulatedProcess;
  * before, during its mending, or after it. The cluster grows and its clocks go wrong before, between and after.
  */
 final class Losses {
+    /** Whether every machine is lost after one of the losses, so that only the archive is left. */
+    static final boolean END_IN_A_RESTORE = Boolean.getBoolean("simulation.restore");
+
     private final Cluster cluster;
     private final Traffic traffic;
     private final Operator operator;
@@ -43,7 +46,8 @@ final class Losses {
         rescue.watch();
         bait.prepare();
         for (int left = pick(List.of(1, 2, 2, 2, 2, 3)); left > 0; left--)
-            loseAndForce(left == 1);
+            loseAndForce(left == 1 && !END_IN_A_RESTORE);
+        if (END_IN_A_RESTORE) loseEverything();
         if (random.nextInt(cluster.plan.isOfLosses() ? 12 : 1) == 0) {
             runFor(random.nextInt(1 << random.nextInt(12)));
             cluster.running().stream().limit(1).forEach(node -> backups.begin(node.id));
@@ -95,6 +99,15 @@ final class Losses {
         List<Integer> forcedNow = cluster.lineages.forcedShards().stream().skip(forcings).toList();
         if (!forcedNow.isEmpty()) circumstances.noteForced(forcedBefore, forcedNow, clocks);
         if (!cutShort) goOnAfter(isLast);
+    }
+
+    private void loseEverything() {
+        cluster.windows.stopKilling();
+        cluster.isGivenUp = true;
+        cluster.ids().forEach(id -> cluster.machine(id).losePower());
+        // Long enough for every request that was under way to be on record.
+        runFor(30_000);
+        throw new Cluster.Stall("every machine is lost");
     }
 
     private void beginAChange(boolean canGrow) {

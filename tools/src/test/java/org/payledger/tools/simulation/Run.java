@@ -75,6 +75,8 @@ final class Run {
         try {
             if (!endureUnlessARestoreIsDue()) {
                 archives.restoreNewest(backups, traffic.history(List.of()), log);
+                Aftermath.require(cluster.isGivenUp || cluster.diary.reached.contains(Rare.STRANDED)
+                        || cluster.diary.reached.contains(Rare.RESTORED_IN_PLACE_OF_AN_ORDER), "the money has been checked");
                 return result(history);
             }
             if (cluster.lostWrites) {
@@ -125,12 +127,13 @@ final class Run {
         Rare.findIn(cluster);
     }
 
-    /** Returns false in the two cases for which the manual says to restore. */
+    /** Returns false where the manual says to restore. */
     private boolean endureUnlessARestoreIsDue() {
         try {
             endure();
             return true;
         } catch (Cluster.Stall stall) {
+            if (cluster.isGivenUp) return false;
             var stranding = new Stranding(cluster, traffic);
             if (stranding.isListed()) stranding.check();
             else if (!cluster.diary.reached.contains(Rare.COPY_FROM_THE_ARCHIVE) || !cluster.lineages.hasOverruledWhatAnOrderCountedOn()) throw stall;
