@@ -511,3 +511,5 @@ still held. So not even a rule that forgave unobeyed orders would have let it se
 A stall is now accepted if a replica has taken the archive's copy, and the disks show that an earlier survivor's lineage has overruled the counted-on copy on every node. The operator then restores the archive's latest time, and the seed fails unless that
 works. Every key is sent again, and the books are checked as after any restore. A seed that ends in `stranded_slots` does the same if it has an archive, after its earlier checks.
 That is looser for progress in this one listed state, and stricter for money. Each restore after a loss must now also keep every success from before its time that no loss can have taken, which it never had to.
+
+In seed 102002166 the operator repeated orders for two minutes, though the runbook says to stop a node whose longer copy lacks a forced quorum. It now erases such a copy, as it does a rival's. No check changed.

@@ -16,6 +16,7 @@ public record Coverage(int shard, List<Span> spans, List<Standing.Growth> growth
         List<Span> spans = Span.union(
                 extents.stream().map(extent -> new Span(extent.fromMicros(), extent.untilMicrosAmong(extents))));
         // A stretch cannot say when a shard was heard of before it began, but it was not within the stretches before.
+        // An abandoned lineage may have heard of it later than the one that took its place.
         NavigableMap<Integer, Long> heard = new TreeMap<>();
         long before = 0;
         for (Extent extent : extents.stream()
@@ -23,7 +24,7 @@ public record Coverage(int shard, List<Span> spans, List<Standing.Growth> growth
             Chunk.Head last = extent.last();
             if (last == null) continue;
             for (Standing.Growth step : last.end().growth())
-                heard.putIfAbsent(step.shards(), step.fromMicros() == 0 ? before : step.fromMicros());
+                heard.merge(step.shards(), step.fromMicros() == 0 ? before : step.fromMicros(), Math::min);
             before = Math.max(before, extent.untilMicrosAmong(extents));
         }
         return new Coverage(shard, spans,

@@ -2,6 +2,7 @@ package org.payledger.server.archive;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -95,7 +96,7 @@ public record Restoration(String location, RestorePoint point, List<String> revo
             Listener listener) throws IOException {
         RestorePoint.Replays replays = point.replays();
         if (replays != null && shard < replays.shards().size()) {
-            replay(new ClusterArchive(store, replays.cluster()).shard(shard), replays.shards().get(shard), into,
+            replay(new ClusterArchive(store, replays.cluster()).shard(shard), replays.shards().get(shard), replays.shards().size(), into,
                     new Replay.Workshop(into.resolveSibling(into.getFileName() + ".replay"), point.rules(),
                             point.genesis(), random, listener.copied(), listener.warn()));
         } else if (shard < point.cuts().size()) {
@@ -119,11 +120,15 @@ public record Restoration(String location, RestorePoint point, List<String> revo
         }
     }
 
-    private void replay(ShardArchive archive, RestorePoint.Route route, Path into, Replay.Workshop workshop)
+    private void replay(ShardArchive archive, RestorePoint.Route route, int shards, Path into, Replay.Workshop workshop)
             throws IOException {
         long timeMicros = point.timeMicros();
         try (Replay replay = Replay.from(archive, route.stretch(), route.checkpoint(), workshop)) {
-            replay.shard.cutAt(timeMicros, () -> replay.store.export(into).join());
+            var owners = new BitSet();
+            replay.shard.cutAt(timeMicros, () -> {
+                replay.shard.slots().ranges().forEach(range -> owners.set(range.shard()));
+                replay.store.export(into).join();
+            });
             while (replay.shard.clock() <= timeMicros) {
                 try {
                     replay.applyChunk(timeMicros);
@@ -132,6 +137,10 @@ public record Restoration(String location, RestorePoint point, List<String> revo
                 }
             }
             replay.requireLeadersState();
+            if (owners.length() > shards) {
+                throw new IOException("shard " + (owners.length() - 1) + " had slots at " + Times.format(timeMicros)
+                        + ", and the restore would leave it out. Choose another time, with --as-of");
+            }
         }
     }
 }

@@ -166,13 +166,19 @@ final class Rescue {
         if (fate.lasts()) declined.add(copy);
         else if (fate != Fate.OBEYED && fate != Fate.VOID) retryLater(copy.shard());
         if (fate == Fate.NODE_IS_SILENT) heal();
-        if (fate == Fate.RIVAL_RUNS) atOdds.add(copy.shard());
+        if (fate == Fate.RIVAL_RUNS || (fate == Fate.PEER_HAS_MORE && outdated.stream().anyMatch(peer -> hides(peer, copy)))) atOdds.add(copy.shard());
+    }
+
+    /** Whether a copy that was declined for lacking a forced quorum claims more of the log than the present survivor's. */
+    private boolean hides(Holder copy, Holder other) {
+        return copy.shard() == other.shard() && outdated.contains(copy) && cluster.lineages.isOfTheLatest(other)
+                && cluster.lineages.logOf(other).isBehind(cluster.lineages.logOf(copy));
     }
 
     private void eraseRivals(int shard) {
         List<Holder> copies = orders.copiesOf(shard).toList();
         List<Holder> rivals = copies.stream().filter(copy -> !cluster.lineages.isOfTheLatest(copy)
-                && copies.stream().anyMatch(other -> cluster.lineages.areAtOdds(copy, other))).toList();
+                && copies.stream().anyMatch(other -> cluster.lineages.areAtOdds(copy, other) || hides(copy, other))).toList();
         for (Holder rival : rivals) {
             cluster.diary.note("node " + rival.node() + " loses " + rival);
             cluster.machine(rival.node()).kill();
