@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.codec.Codec;
 import org.payledger.ledger.gateway.janitor.Janitor;
+import org.payledger.ledger.gateway.recovery.OldLossReview;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Hashes;
@@ -25,6 +26,8 @@ import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.keys.KeyResult;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.RuleVersion;
@@ -163,6 +166,7 @@ final class RepeatedKeysTest {
         return IntStream.iterate(0, i -> i + 1).mapToObj(i -> prefix + i).filter(wanted).findFirst().orElseThrow();
     }
 
+    /** It also waits for the review that follows, which would give back a claim that a test took meanwhile. */
     private static void forceAndMend(Rig rig, int shard) {
         rig.ledger.force(shard);
         Janitor janitor = rig.call(gateway -> completedFuture(new Janitor(gateway, shard)));
@@ -170,7 +174,8 @@ final class RepeatedKeysTest {
             isMended = rig.call(gateway -> {
                 janitor.noteForcedQuorums(1);
                 janitor.run();
-                return Janitor.hasMended(gateway, shard);
+                return gateway.calls.read(shard, new Query.GetRegister(OldLossReview.REGISTER))
+                        .thenApply(reply -> ((Reply.Value) reply).register().version() > 0);
             });
         }
     }

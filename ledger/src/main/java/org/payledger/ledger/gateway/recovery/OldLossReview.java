@@ -28,7 +28,8 @@ import org.payledger.ledger.protocol.Reply;
  * lost claim back.
  */
 public final class OldLossReview {
-    private static final String REGISTER = "reviewed";
+    /** The register that is set when a review ends. */
+    public static final String REGISTER = "reviewed";
 
     /**
      * @param untilMicros the end of the last such loss
