@@ -96,7 +96,8 @@ public record Restoration(String location, RestorePoint point, List<String> revo
             Listener listener) throws IOException {
         RestorePoint.Replays replays = point.replays();
         if (replays != null && shard < replays.shards().size()) {
-            replay(new ClusterArchive(store, replays.cluster()).shard(shard), replays.shards().get(shard), replays.shards().size(), into,
+            replay(new ClusterArchive(store, replays.cluster()).shard(shard), replays.shards().get(shard),
+                    replays.shards().size(), into,
                     new Replay.Workshop(into.resolveSibling(into.getFileName() + ".replay"), point.rules(),
                             point.genesis(), random, listener.copied(), listener.warn()));
         } else if (shard < point.cuts().size()) {

@@ -229,7 +229,7 @@ final class ForcedMapTest {
 
     /** No order can tell this from a cluster that never grew, and whose other nodes are destroyed. */
     @Test
-    @KnownIssue(symptom = "amount=600, currency=USD, funds=REFUSE] gets 201")
+    @KnownIssue(symptom = "amount=600, currency=USD, funds=REFUSE, exactly=null] gets 201")
     void aDrainedNodeDoesNotAnswerForLaterShardsIfTheOrdersMapIsOldAndNoOtherNodeAnswers() {
         forceADrainedNode(false, script -> script.order(2, 0));
     }

@@ -166,7 +166,9 @@ final class Rescue {
         if (fate.lasts()) declined.add(copy);
         else if (fate != Fate.OBEYED && fate != Fate.VOID) retryLater(copy.shard());
         if (fate == Fate.NODE_IS_SILENT) heal();
-        if (fate == Fate.RIVAL_RUNS || (fate == Fate.PEER_HAS_MORE && outdated.stream().anyMatch(peer -> hides(peer, copy)))) atOdds.add(copy.shard());
+        if (fate == Fate.RIVAL_RUNS
+                || (fate == Fate.PEER_HAS_MORE && outdated.stream().anyMatch(peer -> hides(peer, copy))))
+            atOdds.add(copy.shard());
     }
 
     /** Whether a copy that was declined for lacking a forced quorum claims more of the log than the present survivor's. */
@@ -178,7 +180,8 @@ final class Rescue {
     private void eraseRivals(int shard) {
         List<Holder> copies = orders.copiesOf(shard).toList();
         List<Holder> rivals = copies.stream().filter(copy -> !cluster.lineages.isOfTheLatest(copy)
-                && copies.stream().anyMatch(other -> cluster.lineages.areAtOdds(copy, other) || hides(copy, other))).toList();
+                && copies.stream().anyMatch(other -> cluster.lineages.areAtOdds(copy, other) || hides(copy, other)))
+                .toList();
         for (Holder rival : rivals) {
             cluster.diary.note("node " + rival.node() + " loses " + rival);
             cluster.machine(rival.node()).kill();

@@ -76,7 +76,8 @@ final class Run {
             if (!endureUnlessARestoreIsDue()) {
                 archives.restoreNewest(backups, traffic.history(List.of()), log);
                 Aftermath.require(cluster.isGivenUp || cluster.diary.reached.contains(Rare.STRANDED)
-                        || cluster.diary.reached.contains(Rare.RESTORED_IN_PLACE_OF_AN_ORDER), "the money has been checked");
+                        || cluster.diary.reached.contains(Rare.RESTORED_IN_PLACE_OF_AN_ORDER),
+                        "the money has been checked");
                 return result(history);
             }
             if (cluster.lostWrites) {
@@ -136,7 +137,9 @@ final class Run {
             if (cluster.isGivenUp) return false;
             var stranding = new Stranding(cluster, traffic);
             if (stranding.isListed()) stranding.check();
-            else if (!cluster.diary.reached.contains(Rare.COPY_FROM_THE_ARCHIVE) || !cluster.lineages.hasOverruledWhatAnOrderCountedOn()) throw stall;
+            else if (!cluster.diary.reached.contains(Rare.COPY_FROM_THE_ARCHIVE)
+                    || !cluster.lineages.hasOverruledWhatAnOrderCountedOn())
+                throw stall;
             cluster.invariants.compareAll();
             return false;
         }

@@ -51,7 +51,8 @@ public record OldOpenings(Calls calls) {
                     if (!page.full()) return Optional.<Query.Entries>empty();
                     Recorded last = page.transactions().getLast();
                     return Optional
-                            .of(new Query.Entries(account, last.time(), last.position(), until, ENTRIES_PER_PAGE, null));
+                            .of(new Query.Entries(account, last.time(), last.position(), until, ENTRIES_PER_PAGE,
+                                    null));
                 })).thenApply(_ -> found);
     }
 

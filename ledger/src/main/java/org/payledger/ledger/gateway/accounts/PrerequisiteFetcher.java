@@ -147,7 +147,8 @@ public final class PrerequisiteFetcher {
         private CompletableFuture<List<Evidence>> ask(int shard, Need need) {
             // The part may have retired or become the home since, so only the command itself is worth repeating.
             Function<List<Evidence>, CompletableFuture<Reply>> send = evidence -> calls.writeHome(need.account(),
-                    new Command.Ask(shard, need, evidence)).thenApply(reply -> reply instanceof Reply.Later ? Reply.ABSENT : reply);
+                    new Command.Ask(shard, need, evidence))
+                    .thenApply(reply -> reply instanceof Reply.Later ? Reply.ABSENT : reply);
             List<Evidence> known = Stream.concat(Stream.of(new Evidence.Dated(since)), leaveToBorrow(need).stream())
                     .toList();
             return send.apply(known)

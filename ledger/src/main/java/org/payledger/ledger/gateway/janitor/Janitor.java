@@ -89,7 +89,8 @@ public final class Janitor {
         SharedHorizon horizon = new SharedHorizon(gateway);
         Summer summer = new Summer(calls, shard);
         chores = List.of(new Chore(
-                cursor -> calls.write(shard, new Command.Tick()).thenAccept(reply -> saw(reply, summer)).thenApply(_ -> cursor)),
+                cursor -> calls.write(shard, new Command.Tick()).thenAccept(reply -> saw(reply, summer))
+                        .thenApply(_ -> cursor)),
                 new Chore(SUMMED_PAGES_PER_RUN, _ -> summer.step().thenApply(more -> new byte[more ? 1 : 0])),
                 new Chore(DEBT_PAGES_PER_RUN, cursor -> eachName(new Query.Debtors(cursor), this::repay)),
                 new Chore(cursor -> eachName(new Query.IdleParts(cursor), this::retire)),
@@ -103,7 +104,9 @@ public final class Janitor {
                 new Chore(cursor -> finishMove().thenApply(_ -> cursor)),
                 new Chore(cursor -> reclaimer.run(forcedQuorums, soundMicros).thenApply(_ -> cursor)),
                 new Chore(cursor -> mender == null ? completedFuture(cursor) : mender.run().thenApply(_ -> cursor)),
-                new Chore(cursor -> hasVersion6 && review != null ? review.run().thenApply(_ -> cursor) : completedFuture(cursor)));
+                new Chore(cursor -> hasVersion6 && review != null
+                        ? review.run().thenApply(_ -> cursor)
+                        : completedFuture(cursor)));
     }
 
     /** Has every shard forget its expired keys now, as shard 0's janitor does from time to time. */
@@ -146,7 +149,8 @@ public final class Janitor {
     }
 
     private void saw(Reply tick, Summer summer) {
-        if (tick instanceof Reply.Status(var status) && status.version() != null && status.version() >= Calls.VERSION_6) {
+        if (tick instanceof Reply.Status(var status) && status.version() != null
+                && status.version() >= Calls.VERSION_6) {
             hasVersion6 = true;
             summer.saw(status.lastPosition());
         }

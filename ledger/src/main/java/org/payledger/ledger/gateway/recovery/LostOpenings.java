@@ -79,7 +79,8 @@ final class LostOpenings {
                 .thenCompose(_ -> entries(other, new Query.Entries(home.id(), 0, 0, calls.clock(), 1, null)))
                 .thenCompose(first -> hasOpening(first) || home.home().created() > 0
                         ? completedFuture(hasOpening(first))
-                        : new OldOpenings(calls).between(other, home.id(), home.home().opened(), home.home().opened()).thenApply(found -> !found.isEmpty())))
+                        : new OldOpenings(calls).between(other, home.id(), home.home().opened(), home.home().opened())
+                                .thenApply(found -> !found.isEmpty())))
                 .thenApply(found -> found.contains(true));
     }
 

@@ -118,7 +118,9 @@ public final class OldLossReview {
         /** A second opening gave the home its opening balance, unless a further mending has left that bare. */
         private CompletableFuture<Reply> listIfOpenedTwice(String account) {
             return gateway.spans.home(account, 0)
-                    .thenCompose(home -> home.filter(found -> found.home().openingBalance() > 0 || (found.home().created() == 0 && !found.kind().unlimited()))
+                    .thenCompose(home -> home
+                            .filter(found -> found.home().openingBalance() > 0
+                                    || (found.home().created() == 0 && !found.kind().unlimited()))
                             .map(new OldOpenings(calls)::all).orElseGet(() -> completedFuture(List.of())))
                     .thenCompose(openings -> openings.size() < 2
                             ? completedFuture(Reply.OK)
