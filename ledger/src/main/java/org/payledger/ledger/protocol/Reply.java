@@ -360,7 +360,7 @@ public sealed interface Reply {
     @Tag(250)
     @Since(6)
     record Archived(List<Long> positions, List<Volume> volumes, List<Walk> walks,
-            @Nullable Seek seek) implements Reply {}
+            @Since(6) @Nullable Seek seek) implements Reply {}
 
     /**
      * @param frozen the era that is on its way to the archive
