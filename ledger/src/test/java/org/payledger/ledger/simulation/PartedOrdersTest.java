@@ -154,7 +154,7 @@ final class PartedOrdersTest extends ForcedLedger {
     private void assertStranded() {
         assertUnavailable(gateway.account(shop));
         assertThat(world.await(gateway.cases(true, null, 10)).toString()).contains("STRANDED_SLOTS",
-                "said to be gone; restore a backup");
+                "said to be gone; restore a backup, or the archive, as of 2027-");
     }
 
     /** @param told how many entries the second shard's copy has */

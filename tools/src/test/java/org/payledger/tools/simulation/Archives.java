@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -22,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.server.archive.ArchiveStatus;
 import org.payledger.server.archive.Restoration;
 import org.payledger.server.archive.RestorePlanner;
-import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.archive.Span;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.tools.chaos.history.History;
@@ -116,14 +116,10 @@ final class Archives {
                 .toList();
         if (times.isEmpty()) return;
         long timeMicros = times.get(random.nextInt(times.size()));
-        List<Moment> before = moments.stream().filter(moment -> moment.timeMicros <= timeMicros).toList();
+        boolean isOfFinalHistory = !cluster.lostWrites || moments.stream()
+                .anyMatch(moment -> moment.timeMicros <= timeMicros && moment.forcings == cluster.lineages.forcings());
         try {
-            var restoration = new Restoration("", planner.at(timeMicros).point(), List.of());
-            backups.check(new Backups.Source(restoration, bucket.store,
-                    before.stream().mapToLong(Moment::nanos).max().orElse(-1),
-                    before.stream().anyMatch(moment -> moment.forcings == cluster.lineages.forcings())
-                            || !cluster.lostWrites),
-                    history, log);
+            restoreAsOf(planner, timeMicros, isOfFinalHistory, backups, history, log);
             cluster.diary.reached.add(Rare.ARCHIVE_RESTORED);
         } catch (RestorePlanner.NotRestorable e) {
             Aftermath.require(cluster.lostWrites, "a time in the archive's spans can be restored: " + e.getMessage());
@@ -139,16 +135,23 @@ final class Archives {
         RestorePlanner planner = plannerIfRestorable();
         if (planner == null) return;
         try {
-            RestorePoint point = planner.newest().point();
-            long beganNanos = moments.stream().filter(moment -> moment.timeMicros <= point.timeMicros())
-                    .mapToLong(Moment::nanos).max().orElse(-1);
-            backups.check(new Backups.Source(new Restoration("", point, List.of()), bucket.store, beganNanos, false),
-                    history, log);
+            restoreAsOf(planner, planner.newest().point().timeMicros(), false, backups, history, log);
             cluster.diary.reached.add(Rare.RESTORED_IN_PLACE_OF_AN_ORDER);
         } catch (IOException | UncheckedIOException e) {
             Aftermath.require(namesDamage(String.valueOf(e.getMessage())),
                     "a restore fails only on a damaged object, which it names: " + e);
         }
+    }
+
+    private void restoreAsOf(RestorePlanner planner, long timeMicros, boolean isOfFinalHistory, Backups backups,
+            History history, Consumer<String> log) throws IOException {
+        long beganNanos = moments.stream().filter(moment -> moment.timeMicros <= timeMicros).mapToLong(Moment::nanos)
+                .max().orElse(-1);
+        var restoration = new Restoration("", planner.at(timeMicros).point(), List.of());
+        OptionalLong earlier = backups.check(
+                new Backups.Source(restoration, bucket.store, beganNanos, isOfFinalHistory),
+                history, log);
+        if (earlier.isPresent()) restoreAsOf(planner, earlier.getAsLong(), false, backups, history, log);
     }
 
     private @Nullable RestorePlanner plannerIfRestorable() {

@@ -10,6 +10,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -95,13 +96,18 @@ final class Backups {
         SlotMap slots = new SlotMap(backup.map.slots().version(), backup.cuts.size(), backup.map.slots().ranges());
         var point = new RestorePoint(backup.timeMicros, backup.map.rules(), backup.map.genesis(), slots,
                 List.copyOf(backup.cuts.values()), null);
-        check(new Source(new Restoration("", point, List.of()), backup.vault, backup.beganNanos, true), original, log);
+        var source = new Source(new Restoration("", point, List.of()), backup.vault, backup.beganNanos, true);
+        Aftermath.require(check(source, original, log).isEmpty(), "a backup of a ledger that was mended can be mended");
         cluster.diary.reached.add(Rare.BACKUP_RESTORED);
         if (backup.holdsAMending) cluster.diary.reached.add(Rare.RESTORED_WHILE_MENDING);
     }
 
-    /** The restored ledger holds the first one's journals up to the point's time, replays their keys, and has sound books. */
-    void check(Source source, History original, Consumer<String> log) {
+    /**
+     * The restored ledger holds the first one's journals up to the point's time, replays their keys, and has sound books.
+     *
+     * @return an earlier time, if orders had parted by the point's and the restored ledger says to restore that instead
+     */
+    OptionalLong check(Source source, History original, Consumer<String> log) {
         RestorePoint point = source.restoration.point();
         var simulation = new Simulation(random.nextLong());
         try (var diary = new Diary(simulation.scheduler(), log)) {
@@ -120,6 +126,12 @@ final class Backups {
                 restored.machine(id).shiftClock(Duration.ofNanos(cluster.scheduler.nowNanos()));
                 restored.start(id);
             }
+            if (!cluster.lineages.parted().isEmpty() && !restored.await(restored::isMended, Duration.ofMinutes(1))) {
+                OptionalLong earlier = Stranding.timeToRestore(restored);
+                Aftermath.require(earlier.orElse(Long.MAX_VALUE) < point.timeMicros(),
+                        "an unmended restore names an earlier time");
+                return earlier;
+            }
             restored.demand("a restored cluster that is well", restored::isWell);
             restored.scheduler.runFor(Duration.ofSeconds(5));
             var traffic = new Traffic(restored);
@@ -134,6 +146,7 @@ final class Backups {
                                 && !cluster.lineages.mayHaveLost(Resending.shardOf(success.reply()), success.window()));
             }
             new Aftermath(restored, traffic.callers, cluster.clocksJumpedByDays()).check(feed);
+            return OptionalLong.empty();
         }
     }
 

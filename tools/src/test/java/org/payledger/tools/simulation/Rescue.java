@@ -34,6 +34,8 @@ final class Rescue {
     private final Set<Holder> outdated = new HashSet<>();
     /** The shards whose last order was declined beside a copy from another forced quorum. */
     private final Set<Integer> atOdds = new HashSet<>();
+    /** For some shards, a survivor that was declined for a longer copy, though that one lacks a forced quorum. */
+    private final Map<Integer, Holder> hidden = new HashMap<>();
     private final Map<Integer, Long> retryNanos = new HashMap<>();
     /** When each node that may still hold an abandoned copy was started. */
     private final Map<Integer, Long> returnedNanos = new TreeMap<>();
@@ -166,22 +168,24 @@ final class Rescue {
         if (fate.lasts()) declined.add(copy);
         else if (fate != Fate.OBEYED && fate != Fate.VOID) retryLater(copy.shard());
         if (fate == Fate.NODE_IS_SILENT) heal();
-        if (fate == Fate.RIVAL_RUNS
-                || (fate == Fate.PEER_HAS_MORE && outdated.stream().anyMatch(peer -> hides(peer, copy))))
-            atOdds.add(copy.shard());
+        if (fate == Fate.RIVAL_RUNS) atOdds.add(copy.shard());
+        if (fate == Fate.PEER_HAS_MORE && cluster.lineages.isOfTheLatest(copy)
+                && rivalsAheadOf(copy).stream().anyMatch(outdated::contains))
+            hidden.put(copy.shard(), copy);
     }
 
-    /** Whether a copy that was declined for lacking a forced quorum claims more of the log than the present survivor's. */
-    private boolean hides(Holder copy, Holder other) {
-        return copy.shard() == other.shard() && outdated.contains(copy) && cluster.lineages.isOfTheLatest(other)
-                && cluster.lineages.logOf(other).isBehind(cluster.lineages.logOf(copy));
+    private List<Holder> rivalsAheadOf(Holder survivor) {
+        return orders.copiesOf(survivor.shard()).filter(copy -> !cluster.lineages.isOfTheLatest(copy)
+                && cluster.lineages.logOf(survivor).isBehind(cluster.lineages.logOf(copy))).toList();
     }
 
     private void eraseRivals(int shard) {
         List<Holder> copies = orders.copiesOf(shard).toList();
-        List<Holder> rivals = copies.stream().filter(copy -> !cluster.lineages.isOfTheLatest(copy)
-                && copies.stream().anyMatch(other -> cluster.lineages.areAtOdds(copy, other) || hides(copy, other)))
-                .toList();
+        erase(copies.stream().filter(copy -> !cluster.lineages.isOfTheLatest(copy)
+                && copies.stream().anyMatch(other -> cluster.lineages.areAtOdds(copy, other))).toList());
+    }
+
+    private void erase(List<Holder> rivals) {
         for (Holder rival : rivals) {
             cluster.diary.note("node " + rival.node() + " loses " + rival);
             cluster.machine(rival.node()).kill();
@@ -196,6 +200,14 @@ final class Rescue {
         if (cluster.running().size() + cluster.stopped().size() < cluster.ids().size()) return;
         if (atOdds.remove(shard)) {
             eraseRivals(shard);
+            return;
+        }
+        Holder survivor = hidden.remove(shard);
+        if (survivor != null) {
+            // The runbook says to stop that copy's node, and to give the order on the survivor again.
+            orders.copiesOf(shard).forEach(declined::add);
+            declined.remove(survivor);
+            erase(rivalsAheadOf(survivor));
             return;
         }
         List<Holder> copies = new ArrayList<>(orders.copiesOf(shard).filter(copy -> !declined.contains(copy)).toList());

@@ -1,11 +1,13 @@
 package org.payledger.tools.simulation;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -40,17 +42,27 @@ record Stranding(Cluster cluster, Traffic traffic) {
             return false;
         List<String> mayBeListed = cluster.lineages.parted().stream().filter(unmended::contains)
                 .map(shard -> "the slots of shard " + shard).toList();
-        // A caller may have closed it.
-        List<List<String>> lists = new ArrayList<>();
+        List<String> listed = listedIn(cluster).stream().map(Case::subject).toList();
+        return !listed.isEmpty() && mayBeListed.containsAll(listed);
+    }
+
+    /** The earliest time that a cluster's exceptions say to restore. */
+    static OptionalLong timeToRestore(Cluster cluster) {
+        return listedIn(cluster).stream().map(each -> each.detail().replaceFirst(".* as of (\\S+) .*", "$1"))
+                .mapToLong(time -> ArchiveScript.micros(Instant.parse(time))).min();
+    }
+
+    /** A caller may have closed some. */
+    private static List<Case> listedIn(Cluster cluster) {
+        List<List<Case>> lists = new ArrayList<>();
         for (boolean isOpen : List.of(true, false)) {
             cluster.running().getFirst().enter(cluster.scheduler.random(), gateway -> gateway.cases(isOpen, null, 1000)
                     .thenAccept(page -> lists.add(page.data().stream().map(Case.Listed::raised)
-                            .filter(each -> each.kind() == Case.Kind.STRANDED_SLOTS).map(each -> each.subject())
-                            .toList())));
+                            .filter(each -> each.kind() == Case.Kind.STRANDED_SLOTS).toList())));
         }
-        if (!cluster.await(() -> lists.size() == 2, Duration.ofSeconds(10))) return false;
-        List<String> listed = lists.stream().flatMap(List::stream).toList();
-        return !listed.isEmpty() && mayBeListed.containsAll(listed);
+        return cluster.await(() -> lists.size() == 2, Duration.ofSeconds(10))
+                ? lists.stream().flatMap(List::stream).toList()
+                : List.of();
     }
 
     /** Sends every keyed request once more. A key may succeed anew only if a loss can have taken its earlier success. */

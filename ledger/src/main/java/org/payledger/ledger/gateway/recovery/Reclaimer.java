@@ -3,6 +3,8 @@ package org.payledger.ledger.gateway.recovery;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -171,12 +173,13 @@ public final class Reclaimer {
                             "kept an entry whose key or account is decided otherwise on nodes that were said to be gone"));
         }
 
-        /** With a new password, the survey may be from before a further loss. */
+        /** With a new password, the survey may be from before a further loss. A restore to a later time would be stranded too. */
         private CompletableFuture<Reply> refuse(String fault) {
             return calls.doubts(shard).thenCompose(now -> !Objects.equals(now.password(), scope.password)
                     ? completedFuture(Reply.LATER)
                     : calls.write(shard, new Command.Flag(Case.Kind.STRANDED_SLOTS, "the slots of shard " + shard,
-                            "a forced quorum " + fault + "; restore a backup")))
+                            "a forced quorum " + fault + "; restore a backup, or the archive, as of "
+                                    + Instant.EPOCH.plus(scope.open.after(), ChronoUnit.MICROS) + " or earlier")))
                     .thenCompose(_ -> failedFuture(Unavailable.whileMending(shard)));
         }
 
