@@ -32,8 +32,19 @@ An event still needs its charge's shard. `OpenFileTest.aRelabelledChargeConfirms
 
 ## What the adapter still decides
 
-A dispute's reports are now [ordered by the ledger](whole-dispute-reports.md), so from cluster version 6 the file adds no offsets to them. The adapter still decides which payment a charge belongs to,
-whether a refund only released an authorisation, which refunds must wait for their charge or be fetched, whether a closed inquiry ends anything, and which exceptions follow. Moving those into the ledger was not tried, for the reasons above.
+We sorted the adapter's rules by one question: would another processor need it too? Those that would are now the ledger's, from cluster version 6.
+
+| Rule | Where it is | Why |
+|---|---|---|
+| The order of a dispute's reports, and [its money after a win](whole-dispute-reports.md) | The ledger | |
+| Whether a dismissal ends a dispute, or only an inquiry | The ledger | The file decided by what it had heard so far. So a dispute that was opened, prevented and opened again ended as open or as lost, by the order of its events |
+| What a failed charge had paid out | The ledger | The manual promised that exception for every processor, and only Stripe's charges got it. It is now listed in the notice's own commit, and the model expects it |
+| Which payment a charge belongs to | The adapter | That is the index |
+| Whether a refund only released an authorisation, and so which refunds wait | The adapter | It is a reading of Stripe's older format, which needs the capture's event |
+| Which events are missing, and which refunds have come back | The adapter | It asks Stripe |
+
+So a dispute's event is translated by itself, and the simulations use that translation in place of an imitation. What 0.5.0 did in its place is in `OldDisputes`, and goes when upgrades from that release do.
+A payout that a file listed before the upgrade stays the file's, or a closed exception would come back under a new id. One that 0.4.0 had kept from the ledger is listed by both after its charge's next event, with the same refund's id. The adapter **still has a memory**, and is no smaller.
 
 ## Measured
 

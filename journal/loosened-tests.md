@@ -515,3 +515,8 @@ That is looser for progress in this one listed state, and stricter for money. Ea
 In seeds 102002166 and 101005844 the operator repeated orders for two minutes, though the runbook says to stop a node whose longer copy lacks a forced quorum. It now erases such a copy, as it does a rival's, and gives the order on the survivor again. No check changed.
 
 `RepeatedKeysTest` now waits for [the review of old losses](reviewing-old-losses.md) before it takes a claim away, since the review could give that back. Its checks are the same.
+
+## Payouts of failed charges
+
+The ledger [now lists these itself](charge-files.md#what-the-adapter-still-decides). Four rows of `payment-stories.csv` and one of `NoticeOrderTest` expected no exception, and now expect that `excess`, with the same money.
+`anExceptionWhoseWithdrawalWasLostIsWithdrawnAgain` needs one that a file has listed, so it begins before an upgrade. The logs in `stories/0.6.0.gz` that have such a payout or an open dispute's report have new hashes.

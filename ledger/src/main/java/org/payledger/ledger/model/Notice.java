@@ -26,8 +26,13 @@ public sealed interface Notice {
 
     /** Whether it says that the processor has taken money, as a refund or a dispute implies too. */
     default boolean collects() {
-        return !(this instanceof Processing || this instanceof Failed
+        return !(this instanceof Processing || this instanceof Failed || isDismissal()
                 || (this instanceof Plain plain && plain.fact.type() == Fact.Type.PAYMENT_FAILED));
+    }
+
+    default boolean isDismissal() {
+        DisputeReport report = this instanceof Dispute dispute ? dispute.report() : null;
+        return report != null && report.isDismissal();
     }
 
     default boolean isDispute() {

@@ -216,16 +216,16 @@ final class NoticeOrderTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"refund charge=d amount=300, 1", "unrefund charge=d amount=300, 1", "succeed charge=e created=3, 2",
-            "fail charge=d, 0"})
-    void aSecondChargeThatVersion4ListedIsReplacedOrWithdrawn(String step, int open) {
+    @CsvSource({"refund charge=d amount=300, 1, SECOND_CHARGE", "unrefund charge=d amount=300, 1, SECOND_CHARGE",
+            "succeed charge=e created=3, 2, SECOND_CHARGE", "fail charge=d, 1, EXCESS"})
+    void aSecondChargeThatVersion4ListedIsReplacedOrWithdrawn(String step, int open, Case.Kind kind) {
         OneShard ledger = new OneShard();
         ledger.version = RuleVersion.V0_4;
         Recorded payment = ledger.pay("order", Story.AMOUNT);
         Story.playAll(ledger, payment, TWO_CHARGES + "; refund charge=d amount=300");
         ledger.version = RuleVersion.LATEST;
         Story.play(ledger, payment, step);
-        assertThat(ledger.openKinds()).hasSize(open).allMatch(Case.Kind.SECOND_CHARGE::equals);
+        assertThat(ledger.openKinds()).hasSize(open).allMatch(kind::equals);
     }
 
     @Test

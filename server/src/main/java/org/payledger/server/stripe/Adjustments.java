@@ -39,13 +39,16 @@ final class Adjustments {
     private final List<Adjustment> disputes;
     private final Map<String, Nature> natures = new HashMap<>();
     private final String release;
+    private final boolean version6;
     private final Predicate<String> isHeldBack;
 
     /**
      * @param sent the ids of those that the ledger may have counted
      * @param astray the ids of those whose {@linkplain Labels label} names another payment
+     * @param version6 whether the ledger itself decides what a dismissal ends
      */
-    Adjustments(ChargeState charge, List<Adjustment> all, Set<String> sent, Set<String> astray) {
+    Adjustments(ChargeState charge, List<Adjustment> all, Set<String> sent, Set<String> astray, boolean version6) {
+        this.version6 = version6;
         this.charge = charge;
         isHeldBack = id -> astray.contains(id) && !sent.contains(id);
         refunds = all.stream().filter(Adjustment::isRefund).toList();
@@ -83,7 +86,7 @@ final class Adjustments {
     }
 
     Verdict of(Adjustment one) {
-        if (one.type() == null || (one.isDismissal() && !endsHold(one))) return Verdict.VOID;
+        if (one.type() == null || (!version6 && one.isDismissal() && !endsHold(one))) return Verdict.VOID;
         if (isHeldBack.test(one.id())) return Verdict.ASTRAY;
         if (!charge.currency().isEmpty() && !charge.currency().equals(one.currency())) return Verdict.WAITS;
         if (!one.isRefund()) return Verdict.COUNTS;
@@ -131,7 +134,7 @@ final class Adjustments {
         return ids.isEmpty() ? List.of() : standingRefunds().filter(one -> ids.contains(one.id())).toList();
     }
 
-    /** What Stripe has paid out of a charge that then failed, and has not taken back. The ledger follows none of it. */
+    /** What Stripe has paid out of a charge that then failed, and has not taken back. */
     List<Payout> paidOutOfFailedCharge() {
         if (!charge.failed()) return List.of();
         return Stream

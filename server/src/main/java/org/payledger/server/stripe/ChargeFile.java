@@ -4,11 +4,11 @@ import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -142,38 +142,28 @@ final class ChargeFile {
     void add(Sighting sighting) {
         state = state.join(version6 ? sighting.stateOfCharge() : sighting.state());
         if (version6) sighting.labels().forEach(label -> labels = labels.with(label));
-        for (Adjustment added : sighting.adjustments()) {
-            long givenBack = added.isDismissal() && !version6 ? givenBackBeforeReopening(added) : 0;
-            if (givenBack > 0) add(added.after(givenBack));
-            add(version6 ? added : added.atVersion5());
-            // A report from between two dismissals has been ended, however late it comes.
-            if (added.isDismissal())
-                change(one -> one.isDismissal() && one.id().equals(added.id()) ? one.join(added) : one);
-        }
+        sighting.adjustments().forEach(version6 ? this::add : oldDisputes()::add);
     }
 
-    private void add(Adjustment added) {
+    OldDisputes oldDisputes() {
+        return new OldDisputes(this, entries);
+    }
+
+    void add(Adjustment added) {
         // Release 0.4.0 would deliver a dismissal that is owed, whatever else the file says of its dispute.
         boolean owed = !added.isDismissal();
-        if (entries.stream().noneMatch(entry -> entry.adjustment.saysSameAs(added))) {
+        // Only their times tell the ledger the order of a dispute's reports that have no movements.
+        boolean timed = version6 && !added.isRefund() && !added.isWithdrawn();
+        Predicate<Entry> same = entry -> entry.adjustment.saysSameAs(added)
+                && (!version6 || added.isRefund() || entry.adjustment.isWithdrawn() == added.isWithdrawn())
+                && (!timed || entry.adjustment.time() == added.time());
+        if (entries.stream().noneMatch(same)) {
             entries.add(new Entry(added, owed, false));
             return;
         }
-        entries.replaceAll(entry -> entry.adjustment.saysSameAs(added)
+        entries.replaceAll(entry -> same.test(entry)
                 ? new Entry(entry.adjustment.join(added), owed || entry.sent, entry.sent)
                 : entry);
-    }
-
-    /** Before version 6, a reopened dispute counts on top of its earlier dismissal, and so must the dismissal that ends it. */
-    private long givenBackBeforeReopening(Adjustment dismissal) {
-        List<Adjustment> ended = all().stream()
-                .filter(one -> one.id().equals(dismissal.id()) && !one.outlasts(dismissal)).toList();
-        return sentDismissals().stream().filter(earlier -> ended.stream().anyMatch(one -> one.outlasts(earlier)))
-                .mapToLong(Adjustment::amount).max().orElse(0);
-    }
-
-    private List<Adjustment> sentDismissals() {
-        return entries.stream().filter(Entry::sent).map(Entry::adjustment).filter(Adjustment::isDismissal).toList();
     }
 
     /** Adds the reported refunds that only the ledger has, which need no delivering. */
@@ -186,46 +176,6 @@ final class ChargeFile {
                     if (names.contains(id) || names.contains(fact.id())) return;
                     entries.add(new Entry(Adjustment.recalled(id, line, state.currency()), false, false));
                 });
-    }
-
-    /** Adds what only the ledger has of the disputes that have been dismissed. */
-    void recallDisputes(List<PaymentView.Line> lines) {
-        for (PaymentView.Line line : lines) {
-            Fact fact = line.fact();
-            Adjustment dismissal = all().stream().filter(one -> one.isDismissal() && one.id().equals(fact.id()))
-                    .max(Comparator.comparingLong(Adjustment::time)).orElse(null);
-            if (dismissal == null || !fact.type().isDispute() || fact.type() == Fact.Type.DISPUTE_WON) continue;
-            if (!adjustments().standsAlone(dismissal)) {
-                if (!version6 && !isFull()) recallGivenBack(line, dismissal);
-            } else if (version6 || fact.type() == Fact.Type.DISPUTE_OPENED) {
-                entries.add(new Entry(Adjustment.recalled(fact.id(), line, dismissal.currency()), false, false));
-            }
-        }
-    }
-
-    /**
-     * If the ledger has more of a dispute than the file would tell it, the file has lost a dismissal that was sent. Later
-     * reports must still count on top of that.
-     */
-    private void recallGivenBack(PaymentView.Line line, Adjustment dismissal) {
-        List<Adjustment> reports = all().stream().filter(one -> one.id().equals(dismissal.id())).toList();
-        List<Adjustment> dismissals = sentDismissals();
-        Adjustments verdicts = adjustments();
-        List<Adjustment> told = reports.stream()
-                .filter(one -> verdicts.of(one) == Verdict.COUNTS || dismissals.contains(one))
-                .map(one -> one.after(dismissals)).toList();
-        if (line.reinstated() == 0 || surplus(line, told) <= 0) return;
-        List<Adjustment> later = reports.stream().filter(one -> one.outlasts(dismissal)).toList();
-        Adjustment lost = dismissal
-                .ofAll(later.isEmpty() ? line.fact().amount() : Math.min(line.reinstated(), surplus(line, later)));
-        entries.removeIf(entry -> entry.adjustment.saysSameAs(lost));
-        entries.add(new Entry(lost, false, true));
-    }
-
-    /** By how much the ledger's sums for a dispute exceed those of some reports. */
-    private static long surplus(PaymentView.Line line, List<Adjustment> reports) {
-        return Math.max(line.fact().amount() - reports.stream().mapToLong(Adjustment::amount).max().orElse(0),
-                line.reinstated() - reports.stream().mapToLong(Adjustment::reinstated).max().orElse(0));
     }
 
     /** Those that the ledger has never been told of. */
@@ -273,7 +223,7 @@ final class ChargeFile {
     Adjustments adjustments() {
         return new Adjustments(state, all(),
                 entries.stream().filter(Entry::sent).map(entry -> entry.adjustment.id()).collect(toSet()),
-                labels.astray().stream().map(Labels.Label::object).collect(toSet()));
+                labels.astray().stream().map(Labels.Label::object).collect(toSet()), version6);
     }
 
     List<Adjustment> all() {
@@ -352,7 +302,7 @@ final class ChargeFile {
         if (name == null) return List.of();
         Adjustments verdicts = adjustments();
         List<Notice> notices = new ArrayList<>(state.notice(charge(state.currency())).stream().toList());
-        List<Adjustment> dismissals = sentDismissals();
+        List<Adjustment> dismissals = version6 ? List.of() : oldDisputes().sentDismissals();
         List<Adjustment> reports = new ArrayList<>();
         entries.replaceAll(entry -> {
             Adjustment one = entry.adjustment;
@@ -408,7 +358,7 @@ final class ChargeFile {
                 trusted || account.isEmpty());
     }
 
-    private void change(UnaryOperator<Adjustment> change) {
+    void change(UnaryOperator<Adjustment> change) {
         entries.replaceAll(entry -> new Entry(change.apply(entry.adjustment), entry.owed, entry.sent));
     }
 }

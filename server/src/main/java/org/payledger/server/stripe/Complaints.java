@@ -171,6 +171,8 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
         boolean mayCount = !payouts.isEmpty() && requestsOutliveCharges && !requests.get().isEmpty();
         for (Payout payout : payouts) {
             String text = paidOut(file, payout);
+            // From cluster version 6 the ledger lists these, unless both the payout and the failure came before.
+            if (file.version6 && !requestsOutliveCharges && !file.listed.contains(text)) continue;
             // Once it has been listed by itself, no request of it is left.
             complaints.add(mayCount && payout.isRefund() && !file.listed.contains(text) ? text + MAY_COUNT : text);
         }

@@ -15,11 +15,10 @@ import org.payledger.ledger.model.Notice;
 import org.payledger.server.stripe.Adjustment.Booked;
 
 /**
- * All that events have said of one dispute. The ledger takes its money from the latest report. Before cluster version 6 it
- * keeps the largest amounts and takes a win as final, so it follows neither a lowered dispute nor a withdrawal after a win.
+ * All that events have said of one dispute. The ledger takes its money from the latest report.
  */
 record DisputeReports(List<Adjustment> reports) {
-    private static final String PREFIX = "the dispute ";
+    static final String PREFIX = "the dispute ";
 
     /** One text for each dispute that the ledger does not follow. */
     static List<String> contradictions(List<Adjustment> all, boolean version6) {
@@ -82,35 +81,8 @@ record DisputeReports(List<Adjustment> reports) {
     }
 
     private Optional<String> contradiction(boolean version6) {
-        if (version6) return latest().type() == Fact.Type.DISPUTE_WON ? Optional.empty() : unconvertible();
-        List<Adjustment> wins = reports.stream().filter(one -> one.type() == Fact.Type.DISPUTE_WON).toList();
-        return wins.isEmpty() ? lowered() : withdrawnAfter(wins);
+        if (!version6) return OldDisputes.contradiction(reports);
+        return latest().type() == Fact.Type.DISPUTE_WON ? Optional.empty() : unconvertible();
     }
 
-    private Optional<String> withdrawnAfter(List<Adjustment> wins) {
-        return reports.stream()
-                .filter(one -> one.type() != Fact.Type.DISPUTE_WON && one.isWithdrawn()
-                        && one.amount() > one.reinstated())
-                .filter(one -> wins.stream()
-                        .allMatch(win -> win.isWithdrawn() ? one.amount() > win.amount() : one.time() > win.time()))
-                .max(Comparator.comparingLong(Adjustment::amount))
-                .map(one -> PREFIX + one.id() + " counts as won, but Stripe has withdrawn money for it since, making "
-                        + one.amount() + " " + one.currency() + " in all");
-    }
-
-    private Optional<String> lowered() {
-        return reports.stream().filter(one -> !one.isDismissal())
-                .max(Comparator.comparingLong(Adjustment::amount).thenComparing(Adjustment::isWithdrawn)
-                        .thenComparingLong(Adjustment::time))
-                .flatMap(largest -> reports.stream()
-                        .filter(one -> one.amount() < largest.amount() && mayFollow(one, largest))
-                        .min(Comparator.comparingLong(Adjustment::amount))
-                        .map(one -> PREFIX + one.id() + " was lowered from " + largest.amount() + " to " + one.amount()
-                                + " " + one.currency() + ", and the ledger keeps the larger amount"));
-    }
-
-    /** Balance transactions are only ever added, so they order the reports of one second. */
-    private static boolean mayFollow(Adjustment one, Adjustment other) {
-        return other.isWithdrawn() ? one.time() > other.time() : one.isWithdrawn() || one.time() >= other.time();
-    }
 }

@@ -162,7 +162,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         }
         if (!deliveries.contains(Delivery.UNKNOWN_PAYMENT)) naming.withdrawUnderFormerNames();
         return deliveries.stream().map(delivery -> switch (delivery) {
-            case APPLIED -> Result.APPLIED;
+            case APPLIED -> notices.stream().allMatch(Notice::isDismissal) ? Result.IGNORED : Result.APPLIED;
             case PARKED -> Result.PARKED;
             case CONTRADICTED, UNKNOWN_PAYMENT -> Result.EXCEPTION;
         }).max(Comparator.naturalOrder()).orElse(Result.IGNORED);

@@ -61,7 +61,7 @@ record Recollection(BackgroundGateway ledger, Naming naming, ChargeFile file) {
     }
 
     void recallDisputes() {
-        if (file.all().stream().anyMatch(Adjustment::isDismissal)) file.recallDisputes(lines());
+        if (!file.version6 && file.all().stream().anyMatch(Adjustment::isDismissal)) file.oldDisputes().recall(lines());
     }
 
     /**

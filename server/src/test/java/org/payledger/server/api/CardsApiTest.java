@@ -121,6 +121,21 @@ class CardsApiTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"refund, succeeded, failed", "dispute, opened, won"})
+    void whatAFailedChargeHasPaidOutIsListedUntilItComesBack(String part, String out, String back) {
+        for (boolean failsFirst : List.of(true, false)) {
+            String charge = "'payment':'" + write("/v1/payments", CARD).text("id") + "','charge':'ch',";
+            String fact = charge + "'amount_captured':1000,'amount':300,'" + part + "':'x','type':'" + part + ".";
+            List<String> news = List.of(charge + "'type':'payment.failed'", fact + out + "'");
+            (failsFirst ? news : news.reversed()).forEach(this::notify);
+            assertThat(node.get("/v1/exceptions").json().required("data")).singleElement().asString()
+                    .contains("excess", "paid out 300 USD for the " + part + " x");
+            notify(fact + back + "'");
+            assertThat(node.get("/v1/exceptions").json().required("data")).isEmpty();
+        }
+    }
+
     @Test
     void aFlagThatIsFalseCountsAsAbsent() {
         String transfer = "{'from':'c','to':'m','amount':5,'currency':'USD'";

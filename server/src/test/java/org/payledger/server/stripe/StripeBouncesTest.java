@@ -157,6 +157,22 @@ class StripeBouncesTest extends StripeScript {
     }
 
     @Test
+    void aPayoutThatVersion5ListedIsNotListedAgainByItsEventsAfterTheUpgrade()
+            throws IOException, InterruptedException {
+        restartBeforeFinalizing();
+        Sale sale = sale().submitDebit().succeed();
+        sale.refund(3_000);
+        sale.withdraw(sale.inquire(2_000), "lost");
+        sale.bounce();
+        List<Event> events = rig.account.take();
+        rig.send(events);
+        List<JsonNode> listed = rig.exceptions();
+        rig.finalizeUpgrade();
+        rig.send(events);
+        assertThat(rig.exceptions()).hasSize(2).isEqualTo(listed);
+    }
+
+    @Test
     void aDisputeThatWasPaidBeforeItsChargeFailedIsListedUntilItIsWon() {
         Sale sale = sale().submitDebit().succeed();
         var dispute = sale.withdraw(sale.inquire(3_000), "lost");

@@ -306,6 +306,25 @@ class StripeDisputesTest extends StripeScript {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            3000 warning_closed                                                | ''   |    0
+            3000 warning_closed, 3000 needs_response                           | open | 3000
+            3000 warning_closed, 3000 needs_response -3000                     | open | 3000
+            3000 needs_response, 3000 prevented, 3000 needs_response           | lost |    0
+            3000 needs_response, 3000 prevented, 3000 needs_response -3000     | lost |    0
+            3000 won, 3000 prevented                                           | won  |    0
+            """)
+    void whatADismissalClosesDoesNotDependOnTheOrder(String steps, String status, long held) {
+        for (int seed = 0; seed < 2 * ORDERS; seed++) {
+            rig.send(tell(steps, seed));
+            assertThat(rig.node.get("/v1/payments?key=order-" + seed).json().at("/disputes/0/status").asString(""))
+                    .as("seed %d", seed).isEqualTo(status);
+            assertThat(rig.node.balance("disputes:USD")).as("seed %d", seed).isEqualTo((seed + 1) * held);
+        }
+        assertThat(rig.exceptions()).isEmpty();
+    }
+
     /** The events of a new payment's dispute, which any seed but 0 shuffles. */
     private List<Event> tell(String steps, int seed) {
         rig.pay("order-" + seed, 10_000);

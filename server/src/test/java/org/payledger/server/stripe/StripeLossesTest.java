@@ -57,12 +57,14 @@ class StripeLossesTest extends StripeScript {
 
     /** A node that lists it late, and dies before it has looked at the file again, leaves the same behind. */
     @Test
-    void anExceptionWhoseWithdrawalWasLostIsWithdrawnAgain() {
+    void anExceptionWhoseWithdrawalWasLostIsWithdrawnAgain() throws IOException, InterruptedException {
+        restartBeforeFinalizing();
         Sale sale = sale().submitDebit();
         var refund = sale.refund(3_000);
         sale.bounce();
         rig.push();
         String detail = rig.exceptions().getFirst().required("detail").asString();
+        rig.finalizeUpgrade();
         sale.finish(refund, false);
         List<Event> last = rig.account.take();
         rig.send(last);

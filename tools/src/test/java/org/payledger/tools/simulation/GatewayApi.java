@@ -47,9 +47,11 @@ import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.Split;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.server.stripe.Translations;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Reply;
 import org.payledger.tools.chaos.history.Views;
+import org.payledger.tools.chaos.load.StripeWebhooks;
 
 /** Answers the fault test's operations from a gateway, with the statuses and the fields that the HTTP API would give. */
 record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
@@ -210,7 +212,7 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
         } else if (notify.channel() instanceof Operation.Channel.OwnCharge own) {
             notice = notice(Charge.own(own.charge(), own.captured()), fact, "", own.reinstated());
         } else if (notify.channel() instanceof Operation.Channel.DisputeTurn turn) {
-            notice = report(turn, fact);
+            notice = report(turn, notify);
         }
         gateway.requireSwitchedOn(Notice.class, notice);
         if (notify.paymentKey() != null) return gateway.notifyByKey(notify.paymentKey(), notice, wanted);
@@ -229,16 +231,11 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
         };
     }
 
-    /** As Stripe's adapter gives it, with the sums of all that was withdrawn and returned. */
-    private static Notice report(Operation.Channel.DisputeTurn turn, Fact fact) {
+    private static Notice report(Operation.Channel.DisputeTurn turn, Operation.Notify notify) {
         var event = turn.capture();
         var charge = new Charge("", event.charge(), event.currency(), event.amount(), event.captured(),
                 event.created() * 1_000_000, true);
-        long withdrawn = turn.moves().stream().mapToLong(move -> Math.max(0, -move)).sum();
-        long returned = turn.moves().stream().mapToLong(move -> Math.max(0, move)).sum();
-        return new Notice.Dispute(charge, new Fact(fact.type(), fact.id(), Math.max(fact.amount(), withdrawn)),
-                fact.type() == Fact.Type.DISPUTE_WON ? 0 : returned, turn.second() * 1_000_000, turn.moves().size(),
-                null);
+        return Translations.ofDispute(StripeWebhooks.event(notify, event), charge);
     }
 
     private CompletableFuture<Map<String, Object>> page(URI target, GatewayViews views) {

@@ -3,6 +3,7 @@ package org.payledger.ledger.shard.journal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -232,36 +233,79 @@ public sealed interface PaymentPart {
     }
 
     /**
+     * Whether a {@linkplain DisputeReport#isDismissal dismissal} has closed a dispute, or only an inquiry that came before it.
+     *
+     * @param opened the earliest second in which it was open with nothing withdrawn
+     * @param dismissed the second of its latest dismissal
+     */
+    record Inquiry(long opened, long dismissed) {
+        /** It was open from the start. */
+        static final Inquiry OVER = new Inquiry(0, Dispute.NEVER);
+
+        private static final long NOT_YET = Long.MAX_VALUE;
+        private static final long AFTER_ANY_DISMISSAL = NOT_YET - 1;
+
+        static Inquiry of(DisputeReport report) {
+            long second = Math.max(0, report.second());
+            if (report.isDismissal()) return new Inquiry(NOT_YET, second);
+            return new Inquiry(report.movements() > 0 ? AFTER_ANY_DISMISSAL : second, Dispute.NEVER);
+        }
+
+        Inquiry join(Inquiry other) {
+            return new Inquiry(Math.min(opened, other.opened), Math.max(dismissed, other.dismissed));
+        }
+
+        boolean closesIt() {
+            return opened <= dismissed;
+        }
+    }
+
+    /**
      * A dispute's money is that of its latest whole report, if it has one. Its state only moves forward.
      *
      * @param furthest the furthest state and the largest amount of all its notices
      * @param lostAt the latest time at which the processor said so, 0 if it gave none, or {@link #NEVER}
      * @param wonAt the same, or {@link #AMONG_MOVEMENTS}
+     * @param inquiry null in place of {@link Inquiry#OVER}
      */
     @Tag(2)
     record Dispute(int attempt, Fact furthest, boolean varied, long mostReinstated, long lostAt, long wonAt,
-            @Since(6) @Nullable DisputeReport latest) implements PaymentPart {
+            @Since(6) @Nullable DisputeReport latest, @Since(6) @Nullable Inquiry inquiry) implements PaymentPart {
         public static final long NEVER = -1;
         /** A win was reported with its movements, which place it among the other reports better than any time. */
         private static final long AMONG_MOVEMENTS = Long.MAX_VALUE;
 
         public static Dispute of(int attempt, Fact fact, long reinstated, long time, @Nullable DisputeReport report) {
             long at = Math.max(0, time);
-            long givenBack = report != null && report.isDismissal() ? 0 : reinstated;
+            if (report != null && report.isDismissal()) {
+                return new Dispute(attempt, new Fact(Fact.Type.DISPUTE_OPENED, fact.id(), fact.amount()), false, 0,
+                        NEVER,
+                        NEVER, report, Inquiry.of(report));
+            }
             long wonAt = report != null && report.movements() > 0 ? AMONG_MOVEMENTS : at;
-            return new Dispute(attempt, fact, false, givenBack, fact.type() == Fact.Type.DISPUTE_LOST ? at : NEVER,
-                    fact.type() == Fact.Type.DISPUTE_WON ? wonAt : NEVER, report);
+            return new Dispute(attempt, fact, false, reinstated, fact.type() == Fact.Type.DISPUTE_LOST ? at : NEVER,
+                    fact.type() == Fact.Type.DISPUTE_WON ? wonAt : NEVER, report,
+                    report == null || fact.type() != Fact.Type.DISPUTE_OPENED ? null : Inquiry.of(report));
         }
 
         /** @param mayGrow whether the other's amount is a running total, so that two amounts are no contradiction */
         public Dispute join(Dispute other, boolean mayGrow) {
             Fact fact = other.furthest;
             Fact.Type type = furthest.type().compareTo(fact.type()) >= 0 ? furthest.type() : fact.type();
+            Inquiry both = Objects.requireNonNullElse(inquiry, Inquiry.OVER)
+                    .join(Objects.requireNonNullElse(other.inquiry, Inquiry.OVER));
+            if (type == Fact.Type.DISPUTE_OPENED && both.closesIt()) type = Fact.Type.DISPUTE_LOST;
             return new Dispute(other.attempt, new Fact(type, furthest.id(), Math.max(furthest.amount(), fact.amount())),
                     varied || (!mayGrow && furthest.amount() != fact.amount()),
                     Math.max(mostReinstated, other.mostReinstated), Math.max(lostAt, other.lostAt),
                     Math.max(wonAt, other.wonAt),
-                    BinaryOperator.maxBy(Comparator.nullsFirst(DisputeReport.ORDER)).apply(latest, other.latest));
+                    BinaryOperator.maxBy(Comparator.nullsFirst(DisputeReport.ORDER)).apply(latest, other.latest),
+                    type != Fact.Type.DISPUTE_OPENED || both.equals(Inquiry.OVER) ? null : both);
+        }
+
+        /** False if only dismissals have told of it, as of an inquiry that came to nothing. No caller sees it then. */
+        public boolean exists() {
+            return inquiry == null || inquiry.opened != Inquiry.NOT_YET;
         }
 
         @Override
@@ -275,6 +319,13 @@ public sealed interface PaymentPart {
             return latest.isBefore(lostAt) && latest.amount() == furthest.amount()
                     ? mostReinstated
                     : latest.reinstated();
+        }
+
+        /** What it takes from its payment. */
+        public long net() {
+            return furthest.type() == Fact.Type.DISPUTE_WON
+                    ? withdrawnSinceWin()
+                    : Math.max(0, fact().amount() - reinstated());
         }
 
         /** What the processor has taken in spite of a win. One with neither movements nor a time comes after every report. */
@@ -295,12 +346,9 @@ public sealed interface PaymentPart {
                 yield effects;
             }
             case Dispute dispute -> {
-                long net = Math.max(0, dispute.fact().amount() - dispute.reinstated());
-                yield List.of(new Effect(dispute.attempt, switch (dispute.fact().type()) {
-                    case DISPUTE_OPENED -> Deductions.of(0, 0, net);
-                    case DISPUTE_LOST -> Deductions.of(0, net, 0);
-                    default -> Deductions.of(0, dispute.withdrawnSinceWin(), 0);
-                }, 0, 0, 0));
+                boolean open = dispute.fact().type() == Fact.Type.DISPUTE_OPENED;
+                yield List.of(new Effect(dispute.attempt,
+                        Deductions.of(0, open ? 0 : dispute.net(), open ? dispute.net() : 0), 0, 0, 0));
             }
         };
     }

@@ -101,7 +101,8 @@ public final class OldPayments {
             boolean varied = cases.isListed(payment.recorded(), PaymentCase.oldAmountsDiffer(part));
             if (part.type().isDispute()) {
                 PaymentPart.Dispute dispute = PaymentPart.Dispute.of(NO_CHARGE, part, 0, 0, null);
-                parts.add(new PaymentPart.Dispute(NO_CHARGE, part, varied, 0, dispute.lostAt(), dispute.wonAt(), null));
+                parts.add(new PaymentPart.Dispute(NO_CHARGE, part, varied, 0, dispute.lostAt(), dispute.wonAt(), null,
+                        null));
             } else if (!madeUp.contains(id)) {
                 boolean asked = requested.contains(id);
                 parts.add(new PaymentPart.Refund(id, NO_CHARGE, asked ? Request.NAMED : Request.NONE,

@@ -33,7 +33,11 @@ import org.payledger.ledger.shard.journal.PaymentRows.Pairs;
  * first need rights. It reads only the rows that the change is about.
  */
 final class PaymentDraft {
-    private record PartId(boolean refund, String id) {}
+    private record PartId(boolean refund, String id) {
+        static PartId of(PaymentPart part) {
+            return new PartId(part instanceof Refund, part.fact().id());
+        }
+    }
 
     /** What was odd about the changed parts before the change, and what is after it. */
     final List<PaymentCase> mattersBefore = new ArrayList<>();
@@ -107,7 +111,7 @@ final class PaymentDraft {
                 joinRefund(fact, request.equals(fact.id()) ? Alias.NONE : new Alias(request, time));
             }
             case Notice.Dispute dispute -> {
-                joinAttempt(dispute.charge(), false, true, false);
+                joinAttempt(dispute.charge(), false, dispute.collects(), false);
                 joinDispute(dispute.fact(), dispute.reinstated(), dispute.time(), dispute.report());
             }
         }
@@ -115,20 +119,34 @@ final class PaymentDraft {
 
     /** A joined notice as the journal records it. A whole report gives how its dispute now stands, so no reader must order them. */
     Notice recorded(Notice notice) {
-        return notice instanceof Notice.Dispute report && report.movements() != null
-                && part(false, report.fact().id()) instanceof Dispute now && now.latest() != null
-                        ? new Notice.Dispute(report.charge(), now.fact(), now.reinstated(), report.time(),
-                                now.latest().movements(), now.withdrawnSinceWin() == 0 ? null : now.withdrawnSinceWin())
-                        : notice;
+        if (!(notice instanceof Notice.Dispute report && report.movements() != null
+                && part(false, report.fact().id()) instanceof Dispute now && now.latest() != null && now.exists())) {
+            return notice;
+        }
+        return new Notice.Dispute(report.charge(), now.fact(), now.reinstated(), report.time(),
+                now.latest().movements(), now.withdrawnSinceWin() == 0 ? null : now.withdrawnSinceWin());
+    }
+
+    /** Adds what the change means for the money that failed charges have paid out. Call it before {@link #save}. */
+    void notePayouts(PaymentState before, String currency) {
+        long ended = parts == 0 ? 0 : attempts.stream().filter(PaymentDraft::cancels).count();
+        if (ended == 0) return;
+        List<PaymentPart> stored = ended > before.attempts().stream().filter(PaymentDraft::cancels).count()
+                ? rows.parts(payment)
+                : changedParts.keySet().stream().flatMap(id -> Stream.ofNullable(rows.part(payment, id.refund, id.id)))
+                        .toList();
+        mattersBefore.addAll(new Payouts(before.attempts(), currency).among(stored.stream()));
+        mattersAfter.addAll(new Payouts(attempts, currency).among(Stream.concat(changedParts.values().stream(),
+                stored.stream().filter(part -> !changedParts.containsKey(PartId.of(part))))));
     }
 
     /** Replaces a part, and keeps the totals in step. */
     void put(PaymentPart next) {
-        PartId id = new PartId(next instanceof Refund, next.fact().id());
+        PartId id = PartId.of(next);
         PaymentPart known = part(id.refund, id.id);
         if (next.equals(known)) return;
-        visible |= known == null || !known.fact().equals(next.fact())
-                || !PaymentPart.effects(known).equals(PaymentPart.effects(next));
+        visible |= isShown(next) && (known == null || !isShown(known) || !known.fact().equals(next.fact())
+                || !PaymentPart.effects(known).equals(PaymentPart.effects(next)));
         if (known != null) {
             count(known, -1);
             PaymentPart.effects(known).forEach(effect -> apply(effect.negate()));
@@ -138,6 +156,10 @@ final class PaymentDraft {
         PaymentPart.effects(next).forEach(this::apply);
         mattersAfter.addAll(matters(next));
         changedParts.put(id, next);
+    }
+
+    private static boolean isShown(PaymentPart part) {
+        return !(part instanceof Dispute dispute) || dispute.exists();
     }
 
     private void joinAttempt(Charge charge, boolean processing, boolean collected, boolean ended) {
@@ -236,7 +258,7 @@ final class PaymentDraft {
 
     private void count(PaymentPart part, int sign) {
         parts += sign;
-        if (part instanceof Dispute) disputes += sign;
+        if (part instanceof Dispute dispute && dispute.exists()) disputes += sign;
         if (part instanceof Refund refund && refund.asked() > 0) requests += sign;
     }
 

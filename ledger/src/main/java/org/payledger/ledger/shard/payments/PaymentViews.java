@@ -30,7 +30,7 @@ final class PaymentViews {
         List<Line> lines = new ArrayList<>();
         List<Counted> refunds = new ArrayList<>();
         for (PaymentPart part : parts) {
-            if (part instanceof Dispute dispute && binding.counts(dispute.attempt())) {
+            if (part instanceof Dispute dispute && dispute.exists() && binding.counts(dispute.attempt())) {
                 lines.add(new Line(dispute.fact(), "", true, dispute.reinstated())
                         .withdrawing(dispute.withdrawnSinceWin()));
             } else if (part instanceof Refund refund) {

@@ -329,6 +329,7 @@ public final class Payments {
         Recorded recorded = draft.visible || !legs.isEmpty() || before.status() != after.status()
                 ? postings.post(cause.make(journal.earlier(payment.recorded), pending.isEmpty() ? null : pending), legs)
                 : null;
+        if (header.follows(RuleVersion.V0_6)) draft.notePayouts(payment.state, payment.terms.currency());
         draft.save();
         PaymentState next = draft.state();
         if (recorded != null || !next.equals(payment.state)) {

@@ -197,6 +197,11 @@ final class Charges {
                 matters.add(Matter.of("unmatched", id));
             } else if (charge.stands() && !charge.equals(bound())) {
                 matters.add(Matter.of("second_charge", id, charge.captured));
+            } else if (charge.failed()) {
+                state(charge).taken().forEach((part, amount) -> {
+                    if (charge.facts.stream().anyMatch(fact -> part.equals(fact.part())))
+                        matters.add(Matter.of("excess", id, amount, part));
+                });
             }
         });
         return matters;

@@ -4,7 +4,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.history.Fact;
 import org.payledger.tools.chaos.history.Views;
@@ -61,6 +63,13 @@ final class PaymentState {
     boolean reopensNothingOf(PaymentState other) {
         return disputes.values().stream().allMatch(part -> part.status().equals(
                 higher(DISPUTE_ORDER, part.status(), other.disputes.getOrDefault(part.id(), part).status())));
+    }
+
+    /** What each refund and dispute takes, by its id, if anything. */
+    Map<String, Long> taken() {
+        return Stream.concat(refunds.values().stream(), disputes.values().stream())
+                .filter(part -> part.amount() > 0 && !List.of("failed", "won").contains(part.status()))
+                .collect(Collectors.toMap(Part::id, Part::amount));
     }
 
     long refunded(Terms terms) {

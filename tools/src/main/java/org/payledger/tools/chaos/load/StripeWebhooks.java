@@ -12,10 +12,14 @@ import org.payledger.tools.load.StripeSigner;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Facts as Stripe's signed events. */
-record StripeWebhooks(String secret) {
+public record StripeWebhooks(String secret) {
     private static final double RATE = 10.87;
 
     Request of(Notify notify, Stripe charge) {
+        return new StripeSigner(secret).webhook(JSON.writeValueAsBytes(event(notify, charge)));
+    }
+
+    public static ObjectNode event(Notify notify, Stripe charge) {
         Fact fact = notify.fact();
         String chargeId = charge.charge();
         String outcome = fact.type().substring(fact.type().indexOf('.') + 1).replace("processing", "pending");
@@ -55,6 +59,6 @@ record StripeWebhooks(String secret) {
                     .put("amount", charge.amount()).put("amount_captured", charge.captured())
                     .put("captured", charge.captured() == charge.amount()).put("status", outcome);
         }
-        return new StripeSigner(secret).webhook(JSON.writeValueAsBytes(event));
+        return event;
     }
 }
