@@ -6,8 +6,8 @@
 
 **Cause.** The exception said to restore, and not to what time.
 
-**Fix.** It names the time of the survivor's last entry, and the restored cluster lists the same exception. The simulated operator restores again as that says.
+**Fix.** It names the time just before the survivor's last entry, and the restored cluster lists the same exception. The simulated operator restores again as that says.
 
 **Not chosen.** `restore` could pass over such times by itself, if each chunk's head said whether its shard was stranded. That changes the archive's format, and would drop the other shards' later payments unasked.
 
-**Test.** `PartedOrdersTest` demands the time, and that seed restores it.
+**Test.** `PartedOrdersTest` demands the time, and that seed restores it. Seed 103200143 showed that the entry's own time is too late by a microsecond if the copy came from the archive.

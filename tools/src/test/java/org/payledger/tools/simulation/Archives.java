@@ -48,6 +48,7 @@ final class Archives {
     private final Set<String> damaged = new TreeSet<>();
     /** For each deleted chunk, a name that is later than all its entries: the next chunk's, if there was one. */
     private final Map<String, String> deleted = new TreeMap<>();
+    private final List<Runnable> repairs = new ArrayList<>();
     private boolean isSet;
     private boolean isCalm;
     private boolean hasRelented;
@@ -132,6 +133,8 @@ final class Archives {
 
     /** Gives the cluster up as it is, and restores the latest time that the archive holds, if there is one. */
     void restoreNewest(Backups backups, History history, Consumer<String> log) {
+        // Otherwise a damaged object could keep the money from being checked at all.
+        repairs.reversed().forEach(Runnable::run);
         RestorePlanner planner = plannerIfRestorable();
         if (planner == null) return;
         try {
@@ -151,7 +154,11 @@ final class Archives {
         OptionalLong earlier = backups.check(
                 new Backups.Source(restoration, bucket.store, beganNanos, isOfFinalHistory),
                 history, log);
-        if (earlier.isPresent()) restoreAsOf(planner, earlier.getAsLong(), false, backups, history, log);
+        if (earlier.isEmpty()) return;
+        long named = earlier.getAsLong();
+        OptionalLong held = planner.spans().stream().filter(span -> span.fromMicros() <= named)
+                .mapToLong(span -> Math.min(named, span.untilMicros())).max();
+        if (held.isPresent()) restoreAsOf(planner, held.getAsLong(), false, backups, history, log);
     }
 
     private @Nullable RestorePlanner plannerIfRestorable() {
@@ -213,6 +220,12 @@ final class Archives {
         String name = names.get(random.nextInt(names.size()));
         cluster.diary.note("FAULT: " + name + " is damaged");
         damaged.add(name);
+        SimulatedStore.Stored victim = Objects.requireNonNull(bucket.store.objects.get(name));
+        byte[] sound = victim.bytes().clone();
+        repairs.add(() -> {
+            System.arraycopy(sound, 0, victim.bytes(), 0, sound.length);
+            bucket.store.objects.putIfAbsent(name, victim);
+        });
         if (random.nextBoolean()) {
             bucket.store.objects.remove(name);
             String folder = name.substring(0, name.lastIndexOf('/') + 1);

@@ -179,7 +179,7 @@ public final class Reclaimer {
                     ? completedFuture(Reply.LATER)
                     : calls.write(shard, new Command.Flag(Case.Kind.STRANDED_SLOTS, "the slots of shard " + shard,
                             "a forced quorum " + fault + "; restore a backup, or the archive, as of "
-                                    + Instant.EPOCH.plus(scope.open.after(), ChronoUnit.MICROS) + " or earlier")))
+                                    + Instant.EPOCH.plus(scope.open.after() - 1, ChronoUnit.MICROS) + " or earlier")))
                     .thenCompose(_ -> failedFuture(Unavailable.whileMending(shard)));
         }
 
