@@ -11,7 +11,7 @@ import org.payledger.simulator.*;
  * Counts what payments cost between nodes, with the product's map, routing and pacing on the simulator's network. A payment is a call to
  * its key's leader and then one to its payer's, each of which answers after 5 ms. Nothing replicates, and no work takes CPU.
  *
- * <p>Each argument is NODES:SHARDS:RATE:any or NODES:SHARDS:RATE:gateways. The class path needs the product's jars and the simulator's classes.
+ * <p>Each argument is NODES:SHARDS:RATE:any or NODES:SHARDS:RATE:gateways[:USED]. The class path needs the product's jars and the simulator's classes.
  */
 class Count {
     public static void main(String[] cases) {
@@ -28,6 +28,7 @@ class Count {
         ClusterMap map = draft.founded();
         Grid grid = new MapChart(new Maps(map)).layout().grid();
         List<List<Integer>> gateways = words[3].equals("gateways") ? map.gateways() : List.of();
+        int used = words.length > 4 ? Integer.parseInt(words[4]) : shards;
         int[] leaders = IntStream.range(0, shards).map(map::preferredLeaderOf).toArray();
 
         var simulation = new Simulation(1);
@@ -63,8 +64,11 @@ class Count {
             Arrays.setAll(writes, simulation.network()::writesOf);
             for (int i = 0; i < rate; i++) {
                 int key = random.nextInt(shards), payer = random.nextInt(shards);
+                // Five clients each use some of the gateways, from their own place on.
+                int first = random.nextInt(5) * shards / 5;
+                int near = Math.floorMod(key - first, shards) < used ? key : (first + random.nextInt(used)) % shards;
                 Network from = networks.get(gateways.isEmpty() ? random.nextInt(nodes)
-                        : gateways.get(key).get(random.nextInt(gateways.get(key).size())));
+                        : gateways.get(near).get(random.nextInt(gateways.get(near).size())));
                 long start = scheduler.nowNanos();
                 from.call(leaders[key], Service.SHARD, Lane.ROUTED, new byte[100], 3000)
                         .thenCompose(claim -> key == payer ? java.util.concurrent.CompletableFuture.completedFuture(claim)

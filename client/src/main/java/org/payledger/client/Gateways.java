@@ -5,6 +5,7 @@ import java.net.URISyntaxException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -48,6 +49,19 @@ final class Gateways {
             named.add(url);
         }
         return new Gateways(routes.path("cluster").stringValue(""), said, List.copyOf(named), table);
+    }
+
+    /** Only so many of them, from a place on. They share the others' targets. */
+    Gateways only(int count, int first) {
+        if (count >= urls.size()) return this;
+        List<URI> kept = IntStream.range(0, count).mapToObj(place -> urls.get((first + place) % urls.size())).toList();
+        int[] table = new int[byTarget.length];
+        Arrays.setAll(table, target -> {
+            if (byTarget[target] == NO_GATEWAY) return NO_GATEWAY;
+            int place = Math.floorMod(byTarget[target] - first, urls.size());
+            return place < count ? place : Math.floorMod(Targets.mix(target), count);
+        });
+        return new Gateways(cluster, version, kept, table);
     }
 
     /** Whether an answer is from this cluster. A gateway's address may have gone to another. */

@@ -19,6 +19,7 @@ import tools.jackson.databind.JsonNode;
  * client, and one or more for each node for a busy one. A client that has been idle for a while has none.
  *
  * <p>A client that can fill packets for all the cluster's {@link Gateways} keeps a stream to each, and sends a call to its own.
+ * One that can fill only some keeps to those, since any other node would pass its calls to a gateway.
  * It stops if they fall behind, so that all nodes share the work.
  */
 final class Streams {
@@ -41,6 +42,8 @@ final class Streams {
     private static final int MOST_RATE_FOR_GATEWAY = 40_000;
     /** Calls a second for each gateway at which they are used, which is four to a packet. */
     private static final int RATE_FOR_GATEWAY = 500;
+    /** A client uses all gateways, or at least this many, so that no few of them get the calls of several. */
+    private static final int FEWEST_GATEWAYS = 8;
     /** Unanswered calls for each gateway beyond which they have fallen behind. */
     private static final int LOAD_FOR_GATEWAY = 768;
     /** How long a client goes on using the gateways, or all nodes, after the reason has passed. */
@@ -89,6 +92,10 @@ final class Streams {
     /** The streams that the calls have earned. It rises at once, and falls over some seconds. */
     private double demand;
     private Gateways gateways = Gateways.NONE;
+    /** Those for which it has lately had enough calls. */
+    private Gateways filled = Gateways.NONE;
+    /** Each client begins elsewhere, so that many of them cover the gateways evenly. */
+    private final int firstGateway = ThreadLocalRandom.current().nextInt(1 << 20);
     private long busyUntilNanos = tickNanos;
     private long allNodesUntilNanos = tickNanos;
 
@@ -193,8 +200,8 @@ final class Streams {
             threads = Math.max(threads, stream.routes().path("threads").intValue(0));
             learnFrom(stream);
         }
-        int count = gateways.urls().size();
-        if (count > 0 && rate >= RATE_FOR_GATEWAY * count) busyUntilNanos = nowNanos + STEADY_NANOS;
+        chooseGateways(nowNanos);
+        int count = (filled.urls().isEmpty() ? gateways : filled).urls().size();
         if (count > 0 && (load > LOAD_FOR_GATEWAY * count || rate > MOST_RATE_FOR_GATEWAY * count))
             allNodesUntilNanos = nowNanos + STEADY_NANOS;
         if (made > 0 || load > 0) calledNanos = nowNanos;
@@ -203,6 +210,24 @@ final class Streams {
                 ? 0
                 : Math.max(Math.max(FEWEST, earned), DEMAND_KEPT_IN_TICK * demand);
         return demand > 0;
+    }
+
+    /** Their number rises at once, and falls only after a while. */
+    private void chooseGateways(long nowNanos) {
+        int earned = earnedGateways(rate, gateways.urls().size());
+        int count = filled.urls().size();
+        if (earned < count && nowNanos - busyUntilNanos < 0) return;
+        busyUntilNanos = nowNanos + STEADY_NANOS;
+        if (earned != count) fill(earned);
+    }
+
+    private void fill(int count) {
+        filled = count == 0 ? Gateways.NONE : gateways.only(count, firstGateway);
+    }
+
+    static int earnedGateways(double rate, int gateways) {
+        int count = (int) Math.min(gateways, rate / RATE_FOR_GATEWAY);
+        return count < Math.min(gateways, FEWEST_GATEWAYS) ? 0 : count;
     }
 
     /** @param threads of the largest node, or 0 if none has said */
@@ -218,6 +243,7 @@ final class Streams {
         Gateways known = gateways;
         gateways = known.after(stream.node, transport.nodes().urls().contains(stream.node), stream.routes());
         if (gateways.equals(known)) return;
+        fill(filled.urls().size());
         transport.nodes().watchGateways(gateways.urls());
         gateways.urls().forEach(url -> gatewayLanes.computeIfAbsent(url, Lane::new));
     }
@@ -225,7 +251,7 @@ final class Streams {
     /** Opens and retires streams, and works out which call goes to which. */
     private synchronized void arrange() {
         long nowNanos = System.nanoTime();
-        Gateways inUse = nowNanos - busyUntilNanos < 0 && nowNanos - allNodesUntilNanos >= 0 ? gateways : Gateways.NONE;
+        Gateways inUse = nowNanos - allNodesUntilNanos >= 0 ? filled : Gateways.NONE;
         List<Stream> toGateways = arrangeGateways(inUse);
         // Gateways that cannot be reached leave their work to the given nodes.
         boolean relieved = 2 * toGateways.size() > inUse.urls().size();
