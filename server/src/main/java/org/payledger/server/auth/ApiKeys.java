@@ -43,9 +43,9 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
     private static final long FIRST_READ_MILLIS = 1000;
     private static final long POLL_MILLIS = 1000;
     /** Larger clusters poll more slowly, so that the register's shard hears about a hundred reads a second at most. */
-    private static final long POLL_MILLIS_PER_SHARD = 30;
+    private static final long POLL_MILLIS_PER_NODE = 10;
     /** The same for nodes that have no copy yet, whose reads must not swamp a shard that is trying to elect. */
-    private static final long FIRST_POLL_MILLIS_PER_SHARD = 10;
+    private static final long FIRST_POLL_MILLIS_PER_NODE = 3;
     /** The least time between reads, however many unknown keys arrive. */
     private static final long PAUSE_MILLIS = 50;
 
@@ -58,7 +58,6 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
     private final ApiKey root;
     private final KeyCache cache;
     private final Loop loop;
-    private final Gateway gateway;
     private final KeyCluster cluster;
     private final Revocations revocations;
     private final KeyReview review;
@@ -83,7 +82,6 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         this.root = new ApiKey(rootHash, "root", Permission.ADMIN, 0);
         this.cache = new KeyCache(cacheFile, loop);
         this.loop = loop;
-        this.gateway = gateway;
         edits = new SharedEdits<>(loop, gateway, REGISTER, KeyTable::of, KeyTable::encode);
         spares = new SpareKeys(loop, gateway, cluster);
         review = new KeyReview(loop, gateway, cluster, root, edits);
@@ -276,8 +274,8 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
 
     private long pollMillis() {
         return loaded()
-                ? Math.max(POLL_MILLIS, POLL_MILLIS_PER_SHARD * gateway.shards())
-                : Math.max(PAUSE_MILLIS, FIRST_POLL_MILLIS_PER_SHARD * gateway.shards());
+                ? Math.max(POLL_MILLIS, POLL_MILLIS_PER_NODE * cluster.nodes())
+                : Math.max(PAUSE_MILLIS, FIRST_POLL_MILLIS_PER_NODE * cluster.nodes());
     }
 
     private CompletableFuture<Register> renew() {

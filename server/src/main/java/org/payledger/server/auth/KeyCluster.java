@@ -8,6 +8,9 @@ public interface KeyCluster {
     /** How many shards the ledger began with. */
     int firstShards();
 
+    /** How many nodes there have been. */
+    int nodes();
+
     /** Completes once this node's map holds every change that was made before the call. It needs shard 0. */
     CompletableFuture<?> renewMap();
 

@@ -40,6 +40,13 @@ final class Revocations {
     /** How often a node whose lease has run out tries other shards, while callers wait. */
     private static final long TICK_MILLIS = 100;
     private static final long PATIENCE_MILLIS = 2000;
+    /**
+     * Among more nodes than this, one that has long had no caller lets its lease lapse. It reads one list a second, since a
+     * revocation of the root key waits for every node.
+     */
+    private static final int MOST_NODES_ALWAYS_LEASED = 100;
+    private static final long IDLE_MILLIS = 10_000;
+    private static final long GLANCE_MILLIS = 1000;
     /** Each node of a large cluster reads this many lists twice a second. */
     private static final int LARGEST_QUORUM = 4;
     private static final int LISTS_PER_RECOVERY = 8 * LARGEST_QUORUM;
@@ -82,10 +89,14 @@ final class Revocations {
     private final Supplier<CompletableFuture<?>> renewKeys;
     private volatile Moment leasedAt = new Moment(0, 0);
     private volatile boolean closed;
+    /** Whether a caller has needed the lease since the last tick. */
+    private volatile boolean wanted;
 
     // Only on the loop.
     private final ArrayDeque<Waiters> waiting = new ArrayDeque<>();
     private Moment askedAt = new Moment(0, 0);
+    private Moment wantedAt = askedAt;
+    private Moment glancedAt = askedAt;
     /** All shards but 0, whose list adds nothing to its table and loses the same revocations in a forced quorum. */
     private List<Integer> others = new ArrayList<>();
     /** For each shard, after how many forced quorums this node last read the keys. */
@@ -155,12 +166,21 @@ final class Revocations {
                 : Stream.concat(numbers.stream(), listed.stream()).distinct().limit(LONGEST_LIST).toList());
     }
 
+    private Moment now() {
+        return new Moment(loop.nanoTime(), loop.wallMicros());
+    }
+
+    private boolean isIdle() {
+        return cluster.nodes() > MOST_NODES_ALWAYS_LEASED && !isWithin(wantedAt, IDLE_MILLIS);
+    }
+
     private boolean isWithin(Moment moment, long millis) {
         return loop.nanoTime() - moment.nanos < MILLISECONDS.toNanos(millis)
                 && Math.abs(loop.wallMicros() - moment.wallMicros) < MILLISECONDS.toMicros(millis);
     }
 
     boolean isLeased() {
+        if (!wanted) wanted = true;
         return isWithin(leasedAt, LEASE_MILLIS);
     }
 
@@ -181,14 +201,23 @@ final class Revocations {
             waiting.add(
                     new Waiters(reads + 1, loop.after(MILLISECONDS.toNanos(PATIENCE_MILLIS)).thenApply(_ -> false)));
         }
-        return waiting.getLast().confirmed;
+        CompletableFuture<Boolean> confirmed = waiting.getLast().confirmed;
+        if (isIdle() && !isWithin(askedAt, TICK_MILLIS)) read();
+        return confirmed;
     }
 
     /** Keeps the lease renewed from now on. On the loop. */
     void run() {
         if (closed) return;
         waiting.removeIf(waiters -> waiters.confirmed.isDone());
-        if (!waiting.isEmpty() || !isWithin(askedAt, RENEW_MILLIS)) read();
+        if (wanted) wantedAt = now();
+        wanted = false;
+        if (!waiting.isEmpty() || (!isIdle() && !isWithin(askedAt, RENEW_MILLIS))) {
+            read();
+        } else if (isIdle() && !isWithin(glancedAt, GLANCE_MILLIS)) {
+            glancedAt = now();
+            listOf(loop.random().nextInt(gateway.shards())).thenAccept(list -> onRead.accept(list.numbers));
+        }
         loop.scheduleRound(MILLISECONDS.toNanos(TICK_MILLIS), this::run);
     }
 
@@ -202,7 +231,7 @@ final class Revocations {
         // Every list is read now and then, so that one that has missed a revocation is completed.
         if (reads % READS_PER_CHANGE == 0) Collections.rotate(others, -1);
         boolean widely = lastAnswered < reads || others.isEmpty();
-        Read read = new Read(++reads, new Moment(loop.nanoTime(), loop.wallMicros()), quorum(shards), new HashSet<>());
+        Read read = new Read(++reads, now(), quorum(shards), new HashSet<>());
         askedAt = read.began;
         List<Integer> asked = new ArrayList<>(
                 others.subList(0, Math.min(others.size(), (widely ? 2 : 1) * read.quorum)));

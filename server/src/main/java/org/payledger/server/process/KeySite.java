@@ -40,6 +40,11 @@ final class KeySite implements KeyCluster {
     }
 
     @Override
+    public int nodes() {
+        return node.maps().current().members().size();
+    }
+
+    @Override
     public CompletableFuture<?> renewMap() {
         return node.register().latest();
     }

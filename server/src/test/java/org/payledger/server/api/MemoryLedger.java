@@ -97,7 +97,16 @@ public class MemoryLedger {
     }
 
     public KeyCluster keyCluster() {
+        return keyCluster(3);
+    }
+
+    KeyCluster keyCluster(int nodes) {
         return new KeyCluster() {
+            @Override
+            public int nodes() {
+                return nodes;
+            }
+
             @Override
             public int firstShards() {
                 return firstShards;

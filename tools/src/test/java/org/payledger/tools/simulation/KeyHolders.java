@@ -85,6 +85,11 @@ final class KeyHolders {
         }
 
         @Override
+        public int nodes() {
+            return NODES;
+        }
+
+        @Override
         public int firstShards() {
             return ledger.shards();
         }
