@@ -2,6 +2,8 @@ package org.payledger.ledger.model;
 
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.function.LongFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,5 +45,17 @@ public record Case(Kind kind, String subject, String detail, long created, @Null
             return PREFIX + hex.toHexDigits((short) shard) + hex.toHexDigits(digest.high())
                     + hex.toHexDigits(digest.low());
         }
+    }
+
+    /** A time in the detail of {@link Kind#STRANDED_SLOTS}. The ledger has no calendar, so it is stored as a number. */
+    public static String time(long micros) {
+        return "@" + micros;
+    }
+
+    /** The detail, with each such {@link #time} as a reader should see it. */
+    public String detailWith(LongFunction<String> times) {
+        return kind != Kind.STRANDED_SLOTS
+                ? detail
+                : Pattern.compile("@([0-9]+)").matcher(detail).replaceAll(time -> times.apply(Long.parseLong(time.group(1))));
     }
 }

@@ -23,6 +23,7 @@ final class PartedOrdersTest extends ForcedLedger {
     private final SimulatedShard second = world.shards.get(SURVIVOR);
     private final String secondsKey = "{" + ann + "}order";
     private final Order payout = new Order.Transfer(shop, "funding:USD", 10, USD, Metadata.NONE);
+    private int entriesKept;
 
     @Test
     void aRetryIsNotPaidBesideATailWhoseClaimTheReturningNodesHadRenewed() {
@@ -154,7 +155,10 @@ final class PartedOrdersTest extends ForcedLedger {
     private void assertStranded() {
         assertUnavailable(gateway.account(shop));
         assertThat(world.await(gateway.cases(true, null, 10)).toString()).contains("STRANDED_SLOTS",
-                "said to be gone; restore a backup, or the archive, as of 2027-");
+                "said to be gone; restore a backup");
+        long lastEntry = loser.stateAfter(entriesKept).clock();
+        assertThat(world.await(gateway.cases(true, null, 10)).data().getFirst().raised()
+                .detailWith(time -> "the last entry " + (time - lastEntry))).endsWith("as of the last entry -1 or earlier");
     }
 
     /** @param told how many entries the second shard's copy has */
@@ -165,6 +169,7 @@ final class PartedOrdersTest extends ForcedLedger {
         order.hear(LOSER);
         order.hear(SURVIVOR);
         order.obey(LOSER, (Inquest.Obey) order.hear(LOSER));
+        entriesKept = loser.entries() - 1;
         second.returnUnforced(whole);
         second.reachable = true;
         mend();

@@ -74,7 +74,7 @@ final class ExceptionRoutes {
         json.field("id", listed.id());
         json.field("kind", Documents.word(raised.kind()));
         json.field("subject", raised.subject());
-        json.field("detail", raised.detail());
+        json.field("detail", raised.detailWith(Times::format));
         json.field("created", Times.format(raised.created()));
         json.field("status", raised.note() == null ? "open" : "closed");
         if (raised.note() != null) json.field("note", raised.note());

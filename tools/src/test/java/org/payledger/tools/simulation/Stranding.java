@@ -21,6 +21,7 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.shard.state.HotReader;
+import org.payledger.server.api.Times;
 import org.payledger.server.host.ShardHost;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Operation;
@@ -48,7 +49,7 @@ record Stranding(Cluster cluster, Traffic traffic) {
 
     /** The earliest time that a cluster's exceptions say to restore. */
     static OptionalLong timeToRestore(Cluster cluster) {
-        return listedIn(cluster).stream().map(each -> each.detail().replaceFirst(".* as of (\\S+) .*", "$1"))
+        return listedIn(cluster).stream().map(each -> each.detailWith(Times::format).replaceFirst(".* as of (\\S+) .*", "$1"))
                 .mapToLong(time -> ArchiveScript.micros(Instant.parse(time))).min();
     }
 

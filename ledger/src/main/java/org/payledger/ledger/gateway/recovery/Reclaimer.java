@@ -3,8 +3,6 @@ package org.payledger.ledger.gateway.recovery;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -179,7 +177,7 @@ public final class Reclaimer {
                     ? completedFuture(Reply.LATER)
                     : calls.write(shard, new Command.Flag(Case.Kind.STRANDED_SLOTS, "the slots of shard " + shard,
                             "a forced quorum " + fault + "; restore a backup, or the archive, as of "
-                                    + Instant.EPOCH.plus(scope.open.after() - 1, ChronoUnit.MICROS) + " or earlier")))
+                                    + Case.time(Math.max(0, scope.open.after() - 1)) + " or earlier")))
                     .thenCompose(_ -> failedFuture(Unavailable.whileMending(shard)));
         }
 
