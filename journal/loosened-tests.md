@@ -512,7 +512,7 @@ A stall is now accepted if a replica has taken the archive's copy, and the disks
 works. Every key is sent again, and the books are checked as after any restore. A seed that ends in `stranded_slots` does the same if it has an archive, after its earlier checks.
 That is looser for progress in this one listed state, and stricter for money. Each restore after a loss must now also keep every success from before its time that no loss can have taken, which it never had to.
 
-In seeds 102002166 and 101005844 the operator repeated orders for two minutes, though the runbook says to stop a node whose longer copy lacks a forced quorum. It now erases such a copy, as it does a rival's, and gives the order on the survivor again. No check changed.
+In seeds 102002166 and 101005844 the operator repeated orders for two minutes, though the runbook says to stop a node whose longer copy lacks a forced quorum. It now does that, gives the order on the survivor again, and later starts the node with its data. For ten minutes it erased the copy instead, which a reviewer found looser. No check changed.
 
 `RepeatedKeysTest` now waits for [the review of old losses](reviewing-old-losses.md) before it takes a claim away, since the review could give that back. Its checks are the same.
 

@@ -47,7 +47,8 @@ class DestinationsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"999, 2, 0", "1000, 2, 2", "3999, 8, 0", "3999, 50, 0", "14000, 50, 28", "90000, 50, 50", "90000, 0, 0"})
+    @CsvSource({"999, 2, 0", "1000, 2, 2", "3999, 8, 0", "3999, 50, 0", "14000, 50, 28", "90000, 50, 50",
+            "90000, 0, 0"})
     void aClientUsesAllGatewaysOrAtLeastEightOrNone(int callsASecond, int gateways, int used) {
         assertThat(Streams.earnedGateways(callsASecond, gateways)).isEqualTo(used);
     }

@@ -56,6 +56,7 @@ public record Case(Kind kind, String subject, String detail, long created, @Null
     public String detailWith(LongFunction<String> times) {
         return kind != Kind.STRANDED_SLOTS
                 ? detail
-                : Pattern.compile("@([0-9]+)").matcher(detail).replaceAll(time -> times.apply(Long.parseLong(time.group(1))));
+                : Pattern.compile("@([0-9]+)").matcher(detail)
+                        .replaceAll(time -> times.apply(Long.parseLong(time.group(1))));
     }
 }

@@ -67,7 +67,7 @@ final class OldOrderSeedsTest {
     @Test
     void keysPayOnceThoughTheOlderReleaseMovedSlotsOnAfterItsMending() {
         // In the chosen seed, a payer's sub-account retires while it asks its home for rights.
-        StorySeeds.tell(LongStream.concat(StorySeeds.oneIn(60), LongStream.of(145)), seed -> {
+        StorySeeds.tell(LongStream.concat(StorySeeds.oneIn(20), LongStream.of(145)), seed -> {
             OldOrderStory story = new OldOrderStory(seed, true).withDeposedLeaders();
             (seed % 2 == 0 ? story : story.withRefundsAndTags()).runWithLateUpgrade();
         });

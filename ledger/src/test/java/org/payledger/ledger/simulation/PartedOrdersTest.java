@@ -158,7 +158,8 @@ final class PartedOrdersTest extends ForcedLedger {
                 "said to be gone; restore a backup");
         long lastEntry = loser.stateAfter(entriesKept).clock();
         assertThat(world.await(gateway.cases(true, null, 10)).data().getFirst().raised()
-                .detailWith(time -> "the last entry " + (time - lastEntry))).endsWith("as of the last entry -1 or earlier");
+                .detailWith(time -> "the last entry " + (time - lastEntry)))
+                .endsWith("as of the last entry -1 or earlier");
     }
 
     /** @param told how many entries the second shard's copy has */

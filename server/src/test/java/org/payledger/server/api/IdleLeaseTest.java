@@ -68,6 +68,7 @@ class IdleLeaseTest {
 
     private ApiKeys keysOf(MemoryLedger view, Path cache) {
         EventLoop loop = loops.forCallers().next();
-        return new ApiKeys(Secrets.hash(ROOT_KEY), cache, NettyLoop.of(loop), view.gateway(loop), view.keyCluster(1000));
+        return new ApiKeys(Secrets.hash(ROOT_KEY), cache, NettyLoop.of(loop), view.gateway(loop),
+                view.keyCluster(1000));
     }
 }

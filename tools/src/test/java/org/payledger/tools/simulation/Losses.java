@@ -58,6 +58,8 @@ final class Losses {
         rescue.losePowerBesideAnEarlierSurvivor(traffic);
         cluster.await(cluster::isWell, Duration.ofSeconds(10));
         rescue.force(() -> false);
+        // An order may have needed some node to be stopped.
+        bringAllBack();
         operator.finish();
         cluster.demand("a cluster that is well after a forced quorum", cluster::isWell);
         rescue.finish();

@@ -181,11 +181,8 @@ final class Rescue {
 
     private void eraseRivals(int shard) {
         List<Holder> copies = orders.copiesOf(shard).toList();
-        erase(copies.stream().filter(copy -> !cluster.lineages.isOfTheLatest(copy)
-                && copies.stream().anyMatch(other -> cluster.lineages.areAtOdds(copy, other))).toList());
-    }
-
-    private void erase(List<Holder> rivals) {
+        List<Holder> rivals = copies.stream().filter(copy -> !cluster.lineages.isOfTheLatest(copy)
+                && copies.stream().anyMatch(other -> cluster.lineages.areAtOdds(copy, other))).toList();
         for (Holder rival : rivals) {
             cluster.diary.note("node " + rival.node() + " loses " + rival);
             cluster.machine(rival.node()).kill();
@@ -207,7 +204,7 @@ final class Rescue {
             // The runbook says to stop that copy's node, and to give the order on the survivor again.
             orders.copiesOf(shard).forEach(declined::add);
             declined.remove(survivor);
-            erase(rivalsAheadOf(survivor));
+            rivalsAheadOf(survivor).forEach(rival -> cluster.machine(rival.node()).kill());
             return;
         }
         List<Holder> copies = new ArrayList<>(orders.copiesOf(shard).filter(copy -> !declined.contains(copy)).toList());

@@ -49,7 +49,8 @@ record Stranding(Cluster cluster, Traffic traffic) {
 
     /** The earliest time that a cluster's exceptions say to restore. */
     static OptionalLong timeToRestore(Cluster cluster) {
-        return listedIn(cluster).stream().map(each -> each.detailWith(Times::format).replaceFirst(".* as of (\\S+) .*", "$1"))
+        return listedIn(cluster).stream()
+                .map(each -> each.detailWith(Times::format).replaceFirst(".* as of (\\S+) .*", "$1"))
                 .mapToLong(time -> ArchiveScript.micros(Instant.parse(time))).min();
     }
 
