@@ -13,8 +13,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.payledger.tools.load.LoadClient;
+import org.payledger.tools.load.Request;
+import org.payledger.tools.load.Response;
 import org.payledger.tools.load.StripeSigner;
 import org.payledger.tools.processor.model.Fact;
 
@@ -58,12 +61,23 @@ final class StripeSender {
         };
         List<Answer> answers = new ArrayList<>(events.size());
         for (Template event : events) {
-            client.sendRetrying(signer.webhook(fill(event, payment, fact)), Sender.PATIENCE, response -> {
+            send(signer.webhook(fill(event, payment, fact)), System.nanoTime(), response -> {
                 answers.add(Answer.of(response));
                 if (answers.size() < events.size()) return;
                 done.accept(answers.stream().min(Comparator.comparing(StripeSender::isApplied)).orElseThrow());
             });
         }
+    }
+
+    /** A busy node asks for a pause of a second, and Stripe waits longer than that. */
+    private void send(Request event, long sinceNanos, Consumer<Response> done) {
+        client.send(event, response -> {
+            if (response.retryable() && System.nanoTime() - sinceNanos < Sender.PATIENCE.toNanos()) {
+                client.loop().schedule(() -> send(event, sinceNanos, done), ThreadLocalRandom.current().nextLong(1000, 2000), TimeUnit.MILLISECONDS);
+            } else {
+                done.accept(response);
+            }
+        });
     }
 
     /** An event that is ignored, or listed as an exception, gets 200 too. */
