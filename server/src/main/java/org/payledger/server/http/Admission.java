@@ -162,12 +162,20 @@ final class Admission {
 
     /** @param served false if the answer was "try again", which says nothing about how much the lane can do */
     void finished(int cost, int answerBytes, boolean served) {
+        finished(cost, answerBytes, served, 1);
+    }
+
+    /**
+     * @param lengths how many times as long as a payment it waits for the shards. Writes fill those until a payment waits for the
+     *        whole horizon, so a slower request would otherwise never earn room
+     */
+    void finished(int cost, int answerBytes, boolean served, int lengths) {
         underWay -= cost;
         if (pacedBytesPerSecond > 0) {
             restedNanos = Math.max(restedNanos, nowNanos) + SECONDS.toNanos(answerBytes) / pacedBytesPerSecond;
         }
         if (!served) return;
-        finishedLately += cost;
+        finishedLately += (double) cost * lengths;
         servedNanos = nowNanos;
     }
 

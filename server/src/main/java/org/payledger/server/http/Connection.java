@@ -272,7 +272,8 @@ final class Connection implements Transport.Receiver {
         if (response.status() < 300 && exchange.lane == Lane.NOTIFICATIONS) recognize();
         loop.readClock();
         int bytes = answer(exchange, response);
-        loop.admission(exchange.lane).finished(exchange.cost, bytes, !Problem.isRetryable(response.status()));
+        loop.admission(exchange.lane).finished(exchange.cost, bytes, !Problem.isRetryable(response.status()),
+                exchange.lengths);
         if (response.status() < 300 && !exchange.lane.grows && !exchange.lane.hasPages()) lastReadBytes = bytes;
         loop.wake();
     }

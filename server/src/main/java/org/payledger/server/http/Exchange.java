@@ -53,6 +53,8 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     boolean isBegun;
     /** What it is charged while it is under way. */
     int cost;
+    /** See {@link #expectLengths}. */
+    int lengths = 1;
     /** The answer, if it has to wait for its turn, and the request whose turn is next. */
     @Nullable
     Response response;
@@ -131,6 +133,11 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     public void expectRecords(int count) {
         cost += count * RECORD_BYTES;
         connection.charge(this, count * RECORD_BYTES);
+    }
+
+    @Override
+    public void expectLengths(int count) {
+        lengths = count;
     }
 
     @Override

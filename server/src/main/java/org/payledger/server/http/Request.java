@@ -55,6 +55,9 @@ public sealed interface Request permits Exchange {
      */
     void expectRecords(int count);
 
+    /** Says that it takes this many times as long as a payment, since it calls the shards in turn. To be called as the above. */
+    void expectLengths(int count);
+
     /** When the request's head arrived, by {@link System#nanoTime}. */
     long startNanos();
 

@@ -28,6 +28,8 @@ public final class Stripe implements AutoCloseable {
 
     /** Stripe allows 25 requests a second to each endpoint, and as many in all to a sandbox. */
     private static final Duration SPACING = Duration.ofMillis(50);
+    /** An event makes four calls in turn, and may first wait for another of its charge. A payment makes one or two. */
+    private static final int LENGTHS = 4;
 
     private final StripeSignature signature;
     private final @Nullable Remote api;
@@ -50,6 +52,7 @@ public final class Stripe implements AutoCloseable {
             signature.verify(request.header(Header.STRIPE_SIGNATURE), body);
             JsonNode event = StripeApi.parse(body);
             if (event.isMissingNode()) throw Problem.invalid(StripeApi.NOT_JSON);
+            request.expectLengths(LENGTHS);
             var ledger = new BackgroundGateway(request.gateway(), request.eventLoop());
             return CompletableFuture.completedFuture(event).thenCompose(_ -> events.apply(event, ledger))
                     .exceptionallyCompose(failure -> refuse(event, Problem.of(failure), ledger))

@@ -26,6 +26,7 @@ class AdmissionTest {
     private final ArrayDeque<Started> underWay = new ArrayDeque<>();
     private final List<Started> finished = new ArrayList<>();
     private Admission admission = admission(Lane.WRITES);
+    private int lengths = 1;
     private int millis;
     private int refused;
     private int longestWaitMillis;
@@ -108,7 +109,7 @@ class AdmissionTest {
             for (int i = 0; i < PEAK && !underWay.isEmpty()
                     && underWay.element().startedMillis + latencyMillis <= millis; i++) {
                 finished.add(underWay.remove());
-                admission.finished(COST, ANSWER_BYTES, true);
+                admission.finished(COST, ANSWER_BYTES, true, lengths);
             }
             eachMillisecond.run();
             admission.startSome();
@@ -257,5 +258,15 @@ class AdmissionTest {
         });
         assertThat(finished.stream().filter(request -> request.caller.equals("modest"))).hasSizeGreaterThan(1980);
         assertThat(underWay).hasSizeLessThanOrEqualTo(ROOM / COST);
+    }
+
+    @Test
+    void requestsOfSeveralCallsEarnRoomWhileWritesKeepEachCallWaiting() {
+        admission = admission(Lane.NOTIFICATIONS);
+        lengths = 4;
+        run(20_000, 800, () -> offer("a", 1));
+        run(5000, 800, () -> offer("a", 1));
+        assertThat(refused).isZero();
+        assertThat(finished).hasSize(5000);
     }
 }

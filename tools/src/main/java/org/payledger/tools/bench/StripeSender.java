@@ -73,7 +73,8 @@ final class StripeSender {
     private void send(Request event, long sinceNanos, Consumer<Response> done) {
         client.send(event, response -> {
             if (response.retryable() && System.nanoTime() - sinceNanos < Sender.PATIENCE.toNanos()) {
-                client.loop().schedule(() -> send(event, sinceNanos, done), ThreadLocalRandom.current().nextLong(1000, 2000), TimeUnit.MILLISECONDS);
+                client.loop().schedule(() -> send(event, sinceNanos, done),
+                        ThreadLocalRandom.current().nextLong(1000, 2000), TimeUnit.MILLISECONDS);
             } else {
                 done.accept(response);
             }
