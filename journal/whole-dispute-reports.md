@@ -35,6 +35,7 @@ At first a later loss in the ledger's own format brought back the largest amount
 The journal records how the dispute stands after a report, and not the report itself. Otherwise every reader of the feed would need the order, since a stale report can still turn an open dispute into a lost one.
 
 Reports begin with cluster version 6. Until then the adapter sends what 0.5.0 did, so its offsets stay until that mode goes. Afterwards a charge's next event sends its old entries as reports, which mends the balance and withdraws the exception.
+An old entry has no count of movements. It first took that of any report of its second, and could then outrank a later one, as the independent tester found in 7 of 800 stories. Within a second, its two sums now place it.
 
 ## Money and state apart
 

@@ -1,8 +1,10 @@
 package org.payledger.server.stripe;
 
-import java.util.Comparator;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -32,9 +34,12 @@ record DisputeReports(List<Adjustment> reports) {
 
     /** The latest comes first, so that the money does not pass through states that are over. */
     Stream<Notice> notices(Function<String, Charge> chargeIn) {
-        return reports.stream().sorted(Comparator.comparing(this::whole, DisputeReport.ORDER.reversed()))
-                .map(one -> new Notice.Dispute(chargeIn.apply(one.currency()), fact(one), one.reinstated(), one.time(),
-                        movements(one), null));
+        return wholes().entrySet().stream().sorted(Map.Entry.comparingByValue(DisputeReport.ORDER.reversed()))
+                .map(each -> {
+                    Adjustment one = each.getKey();
+                    return new Notice.Dispute(chargeIn.apply(one.currency()), fact(one), one.reinstated(), one.time(),
+                            each.getValue().movements(), null);
+                });
     }
 
     /** What Stripe has withdrawn for it, and has not given back. */
@@ -46,24 +51,21 @@ record DisputeReports(List<Adjustment> reports) {
     }
 
     private DisputeReport latest() {
-        return reports.stream().map(this::whole).max(DisputeReport.ORDER).orElseThrow();
+        return Collections.max(wholes().values(), DisputeReport.ORDER);
     }
 
-    private DisputeReport whole(Adjustment one) {
-        return DisputeReport.of(fact(one), one.reinstated(), movements(one), one.time());
+    private Map<Adjustment, DisputeReport> wholes() {
+        Map<Adjustment, DisputeReport> wholes = new LinkedHashMap<>();
+        for (Adjustment one : reports.stream().sorted(OldDisputes.ORDER).toList()) {
+            int movements = one.booked() == null ? OldDisputes.leastMovements(one, wholes) : one.booked().movements();
+            wholes.put(one, DisputeReport.of(fact(one), one.reinstated(),
+                    one.isWithdrawn() ? Math.max(1, movements) : 0, one.time()));
+        }
+        return wholes;
     }
 
     private static Fact fact(Adjustment one) {
         return new Fact(Objects.requireNonNull(one.type()), one.id(), one.amount());
-    }
-
-    /** An earlier release did not count them, but its report has at least those of any that is no later. */
-    private int movements(Adjustment one) {
-        Stream<Adjustment> known = one.booked() != null || !one.isWithdrawn()
-                ? Stream.of(one)
-                : reports.stream().filter(other -> other.time() <= one.time());
-        return known.map(Adjustment::booked).filter(Objects::nonNull).mapToInt(Booked::movements)
-                .reduce(one.isWithdrawn() ? 1 : 0, Math::max);
     }
 
     private Optional<String> unconvertible() {

@@ -1,10 +1,13 @@
 package org.payledger.server.stripe;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static org.payledger.server.stripe.DisputeReports.PREFIX;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.payledger.ledger.model.DisputeReport;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.PaymentView;
 import org.payledger.server.stripe.Adjustments.Verdict;
@@ -17,6 +20,10 @@ import org.payledger.server.stripe.ChargeFile.Entry;
  * @param entries the file's own, which this changes
  */
 record OldDisputes(ChargeFile file, List<Entry> entries) {
+    /** Within a second, by the sums that release 0.5.0 kept, which grow with each movement. */
+    static final Comparator<Adjustment> ORDER = Comparator.comparingLong(OldDisputes::second)
+            .thenComparingLong(one -> one.atVersion5().amount() + returned(one));
+
     void add(Adjustment added) {
         long givenBack = added.isDismissal() ? givenBackBeforeReopening(added) : 0;
         if (givenBack > 0) file.add(added.after(givenBack));
@@ -76,6 +83,27 @@ record OldDisputes(ChargeFile file, List<Entry> entries) {
     private static long surplus(PaymentView.Line line, List<Adjustment> reports) {
         return Math.max(line.fact().amount() - reports.stream().mapToLong(Adjustment::amount).max().orElse(0),
                 line.reinstated() - reports.stream().mapToLong(Adjustment::reinstated).max().orElse(0));
+    }
+
+    /** Release 0.5.0 did not count a report's movements, but it has those of any that came before it in {@link #ORDER}. */
+    static int leastMovements(Adjustment old, Map<Adjustment, DisputeReport> before) {
+        return before.entrySet().stream().mapToInt(each -> {
+            Adjustment other = each.getKey();
+            int movements = each.getValue().movements();
+            if (second(other) < second(old)) return movements;
+            long out = old.amount() - other.atVersion5().amount();
+            long back = returned(old) - returned(other);
+            return out < 0 || back < 0 ? 0 : movements + (out == back ? 0 : 1);
+        }).max().orElse(0);
+    }
+
+    private static long second(Adjustment report) {
+        return MICROSECONDS.toSeconds(report.time());
+    }
+
+    private static long returned(Adjustment report) {
+        Adjustment old = report.atVersion5();
+        return old.type() == Fact.Type.DISPUTE_WON ? old.amount() : old.reinstated();
     }
 
     /** Why the ledger does not follow the reports of one dispute, if it does not. */

@@ -228,6 +228,32 @@ class StripeDisputesTest extends StripeScript {
         assertThat(rig.node.balance("order-0")).isEqualTo(kept);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2000 lost -2000, 3000 under_review -1000                  | 7000
+            2000 lost -2000, 2000 won 2000, 2000 needs_response -2000 | 8000
+            3000 lost -3000, 2000 needs_response 1000                 | 8000
+            """)
+    void eventsOfOneSecondKeepTheirOrderAcrossTheUpgrade(String steps, long kept)
+            throws IOException, InterruptedException {
+        restartBeforeFinalizing();
+        List<Event> late = new ArrayList<>();
+        for (int seed = 0; seed < 2 * ORDERS; seed++) {
+            List<Event> events = tell(steps, seed);
+            events.forEach(event -> event.setCreated(rig.account.second));
+            Event last = events.reversed().stream().filter(event -> event.getType().equals("charge.dispute.updated"))
+                    .findFirst().orElseThrow();
+            late.add(last);
+            if (seed % 2 == 0) events.remove(last);
+            rig.send(events);
+        }
+        rig.finalizeUpgrade();
+        rig.send(late);
+        for (int seed = 0; seed < 2 * ORDERS; seed++) {
+            assertThat(rig.node.balance("order-" + seed)).as("seed %d", seed).isEqualTo(kept);
+        }
+    }
+
     @Test
     void aRaisedDisputeShowsNothingAsReinstated() {
         rig.send(tell("1000 needs_response -1000, 3000 lost -2000", 0));
