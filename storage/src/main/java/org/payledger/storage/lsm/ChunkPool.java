@@ -5,6 +5,7 @@ import java.lang.ref.Cleaner;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Hands out the memory of memtables, which lies outside the heap, and keeps some for the next. Thread-safe. */
 final class ChunkPool {
@@ -15,7 +16,9 @@ final class ChunkPool {
     /** No budget counts the unused end of a chunk, so large ones go only to what is twice their size already. */
     static final int SMALL_UP_TO_BYTES = 2 * LARGE_BYTES;
 
-    private static final int STOCK = 8;
+    /** A checkpoint replaces every memtable of a store at once, and each new one starts with a whole index. */
+    private static final int USED_FOR_ONE_READY = 4;
+    private static final int MOST_READY_BYTES = 128 << 20;
     /** Frees the chunks of a store that was never closed. */
     private static final Cleaner CLEANER = Cleaner.create();
 
@@ -40,35 +43,81 @@ final class ChunkPool {
         }
     }
 
-    private final BlockingQueue<Chunk> large;
-    private final BlockingQueue<Chunk> small;
-    private final AtomicBoolean low = new AtomicBoolean();
+    /** The spare chunks of one size. */
+    private static final class Stock {
+        final int size;
+        final BlockingQueue<Chunk> spare;
+        final AtomicInteger inUse = new AtomicInteger();
+        private final int mostReady;
+
+        Stock(int size, long capacity, int mostReadyBytes) {
+            this.size = size;
+            spare = new LinkedBlockingQueue<>(Math.clamp(capacity, 1, Integer.MAX_VALUE));
+            // The other half takes what a flush gives back.
+            mostReady = Math.min(mostReadyBytes / size, Math.ceilDiv(spare.remainingCapacity(), 2));
+        }
+
+        boolean isLow() {
+            return spare.size() < Math.min(mostReady, Math.ceilDiv(inUse.get(), USED_FOR_ONE_READY));
+        }
+
+        /** Returns whether it was low. */
+        boolean topUp() {
+            if (!isLow()) return false;
+            keep(new Chunk(size));
+            return true;
+        }
+
+        void keep(Chunk chunk) {
+            if (!spare.offer(chunk)) chunk.memory.clean();
+        }
+    }
+
+    private final Stock large;
+    private final Stock small;
+    private final AtomicBoolean restocking = new AtomicBoolean();
 
     /** @param spareBytes how much it may keep that is not in use */
     ChunkPool(long spareBytes) {
-        large = new LinkedBlockingQueue<>(Math.clamp(spareBytes * 3 / 4 / LARGE_BYTES, 1, Integer.MAX_VALUE));
-        small = new LinkedBlockingQueue<>(Math.clamp(spareBytes / 4 / SMALL_BYTES, 64, Integer.MAX_VALUE));
+        large = new Stock(LARGE_BYTES, spareBytes * 3 / 4 / LARGE_BYTES, MOST_READY_BYTES);
+        small = new Stock(SMALL_BYTES, Math.max(64, spareBytes / 4 / SMALL_BYTES), MOST_READY_BYTES / 2);
     }
 
     /** A chunk with any contents, of at least so many bytes. */
     Chunk take(int bytes) {
         if (bytes > LARGE_BYTES) return new Chunk(bytes);
-        Chunk spare = (bytes > SMALL_BYTES ? large : small).poll();
-        if (bytes > SMALL_BYTES && large.size() < STOCK && large.remainingCapacity() > 0) low.set(true);
-        return spare != null ? spare : new Chunk(bytes > SMALL_BYTES ? LARGE_BYTES : SMALL_BYTES);
+        Stock stock = bytes > SMALL_BYTES ? large : small;
+        stock.inUse.incrementAndGet();
+        Chunk spare = stock.spare.poll();
+        return spare != null ? spare : new Chunk(stock.size);
     }
 
-    /** Has a worker make large chunks ahead of need. In a virtual machine, touching a new one can take 10 ms. */
+    /** Has a worker make chunks ahead of need. In a virtual machine, touching a new one can take 100 ms. */
     void restock(Workers workers) {
-        if (!low.get() || !low.compareAndSet(true, false)) return;
-        workers.once(() -> {
-            while (large.size() < STOCK && large.remainingCapacity() > 0)
-                give(new Chunk(LARGE_BYTES));
-        });
+        if (!(large.isLow() || small.isLow()) || !restocking.compareAndSet(false, true)) return;
+        workers.repeat(() -> {
+            try {
+                for (boolean wasLow = true; wasLow;)
+                    wasLow = small.topUp() || large.topUp();
+            } finally {
+                restocking.set(false);
+            }
+            return Workers.DONE;
+        }, () -> false);
+    }
+
+    /** The size of the chunks that are ready to be taken. */
+    long spareBytes() {
+        return (long) large.spare.size() * LARGE_BYTES + (long) small.spare.size() * SMALL_BYTES;
     }
 
     void give(Chunk chunk) {
-        int size = chunk.size;
-        if (size > LARGE_BYTES || !(size == LARGE_BYTES ? large : small).offer(chunk)) chunk.memory.clean();
+        if (chunk.size > LARGE_BYTES) {
+            chunk.memory.clean();
+            return;
+        }
+        Stock stock = chunk.size == LARGE_BYTES ? large : small;
+        stock.inUse.decrementAndGet();
+        stock.keep(chunk);
     }
 }

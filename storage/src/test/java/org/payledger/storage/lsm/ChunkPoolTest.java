@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The stores' limits hold only if a chunk takes no more of the machine than it is counted as. */
 final class ChunkPoolTest {
@@ -30,6 +32,29 @@ final class ChunkPoolTest {
         assertThat(probe.waitFor()).isZero();
         assertThat(percents.getFirst()).as("percent of the chunks' size while they are held").isBetween(90L, 115L);
         assertThat(percents.getLast()).as("and afterwards").isLessThan(15);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {ChunkPool.SMALL_BYTES, ChunkPool.LARGE_BYTES})
+    void aWorkerKeepsChunksReadyInProportionToThoseInUse(int size) {
+        ChunkPool pool = new ChunkPool(1L << 30);
+        pool.restock(Workers.INLINE);
+        assertThat(pool.spareBytes()).isZero();
+        for (int used = 20; used <= 40; used += 20) {
+            for (int i = 0; i < 20; i++)
+                pool.take(size);
+            pool.restock(Workers.INLINE);
+            assertThat(pool.spareBytes()).isEqualTo((long) used / 4 * size);
+        }
+    }
+
+    @Test
+    void theChunksThatAreKeptReadyStayWithinTheBudget() {
+        ChunkPool pool = new ChunkPool(4L * ChunkPool.LARGE_BYTES);
+        for (int i = 0; i < 24; i++)
+            pool.take(ChunkPool.LARGE_BYTES);
+        pool.restock(Workers.INLINE);
+        assertThat(pool.spareBytes()).isBetween(1L, 4L * ChunkPool.LARGE_BYTES);
     }
 
     /**
