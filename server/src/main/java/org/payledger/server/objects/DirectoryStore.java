@@ -1,6 +1,8 @@
 package org.payledger.server.objects;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.DirectoryNotEmptyException;
@@ -43,8 +45,7 @@ public record DirectoryStore(Path root) implements ObjectStore {
         Path draft = draftOf(file);
         boolean created = true;
         try {
-            FileFailures.naming(draft, () -> Files.write(draft, bytes));
-            Disk.sync(draft);
+            Disk.writeGradually(draft, new ByteArrayInputStream(bytes));
             // Unlike a rename, a link never replaces a file, even over NFS.
             Files.createLink(file, draft);
         } catch (FileAlreadyExistsException _) {
@@ -61,8 +62,8 @@ public record DirectoryStore(Path root) implements ObjectStore {
     public void upload(String name, Path source) throws IOException {
         Path file = root.resolve(name);
         Path draft = draftOf(file);
-        try {
-            Disk.sync(Files.copy(source, draft));
+        try (InputStream contents = Files.newInputStream(source)) {
+            FileFailures.naming(source, () -> Disk.writeGradually(draft, contents));
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(draft);

@@ -1,6 +1,7 @@
 package org.payledger.storage.files;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -16,6 +17,9 @@ import java.util.stream.Stream;
 
 /** File operations that the JDK leaves to its callers. A failure {@linkplain FileFailures names its file}. */
 public final class Disk {
+    /** A large file that is synced after each so many bytes does not hold up the replicated log's syncs all at once. */
+    public static final int SYNC_BYTES = 4 << 20;
+    private static final int BUFFER_BYTES = SYNC_BYTES / 64;
     /** What macOS, Windows and file servers put in any directory that they see. */
     private static final Pattern LITTER = Pattern
             .compile("\\._.*|\\.DS_Store|\\.AppleDouble|@eaDir|Thumbs\\.db|desktop\\.ini");
@@ -119,6 +123,20 @@ public final class Disk {
         sync(draft);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         sync(file.toAbsolutePath().resolveSibling("."));
+    }
+
+    /** Writes a file in pieces of {@link #SYNC_BYTES}, and makes each durable before the next. */
+    public static void writeGradually(Path file, InputStream contents) throws IOException {
+        byte[] buffer = new byte[BUFFER_BYTES];
+        try (var out = new NamedOutputStream(file)) {
+            long written = 0;
+            for (int count; (count = contents.readNBytes(buffer, 0, buffer.length)) > 0;) {
+                out.write(buffer, 0, count);
+                written += count;
+                if (written % SYNC_BYTES == 0) sync(file);
+            }
+        }
+        sync(file);
     }
 
     /** A directory's entries, by name, without those that only a desktop or a file server wants. */

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.storage.files.Disk;
 
 /**
  * Writes one run. A block is rows, compressed together if the layout says so, then a checksum. A row is:
@@ -29,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunWriter implements AutoCloseable {
     private static final int BUFFER_BYTES = 1 << 16;
-    /** Syncing as it goes keeps a large file from holding up the replicated log's syncs all at once. */
-    static final int SYNC_BYTES = 4 << 20;
     private static final int QUICK_LEVEL = -5;
 
     private final Shape shape;
@@ -155,7 +154,7 @@ final class RunWriter implements AutoCloseable {
         out.write(stored, 0, length + Integer.BYTES);
         written += length + Integer.BYTES;
         index.endBlock(written);
-        if (written - synced >= SYNC_BYTES) {
+        if (written - synced >= Disk.SYNC_BYTES) {
             file.force(true);
             synced = written;
         }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.payledger.storage.files.Disk;
 
 /** Writes one {@link SummaryFile}. Closing it before it is finished deletes the file. */
 final class SummaryWriter implements AutoCloseable {
@@ -73,7 +74,7 @@ final class SummaryWriter implements AutoCloseable {
         count -= entries;
         latest = 0;
         System.arraycopy(waiting, entries, waiting, 0, count);
-        if (pages % (RunWriter.SYNC_BYTES / SummaryPage.BYTES) == 0) file.force(true);
+        if (pages % (Disk.SYNC_BYTES / SummaryPage.BYTES) == 0) file.force(true);
     }
 
     /**
