@@ -35,6 +35,7 @@ import org.payledger.server.host.log.Batches;
 import org.payledger.server.host.log.Cadence;
 import org.payledger.server.host.log.Caller;
 import org.payledger.server.host.log.Caller.Refusal;
+import org.payledger.server.host.log.CheckedFrame;
 import org.payledger.server.host.log.EarlyReads;
 import org.payledger.server.host.log.Frame;
 import org.payledger.server.host.log.MergeWatch;
@@ -143,19 +144,20 @@ public final class ShardHost {
         return fitness;
     }
 
-    /** Handles a frame as {@link Access} says. */
+    /** Handles a frame as {@link Access} says. The calling thread checks it, since a leader's loop is the busier. */
     public void submit(Access access, Frame frame, Caller caller) {
-        if (!loop.isCurrent()) {
-            loop.execute(() -> submit(access, frame, caller));
-            return;
-        }
+        CheckedFrame checked = access == Access.READ ? CheckedFrame.ofQueries(frame) : CheckedFrame.ofCommands(frame);
+        loop.enter(() -> take(access, checked, caller));
+    }
+
+    private void take(Access access, CheckedFrame frame, Caller caller) {
         ShardState.Open open = state.ifOpen();
         if (!leads() || open == null || crossCheck.inDispute() || proof.isAwaited()) caller.refuse(Refusal.NOT_LEADER);
         else if (access == Access.READ) read(open.shard(), frame, caller);
         else if (!batches.mayBeLogged(frame, open.shard())) caller.refuse(Refusal.OVERLOADED);
         else if (access == Access.START && isCongested(open)) caller.refuse(Refusal.OVERLOADED);
         else
-            write(access, frame, caller);
+            write(access, frame.frame(), caller);
     }
 
     private void write(Access access, Frame frame, Caller caller) {
@@ -297,20 +299,20 @@ public final class ShardHost {
      * A shard learns of a forced quorum, of an upgrade and of the time from its next entry. Until then it would answer as if it had
      * lost nothing, or as if no hold had expired during an outage.
      */
-    private void read(Shard shard, Frame frame, Caller caller) {
+    private void read(Shard shard, CheckedFrame frame, Caller caller) {
         if (shard.forcedQuorums() < replica.status().forcedQuorums() || shard.isAtUnservedVersion())
-            afterAnEntry(caller, () -> submit(Access.READ, frame, caller));
+            afterAnEntry(caller, () -> take(Access.READ, frame, caller));
         else if (shard.mayHaveOpenHolds() && !timekeeper.isStateRecent(loop.nanoTime() / 1000)
-                && !Frames.isTimeless(frame.calls()))
+                && !Frames.isTimeless(frame.frame().calls()))
             afterAnEntry(caller, () -> answerOrTry(frame, caller));
         else
             answerOrTry(frame, caller);
     }
 
-    private void answerOrTry(Frame frame, Caller caller) {
-        if (proof.wrongRows().isEmpty()) reads.offer(frame.calls(), caller);
+    private void answerOrTry(CheckedFrame frame, Caller caller) {
+        if (proof.wrongRows().isEmpty()) reads.offer(frame, caller);
         else
-            trials.offerQueries(frame, caller, () -> reads.offer(frame.calls(), caller));
+            trials.offerQueries(frame.frame(), caller, () -> reads.offer(frame, caller));
     }
 
     private void afterAnEntry(Caller caller, Runnable next) {

@@ -26,7 +26,7 @@ final class LocalReplicas implements Replicas {
         if (host == null) {
             caller.refuse(Refusal.NOT_LEADER);
         } else {
-            loops.ofShard(request.shard()).enter(() -> host.submit(request.access(), request.frame(), caller));
+            host.submit(request.access(), request.frame(), caller);
         }
     }
 

@@ -6,10 +6,8 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.payledger.codec.MalformedException;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.ledger.gateway.calls.Unavailable;
-import org.payledger.ledger.protocol.FrameCheck;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.StoreReader;
@@ -50,14 +48,10 @@ public final class Batches {
     }
 
     /** A gateway may hear of a new cluster version a moment before this node does. */
-    public boolean mayBeLogged(Frame frame, Shard shard) {
-        try {
-            int needed = FrameCheck.commands(frame.calls());
-            return needed <= rulesFor(shard).number();
-        } catch (MalformedException e) {
-            LOG.error("Dropped a malformed frame for shard {}: {}", number, e.getMessage());
-            return false;
-        }
+    public boolean mayBeLogged(CheckedFrame frame, Shard shard) {
+        if (frame.fault() == null) return frame.neededVersion() <= rulesFor(shard).number();
+        LOG.error("Dropped a malformed frame for shard {}: {}", number, frame.fault().getMessage());
+        return false;
     }
 
     /** What a frame would need from disk if it were logged now. */

@@ -15,6 +15,7 @@ import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.Cadence;
 import org.payledger.server.host.log.Caller;
 import org.payledger.server.host.log.Caller.Refusal;
+import org.payledger.server.host.log.CheckedFrame;
 import org.payledger.server.host.log.ShardState;
 import org.payledger.server.host.verification.Opinion;
 import org.payledger.server.host.verification.Poll.Verdict;
@@ -45,7 +46,11 @@ public final class Reads {
     private static final Logger LOG = LoggerFactory.getLogger(Reads.class);
 
     /** @param fetched whether its rows have been fetched for the shard itself to answer it */
-    private record Read(byte[] frame, Caller caller, long sinceNanos, boolean fetched) {}
+    private record Read(CheckedFrame checked, Caller caller, long sinceNanos, boolean fetched) {
+        byte[] frame() {
+            return checked.frame().calls();
+        }
+    }
 
     private final int shard;
     private final Loop loop;
@@ -85,12 +90,12 @@ public final class Reads {
         return hash.isPresent() ? hash.getAsLong() | 1 : Opinion.NO_HASH;
     }
 
-    public void offer(byte[] frame, Caller caller) {
+    public void offer(CheckedFrame frame, Caller caller) {
         if (waitingBytes > MAX_WAITING_BYTES) {
             caller.refuse(Refusal.OVERLOADED);
             return;
         }
-        count(frame.length);
+        count(frame.frame().size());
         // A frame that meets damage must not take others with it.
         enqueue(new Read(frame, caller, loop.nanoTime(), false), replica.isDamaged());
     }
@@ -109,10 +114,10 @@ public final class Reads {
         List<Read> reads = new ArrayList<>();
         for (int bytes = 0; !waiting.isEmpty() && bytes < ROUND_BYTES && reads.size() < roundFrames;) {
             Read read = waiting.removeFirst();
-            queuedBytes -= read.frame.length;
+            queuedBytes -= read.frame().length;
             if (refuseIfUseless(read)) continue;
             reads.add(read);
-            bytes += read.frame.length;
+            bytes += read.frame().length;
         }
         if (!reads.isEmpty()) new Round(reads, reads.size() == 1 && loneUnanswered < MAX_LONE).begin();
         // The questions leave first, so that the two replicas work side by side.
@@ -149,7 +154,7 @@ public final class Reads {
 
     private void enqueue(Read read, boolean alone) {
         (alone ? lone : waiting).add(read);
-        if (!alone) queuedBytes += read.frame.length;
+        if (!alone) queuedBytes += read.frame().length;
         deferIfDue();
     }
 
@@ -176,7 +181,7 @@ public final class Reads {
     }
 
     private void refuse(Read read, Refusal why) {
-        count(-read.frame.length);
+        count(-read.frame().length);
         read.caller.refuse(why);
     }
 
@@ -272,11 +277,8 @@ public final class Reads {
             }
 
             void findComparedQueries() {
-                try {
-                    queries = ComparedQueries.in(read.frame);
-                } catch (RuntimeException e) {
-                    failed(e);
-                }
+                queries = read.checked.compared();
+                if (read.checked.fault() != null) failed(read.checked.fault());
             }
 
             void begin() {
@@ -288,7 +290,7 @@ public final class Reads {
 
             @Override
             public byte[] frame() {
-                return read.frame;
+                return read.frame();
             }
 
             @Override
@@ -318,7 +320,7 @@ public final class Reads {
                 if (rows == null) enqueue(read, true);
                 else
                     state.get().store().fetch(rows,
-                            () -> enqueue(new Read(read.frame, read.caller, read.sinceNanos, true), true));
+                            () -> enqueue(new Read(read.checked, read.caller, read.sinceNanos, true), true));
             }
 
             @Override
@@ -338,7 +340,7 @@ public final class Reads {
             void giveBack() {
                 if (!leave()) return;
                 waiting.addFirst(read);
-                queuedBytes += read.frame.length;
+                queuedBytes += read.frame().length;
             }
 
             /** Replies that no follower could confirm wait only for the proof. */
@@ -349,7 +351,7 @@ public final class Reads {
                 switch (decided) {
                     case CONFIRMED -> {
                         leave();
-                        count(-read.frame.length);
+                        count(-read.frame().length);
                         read.caller.reply(answer);
                     }
                     case OVERTAKEN -> putOff(null);
