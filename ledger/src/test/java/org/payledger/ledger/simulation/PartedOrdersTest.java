@@ -6,12 +6,15 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.gateway.recovery.Inquest;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.moves.MilestoneBook;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.testkit.KnownIssue;
 
@@ -150,6 +153,30 @@ final class PartedOrdersTest extends ForcedLedger {
         mend();
         assertThat(world.await(gateway.cases(true, null, 10)).toString()).contains("STRANDED_SLOTS",
                 "shard " + SURVIVOR + " runs without");
+    }
+
+    @Test
+    void aRestoredShardIsMendedWithoutANewShardThatWasOrderedWithItAndLeftOut() {
+        World growing = new World(1, world.rules, 1, 1);
+        SimulatedShard first = growing.shards.getFirst();
+        growing.await(growing.newGateway().createAccount(bob));
+        growing.send(1, new Command.Tick());
+        int committed = first.entries();
+        Order topUp = new Order.Transfer("funding:USD", bob.id(), 5, USD, Metadata.NONE);
+        growing.await(growing.newGateway().submit(key, topUp));
+        assertThat(growing.order(Map.of(0, committed, 1, 1))).isEmpty();
+
+        growing.shards.getLast().reachable = false;
+        first.restore();
+        MilestoneBook.forgetForcingsFrom(1, first.store);
+        Janitor janitor = new Janitor(growing.newGateway(), 0);
+        for (int round = 0; round < 4; round++) {
+            first.inform(janitor);
+            janitor.run();
+            growing.pass(SECOND);
+        }
+        assertThat(growing.await(growing.newGateway().submit(key, topUp)))
+                .isInstanceOfSatisfying(Outcome.Applied.class, again -> assertThat(again.replayed()).isTrue());
     }
 
     private void assertStranded() {

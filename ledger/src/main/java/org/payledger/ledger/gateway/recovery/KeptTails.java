@@ -67,7 +67,9 @@ final class KeptTails {
         TailCheck check = checks.computeIfAbsent(order, _ -> new TailCheck(gateway, new Tail(order, kept.after(),
                 kept.deeds(), List.of(), kept.rows(),
                 Collections.nCopies(kept.entries() + 1, survey.answers().get(shard)))));
-        return check.countKept(kept.copies(), List.of(), new Verdict.Obey(survey.answers()))
+        // The order's record names every copy, unless a restore has left its shard out since it had no slots.
+        List<Integer> asked = kept.copies().stream().filter(other -> other < survey.shards()).toList();
+        return check.countKept(asked, List.of(), new Verdict.Obey(survey.answers()))
                 .thenCompose(entries -> entries < kept.entries()
                         ? completedFuture(false)
                         : calls.write(shard, new Command.SetRegister(registerOf(order), 1, new byte[0]))
