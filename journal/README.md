@@ -23,6 +23,7 @@ its test. Those that are still open say so.
 | [Joining with a token](joining.md) | The certificate is signed with the token, whose use is part of the map; a silent node is only marked as dead |
 | [The archive](archive.md) | Ship the committed log every 4 s and a checkpoint hourly, and replay to a cut |
 | [Evicting old history](eviction.md) | A replicated floor, below which gateways bring from the archive what a shard lacks |
+| [The uses of expired keys leave the nodes](packed-uses.md) | Lists in the volumes, and filters of 14 bits a use on the nodes |
 | [Moving slots](moving-slots.md) | Copy claims first, and pause only for account homes |
 | [Consensus library](consensus-library.md) | SOFAJRaft, until [our own core](own-consensus.md) replaced it |
 | [A log for each shard](log-per-shard.md) | Kept; one fsync for each node cost more CPU |

@@ -2,12 +2,14 @@ package org.payledger.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +65,28 @@ final class EvictedRowsTest {
             assertThat(store.lastPosition()).isEqualTo(ERA);
             assertWhole(store, 0);
         }
+    }
+
+    @Test
+    void thePeriodsOfUsesBelowAKeyLeaveWithTheirSummaryAndTheLaterOnesStay() {
+        try (DurableStore store = Storage.create(8 << 20).open(directory.resolve("store"))) {
+            List<Long> sizes = new ArrayList<>();
+            for (int period = 0; period < 10; period++) {
+                usesIn(period).forEach(key -> store.put(Table.KEY_USES, key, new byte[0]));
+                store.advance(period + 1, 0, Long.MAX_VALUE);
+                store.evict(Table.KEY_USES, new byte[]{0, (byte) Math.max(0, period - 1)});
+                sizes.add(store.usage().diskBytes());
+            }
+            assertThat(sizes).allMatch(size -> size < 2 * sizes.get(1));
+            store.advance(11, 0, Long.MAX_VALUE);
+            assertThat(Stream.concat(usesIn(8), usesIn(9)).filter(key -> store.get(Table.KEY_USES, key) == null))
+                    .isEmpty();
+        }
+    }
+
+    private static Stream<byte[]> usesIn(int period) {
+        return new Random(period).longs(ERA / 3)
+                .mapToObj(key -> ByteBuffer.allocate(12).putChar((char) period).putLong(key).array());
     }
 
     private void writeEra(Store store) {

@@ -357,4 +357,14 @@ public sealed interface Command {
     @Since(6)
     record Thaw(Digest volume, long position, int from, List<Subject.Row> rows,
             byte @Nullable [] record) implements Command {}
+
+    /** Packs some uses of keys, so that they leave with the history. It replies {@link Reply.More} while more are due. */
+    @Tag(248)
+    @Since(6)
+    record PackUses() implements Command {}
+
+    /** A {@link CheckKey} that brings the answers to a {@link Reply.MayBeUsed}. Its finding is kept for the key's notices. */
+    @Tag(249)
+    @Since(6)
+    record SettleKey(KeyHash key, List<Query.ListedUse> listed, List<Query.ListedUse> unlisted) implements Command {}
 }

@@ -81,6 +81,7 @@ public final class FrameCheck {
                 arrivals(park.page());
             }
             case Command.CheckKey check -> key(check.key());
+            case Command.SettleKey settle -> key(settle.key());
             case Command.ForgetParked forget -> key(forget.key());
             case Command.ReviewParked review -> evidence(review.evidence());
             case Command.Dated dated -> command((Command) dated.command());
@@ -146,7 +147,7 @@ public final class FrameCheck {
             case Command.KeepTurnover keep -> turnover(keep.turnover());
             case Command.Freeze freeze -> turnover(freeze.turnover());
             case Command.Thaw thaw -> thaw.rows().forEach(row -> require(row.key().length > 0, "a row's key"));
-            case Command.ThawWatched _,Command.Evict _,Command.Relocate _ -> {
+            case Command.ThawWatched _,Command.PackUses _,Command.Evict _,Command.Relocate _ -> {
             }
             case Command.Refer refer -> shard(refer.referral().shard());
             case Command.Flag _,Command.Withdraw _,Command.ForgetReferral _,Command.Rest _,Command.Tick _,Command.Expire _,Command.ReportElapsedTime _,Command.CloseCase _,Command.SetRegister _ ->
@@ -194,6 +195,8 @@ public final class FrameCheck {
                 arrivals(notices.page());
             }
             case Parcel.OfUse use -> key(new KeyHash(use.slot(), new Digest(use.keyHigh(), 0)));
+            case Parcel.OfPackedUses packed ->
+                require(packed.key().length >= Parcel.OfPackedUses.LEAST_KEY_BYTES, "a filter's key");
             case Parcel.OfHome home -> {
                 sum(home.home().borrowed());
                 sum(home.home().repaid());

@@ -35,4 +35,11 @@ public sealed interface Parcel {
     @Tag(22)
     @Since(5)
     record OfPassedClaims(long before) implements Parcel {}
+
+    /** A filter of old uses, under a key that starts with their slot. Their list stays with the shard that packed them. */
+    @Tag(23)
+    @Since(6)
+    record OfPackedUses(byte[] key, long period, long packedTime, UseFilter filter) implements Parcel {
+        static final int LEAST_KEY_BYTES = 11;
+    }
 }

@@ -297,4 +297,9 @@ public sealed interface Query {
             return Frames.QUERIES.decode(query);
         }
     }
+
+    /** Whether a list of packed uses has a key. It is for the shard that packed it, which replies OK or that the key is absent. */
+    @Tag(252)
+    @Since(6)
+    record ListedUse(int shard, long position, long packedTime, @Fixed long keyHigh) implements Query {}
 }

@@ -365,8 +365,15 @@ public sealed interface Reply {
     /**
      * @param frozen the era that is on its way to the archive
      * @param dueTime if there is none, where the next should end, or 0 if it is too early for one
+     * @param hasUsesToPack true if a {@link Command.PackUses} is due, and otherwise absent
      */
     @Tag(251)
     @Since(6)
-    record Eviction(long floor, @Nullable Era frozen, long dueTime) implements Reply {}
+    record Eviction(long floor, @Nullable Era frozen, long dueTime,
+            @Since(6) @Nullable Boolean hasUsesToPack) implements Reply {}
+
+    /** Nothing was done, since only these questions can tell whether a key has been used before. */
+    @Tag(252)
+    @Since(6)
+    record MayBeUsed(List<Query.ListedUse> questions) implements Reply {}
 }

@@ -83,7 +83,9 @@ final class Commands {
                 admit(evidence) ? state.payments.notify(payment, notice, evidence) : state.fences.refusal();
             case Command.DeliverByKey deliver ->
                 admit(deliver.evidence()) ? state.keyedNotices.deliver(deliver) : state.fences.refusal();
-            case Command.CheckKey check -> state.keyedNotices.check(check);
+            case Command.CheckKey check ->
+                state.keyedNotices.settle(new Command.SettleKey(check.key(), List.of(), List.of()));
+            case Command.SettleKey settle -> state.keyedNotices.settle(settle);
             case Command.ReviewParked review ->
                 admit(review.evidence()) ? state.early.review(review) : state.fences.refusal();
             case Command.Park park -> state.early.receive(park);
@@ -144,6 +146,7 @@ final class Commands {
             case Command.KeepTurnover keep -> state.turnovers.keep(keep);
             case Command.Freeze freeze -> state.eviction.freeze(freeze);
             case Command.ThawWatched _ -> state.eviction.thawWatched();
+            case Command.PackUses _ -> state.packer.step();
             case Command.Evict evict -> state.eviction.evict(evict);
             case Command.Relocate(Volume volume) -> state.eviction.relocate(volume);
             case Command.Thaw thaw -> state.eviction.thaw(thaw);

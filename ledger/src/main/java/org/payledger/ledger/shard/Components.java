@@ -1,5 +1,6 @@
 package org.payledger.ledger.shard;
 
+import java.util.function.BooleanSupplier;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.model.SlotMap;
@@ -18,6 +19,7 @@ import org.payledger.ledger.shard.keys.BackfillWait;
 import org.payledger.ledger.shard.keys.KeyBook;
 import org.payledger.ledger.shard.keys.KeyUses;
 import org.payledger.ledger.shard.keys.PassedClaims;
+import org.payledger.ledger.shard.keys.UsePacker;
 import org.payledger.ledger.shard.moves.MoveLog;
 import org.payledger.ledger.shard.moves.Moves;
 import org.payledger.ledger.shard.orders.KeyedNotices;
@@ -81,6 +83,8 @@ final class Components {
     final Backfill backfill;
     final BackfillWait backfillWait;
     final KeyReuse reuse;
+    final KeyUses uses;
+    final UsePacker packer;
 
     Components(int number, LedgerRules rules, SlotMap genesis, HotStore rows) {
         store = new GuardedStore(rows);
@@ -109,7 +113,7 @@ final class Components {
                 new OldPayments(header, journal, postings, cases, overdue), holds.notices);
         charges = new ChargeRows(store, header, journal, payments);
         oldParked = new OldParkedFacts(store, header, cases);
-        KeyUses uses = new KeyUses(store, rules, header);
+        uses = new KeyUses(store, rules, header);
         backfill = new Backfill(store, header, journal, keys, uses, payments);
         backfillWait = new BackfillWait(store, header, lost, number >= genesis.shards());
         reuse = new KeyReuse(store, rules, header, jumps, keys, uses);
@@ -122,8 +126,9 @@ final class Components {
         keyed = new KeyedOrders(header, ownedSlots, journal, keys, orders, early, moves, lost, passed);
         keyedNotices = new KeyedNotices(header, journal, keyed, payments, early, cases, oldParked, reuse);
         accounts = new AccountReads(ownedSlots, book, history, holds, lost);
-        eviction = new Eviction(store, rows, rules, header, journal, turnovers, holds, overdue,
-                () -> lost.isSound() && backfill.recordsLeft() == null);
+        BooleanSupplier isSettled = () -> lost.isSound() && backfill.recordsLeft() == null;
+        eviction = new Eviction(store, rows, rules, header, journal, turnovers, holds, overdue, isSettled);
+        packer = new UsePacker(store, rows, rules, header, ownedSlots, uses, isSettled);
     }
 
     ShardStatus status() {

@@ -65,9 +65,10 @@ final class Eviction {
         keyLifeMicros = rules.keyLifeMicros();
     }
 
-    Reply next(Query.Evictable query) {
+    Reply next(Query.Evictable query, boolean hasUsesToPack) {
         boolean mayBegin = catalogue.frozen() == null && isSettled.getAsBoolean();
-        return new Reply.Eviction(catalogue.floor(), catalogue.frozen(), mayBegin ? dueTime(query) : 0);
+        return new Reply.Eviction(catalogue.floor(), catalogue.frozen(), mayBegin ? dueTime(query) : 0,
+                hasUsesToPack ? true : null);
     }
 
     /** An era ends before a seal, from which the audit takes up the hash chain. */
@@ -98,7 +99,7 @@ final class Eviction {
         turnovers.keep(new Command.KeepTurnover(end, List.of()));
         catalogue.freeze(store, new Era(catalogue.floor() + 1, last, end.time(), journal.lastPosition(), header.clock));
         walks().put(RowKeys.WATCHED_THAWED, new Walk(true, RowKeys.FIRST));
-        return new Reply.Eviction(catalogue.floor(), catalogue.frozen(), 0);
+        return new Reply.Eviction(catalogue.floor(), catalogue.frozen(), 0, null);
     }
 
     Reply thawWatched() {

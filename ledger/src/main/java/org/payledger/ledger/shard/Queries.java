@@ -97,7 +97,8 @@ final class Queries {
                     ? Reply.LATER
                     : state.journal.index.find(indexed, state.journal);
             case Query.Summing summing -> state.turnovers.sum(summing);
-            case Query.Evictable evictable -> state.eviction.next(evictable);
+            case Query.Evictable evictable -> state.eviction.next(evictable, state.packer.isDue());
+            case Query.ListedUse use -> state.uses.packed.find(use);
             case Query.Aided _ -> throw new IllegalStateException("only its inner query is answered");
             case Query.Timeline timeline -> state.journal.timeline(timeline);
             case Query.Recount asked -> state.recount.answer(asked);

@@ -75,6 +75,11 @@ public final class MemoryStore implements Store {
         });
     }
 
+    @Override
+    public void evict(Table table, byte[] firstKept) {
+        rows(table).headMap(firstKept).clear();
+    }
+
     /** The position of the last record that has been evicted, or 0. */
     public long floor() {
         return floor;

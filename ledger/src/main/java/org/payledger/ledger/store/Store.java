@@ -36,4 +36,7 @@ public interface Store extends StoreReader {
      * written again. They may vanish whenever the store likes. It need not remember this once it is closed.
      */
     default void evict(long floor) {}
+
+    /** The same for a table's rows below a key. */
+    default void evict(Table table, byte[] firstKept) {}
 }

@@ -37,7 +37,11 @@ public enum Table {
     /** A processor's account and charge to its payment, or to its file while it has none, from cluster version 6. Half the gets miss. */
     CHARGES(false),
     /** A position to the record and rows of an old transaction that is still in use, from cluster version 6. */
-    THAWED(false);
+    THAWED(false),
+    /** A slot, the first bits of a key hash and a list's place to a filter of old uses, from cluster version 6. Inserted once, read by range. */
+    USE_FILTERS(false),
+    /** Any journal position, and a time, to the uses of one filter, from cluster version 6. */
+    USE_LISTS(false);
 
     private final boolean expires;
 
@@ -52,6 +56,6 @@ public enum Table {
 
     /** Whether each key starts with a journal position of six bytes, so that the row {@linkplain Store#evict leaves} with that record. */
     public boolean isByPosition() {
-        return this == STATES || this == PAYMENT_PARTS;
+        return this == STATES || this == PAYMENT_PARTS || this == USE_LISTS;
     }
 }

@@ -82,6 +82,8 @@ final class RowComparison {
             tables.remove(Table.INDEXES);
             tables.remove(Table.CHARGES);
             tables.remove(Table.THAWED);
+            tables.remove(Table.USE_FILTERS);
+            tables.remove(Table.USE_LISTS);
         }
         dissent = new Dissent(peers, shard, site.holders(shard), origins);
     }

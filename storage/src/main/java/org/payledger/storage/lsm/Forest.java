@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -215,11 +216,11 @@ final class Forest {
         }
     }
 
-    void evict(long floor) {
+    void evict(Function<Shape, byte[]> firstKept) {
         reader.requireOpen();
         upkeep.ordered.add(() -> {
             for (Tree tree : trees)
-                tree.evict(tree.shape.firstKeyAbove(floor));
+                tree.evict(firstKept.apply(tree.shape));
             return Workers.DONE;
         });
     }

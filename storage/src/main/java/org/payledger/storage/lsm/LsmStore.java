@@ -134,7 +134,12 @@ final class LsmStore implements DurableStore {
 
     @Override
     public void evict(long floor) {
-        forest.evict(floor);
+        forest.evict(shape -> shape.firstKeyAbove(floor));
+    }
+
+    @Override
+    public void evict(Table table, byte[] firstKept) {
+        forest.evict(shape -> shape.name().equals(table.name()) ? firstKept : Bytes.NONE);
     }
 
     @Override

@@ -56,7 +56,7 @@ record Shape(String name, Use use, boolean expires) {
             case CLAIMS, KEY_FINDINGS -> Use.RANDOM;
             case RESULTS -> Use.TIMED;
             case STATES -> Use.RECENT;
-            case MARKS, INDEXES -> Use.RANGES;
+            case MARKS, INDEXES, USE_LISTS -> Use.RANGES;
             case KEY_USES -> Use.PERIODIC;
             default -> Use.REWRITTEN;
         };
@@ -67,10 +67,10 @@ record Shape(String name, Use use, boolean expires) {
         return ALL.stream().filter(shape -> shape.name.equals(name)).findFirst().orElseThrow();
     }
 
-    /** Refunds, disputes, charges and thawed transactions pile up, and old ones are seldom read. */
+    /** Refunds, disputes, charges, thawed transactions and packed uses pile up, and old ones are seldom read. */
     boolean pilesUp() {
         return name.equals(Table.CHARGES.name()) || name.equals(Table.PAYMENT_PARTS.name())
-                || name.equals(Table.THAWED.name());
+                || name.equals(Table.THAWED.name()) || name.equals(Table.USE_FILTERS.name());
     }
 
     /** Whether most rows are written under a key that has not just been looked for. */

@@ -110,6 +110,11 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
                 idleAfter, shortKeys, people, faults, rounds, burst, probeEvery, reordersNames);
     }
 
+    Plan withShortKeys() {
+        return new Plan(nodes, replicas, shards, zones, mostLoops, thrifty, checkpointLogBytes, storeMemoryBytes,
+                rebuildAfter, idleAfter, true, people, faults, rounds, burst, probeEvery, reordersNames);
+    }
+
     Plan withoutFaults() {
         return new Plan(nodes, replicas, shards, zones, mostLoops, thrifty, checkpointLogBytes, storeMemoryBytes,
                 rebuildAfter,

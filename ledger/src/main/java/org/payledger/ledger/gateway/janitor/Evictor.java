@@ -17,6 +17,9 @@ import org.payledger.ledger.protocol.Reply;
 
 /** Takes a shard's next era to the archive, if one is due. Nothing goes wrong if several run at once, or if one stops halfway. */
 public record Evictor(Calls calls, int shard) {
+    /** Packing is spread out, so that it takes a small share of the shard's thread. */
+    private static final int PACKING_PAUSE_MILLIS = 10;
+
     /**
      * Completes with whether the floor has risen.
      *
@@ -24,8 +27,8 @@ public record Evictor(Calls calls, int shard) {
      */
     public CompletableFuture<Boolean> run(Query.Evictable due,
             Function<Era, CompletableFuture<Command.Evict>> archivist) {
-        return calls.read(shard, due).thenCompose(this::freezeIfDue)
-                .thenCompose(reply -> reply instanceof Reply.Eviction(_, Era era, _) && era != null
+        return calls.read(shard, due).thenCompose(this::packUses).thenCompose(this::freezeIfDue)
+                .thenCompose(reply -> reply instanceof Reply.Eviction(_, Era era, _, _) && era != null
                         ? thawWatched().thenCompose(_ -> archivist.apply(era))
                                 .thenCompose(evict -> calls.write(shard, evict))
                         : completedFuture(reply))
@@ -40,8 +43,18 @@ public record Evictor(Calls calls, int shard) {
                 .thenApply(replies -> replies.stream().anyMatch(reply -> ((Reply.Eviction) reply).floor() > 0));
     }
 
+    private CompletableFuture<Reply> packUses(Reply next) {
+        if (!(next instanceof Reply.Eviction due && due.hasUsesToPack() != null)) return completedFuture(next);
+        return Futures.loop(true, _ -> calls.write(shard, new Command.PackUses()).thenCompose(reply -> {
+            var more = new CompletableFuture<Optional<Boolean>>();
+            calls.after(PACKING_PAUSE_MILLIS,
+                    () -> more.complete(reply instanceof Reply.More ? Optional.of(true) : Optional.empty()));
+            return more;
+        })).thenApply(_ -> next);
+    }
+
     private CompletableFuture<Reply> freezeIfDue(Reply next) {
-        if (!(next instanceof Reply.Eviction(_, _, long dueTime)) || dueTime == 0) return completedFuture(next);
+        if (!(next instanceof Reply.Eviction(_, _, long dueTime, _)) || dueTime == 0) return completedFuture(next);
         // If a page is not enough, the janitor has yet to sum the journal that far.
         return calls.read(shard, new Query.Summing(dueTime, null))
                 .thenCompose(reply -> reply instanceof Reply.Summed summed && summed.whole()

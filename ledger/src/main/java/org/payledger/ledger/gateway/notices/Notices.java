@@ -3,6 +3,7 @@ package org.payledger.ledger.gateway.notices;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -71,7 +72,7 @@ public final class Notices {
     private CompletableFuture<Reply> sendByKey(String key, Notice notice, long listed, BooleanSupplier wanted,
             Reply.@Nullable Claimed parkedUnder) {
         Command toOwner = new Command.DeliverByKey(key, 0, notice, listed, List.of());
-        return calls.atOwner(KeyHash.of(sha256, key).slot(), shard -> calls.start(shard, toOwner))
+        return afterSearch(KeyHash.of(sha256, key), shard -> calls.start(shard, toOwner))
                 .thenCompose(reply -> {
                     if (!(reply instanceof Reply.Claimed claim)) return completedFuture(reply);
                     if (claim.equals(parkedUnder)) return completedFuture(new Reply.Kept());
@@ -85,8 +86,25 @@ public final class Notices {
 
     public CompletableFuture<Boolean> hasEndedUse(String text) {
         KeyHash key = KeyHash.of(sha256, text);
-        return calls.atOwner(key.slot(), shard -> calls.write(shard, new Command.CheckKey(key)))
+        return afterSearch(key, shard -> calls.write(shard, new Command.CheckKey(key)))
                 .thenApply(reply -> delivery(reply) == Delivery.UNKNOWN_PAYMENT);
+    }
+
+    /** Calls a key's owner, and again once that has been told what the lists of old uses say, if it needs to know. */
+    private CompletableFuture<Reply> afterSearch(KeyHash key, IntFunction<CompletableFuture<Reply>> call) {
+        return calls.atOwner(key.slot(), call).thenCompose(reply -> reply instanceof Reply.MayBeUsed doubt
+                ? settle(key, doubt.questions()).thenCompose(_ -> afterSearch(key, call))
+                : completedFuture(reply));
+    }
+
+    private CompletableFuture<Reply> settle(KeyHash key, List<Query.ListedUse> questions) {
+        return Futures.all(questions, question -> calls.read(question.shard(), question)).thenCompose(replies -> {
+            List<Query.ListedUse> listed = new ArrayList<>();
+            List<Query.ListedUse> unlisted = new ArrayList<>();
+            for (int i = 0; i < questions.size(); i++)
+                (replies.get(i) instanceof Reply.Absent ? unlisted : listed).add(questions.get(i));
+            return calls.atOwner(key.slot(), shard -> calls.write(shard, new Command.SettleKey(key, listed, unlisted)));
+        });
     }
 
     public CompletableFuture<Reply> flag(Case.Kind kind, String subject, String detail) {

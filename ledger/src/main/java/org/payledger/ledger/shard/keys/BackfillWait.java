@@ -46,7 +46,7 @@ public final class BackfillWait {
 
     public boolean holdsBack(Command command) {
         return waiting && (command instanceof Command.DeliverByKey || command instanceof Command.CheckKey
-                || command instanceof Command.BeginMove);
+                || command instanceof Command.SettleKey || command instanceof Command.BeginMove);
     }
 
     public Reply refusal() {

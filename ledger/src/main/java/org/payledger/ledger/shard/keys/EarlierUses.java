@@ -1,10 +1,14 @@
 package org.payledger.ledger.shard.keys;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
@@ -44,8 +48,9 @@ public final class EarlierUses {
             byte[] kept = forEveryNotice ? named.apply(Table.KEY_FINDINGS, RowKeys.key(key)) : null;
             if (kept != null && Finding.CODEC.decode(kept).holds(past, horizon)) return;
             ClaimRow claimed = rows.claimOf(key);
-            past.hasEnded(key, claimed == null || claimed.claim().time() < horizon ? null : claimed.claim(),
+            past.hasEnded(key, claimed == null || claimed.claim().time() < horizon ? null : claimed.claim(), List.of(),
                     row -> named.apply(Table.KEY_USES, row) != null);
+            PackedUses.cellsOf(key, past.depths()).forEach(cell -> rows.scan(Table.USE_FILTERS, cell));
         }
     }
 
@@ -61,19 +66,53 @@ public final class EarlierUses {
         this.uses = uses;
     }
 
-    /** For a command on the key's owner, from version 6. */
-    public boolean existFor(KeyHash key) {
-        byte[] row = RowKeys.key(key);
+    /**
+     * For a command on the key's owner, from version 6. It replies that the key is absent if it has an ended use, or with a
+     * {@link Reply.MayBeUsed} if the answers that have been brought do not tell.
+     */
+    public Reply search(Command.SettleKey answers) {
+        KeyHash key = answers.key();
+        Finding kept = kept(key);
+        if (kept != null) return kept.ended ? Reply.ABSENT : Reply.OK;
+        Claim claim = keys.claim(RowKeys.key(key));
+        List<Long> listed = new ArrayList<>();
+        List<PackedUses.Hit> hits = uses.packed.hitsOf(key);
+        boolean isSure = true;
+        for (PackedUses.Hit hit : hits) {
+            if (answers.listed().contains(hit.question())) listed.add(hit.period());
+            else
+                isSure &= answers.unlisted().contains(hit.question());
+        }
+        boolean ended = uses.hasEnded(key, claim, listed);
+        if (!ended && !isSure) return new Reply.MayBeUsed(hits.stream().map(PackedUses.Hit::question).toList());
+        keep(key, claim, ended);
+        return ended ? Reply.ABSENT : Reply.OK;
+    }
+
+    /**
+     * For a key that is being claimed while notices wait for it. That must not need the archive, and so leaves the packed
+     * uses out: they had ended a window before they were packed, so the search that let each notice wait has ruled them out.
+     */
+    public boolean haveEndedLately(KeyHash key) {
+        Finding kept = kept(key);
+        if (kept != null) return kept.ended;
+        Claim claim = keys.claim(RowKeys.key(key));
+        boolean ended = uses.hasEnded(key, claim, List.of());
+        if (uses.past().depths() == 0) keep(key, claim, ended);
+        return ended;
+    }
+
+    private @Nullable Finding kept(KeyHash key) {
+        Finding kept = findings.get(RowKeys.key(key));
+        return kept != null && kept.holds(uses.past(), keys.horizon()) ? kept : null;
+    }
+
+    private void keep(KeyHash key, @Nullable Claim claim, boolean ended) {
         KeyUses.Past past = uses.past();
-        Finding kept = findings.get(row);
-        if (kept != null && kept.holds(past, keys.horizon())) return kept.ended;
-        Claim claim = keys.claim(row);
-        boolean ended = uses.hasEnded(key, claim);
         // More old uses may follow in this very entry, and would not outdate the finding.
         if (past.backfilled() < header.clock) {
             long since = claim == null ? header.clock : Math.min(claim.time(), header.clock);
-            findings.put(row, new Finding(since, ended, past.backfilled()));
+            findings.put(RowKeys.key(key), new Finding(since, ended, past.backfilled()));
         }
-        return ended;
     }
 }

@@ -1,9 +1,14 @@
 package org.payledger.ledger.shard.keys;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Since;
@@ -27,43 +32,61 @@ import org.payledger.ledger.store.Table;
  * <p>The uses from before cluster version 5 are {@linkplain org.payledger.ledger.shard.payments.Backfill found later}, each perhaps more than once, and with
  * only their key's prefix and a time near their claim's. They have <b>old periods</b>, which are negative. Those are so
  * short that one tells whether a use came before the key's present claim.
+ *
+ * <p>Where history leaves the nodes, the rows of the oldest periods give way to {@link PackedUses}.
  */
 public final class KeyUses {
     private static final int ROW_BYTES = 12;
     private static final int ROWS_PER_PAGE = 1000;
+
+    private static final int FILTERS_PER_PAGE = 100;
+    /** Begins a move's cursor among the filters. No slot and no period's index does. */
+    private static final byte[] AMONG_FILTERS = {-1, -1};
 
     private record Stored(List<Long> periods, @Since(6) @Nullable Long backfilled) {}
 
     /**
      * Where a key's uses are looked for. It never changes, so any thread may use it.
      *
-     * @param periods those that have rows, in the order of their first. A row names its period by the index here
+     * @param periods those that have rows, in the order of their first. A row names its period by the index here.
+     *        A period that gets a row after its packing has begun is listed again
      * @param backfilled when a backfill or a mending last showed an ended use, from version 6; otherwise 0
+     * @param first the index of the first period that still has its rows
+     * @param depths those of the packed uses' cells
      */
-    record Past(LedgerRules rules, List<Long> periods, long backfilled) {
-        /** @param claim the key's present one */
-        boolean hasEnded(KeyHash key, @Nullable Claim claim, Predicate<byte[]> hasRow) {
-            long oldPeriod = oldPeriodMicros(rules);
-            long presentSince = claim == null ? Long.MAX_VALUE : claim.time() - oldPeriod / 2;
-            int own = claim == null ? -1 : periods.indexOf(periodOf(rules, claim.time()));
-            boolean isAccountedFor = claim == null;
-            for (int index = 0; index < periods.size(); index++) {
+    record Past(LedgerRules rules, List<Long> periods, long backfilled, int first, long depths) {
+        /**
+         * @param claim the key's present one
+         * @param packed the periods of its packed uses
+         */
+        boolean hasEnded(KeyHash key, @Nullable Claim claim, List<Long> packed, Predicate<byte[]> hasRow) {
+            long own = claim == null ? Long.MAX_VALUE : periodOf(rules, claim.time());
+            Set<Long> used = new HashSet<>(packed);
+            used.removeIf(period -> isOldTraceOf(claim, period));
+            for (int index = first; index < periods.size() && !showEnd(used, claim); index++) {
                 long period = periods.get(index);
-                if (index == own || (period < 0 && -period * oldPeriod > presentSince)) continue;
-                if (!hasRow.test(rowOf(key, index))) continue;
-                if (period < 0 || isAccountedFor) return true;
-                isAccountedFor = true;
+                if (period != own && !isOldTraceOf(claim, period) && hasRow.test(rowOf(key, index))) used.add(period);
             }
             // A claim that was renewed may have its row in an earlier period than its own.
-            return isAccountedFor && own >= 0 && hasRow.test(rowOf(key, own));
+            return showEnd(used, claim) || (!used.isEmpty() && IntStream.range(first, periods.size())
+                    .anyMatch(index -> periods.get(index) == own && hasRow.test(rowOf(key, index))));
+        }
+
+        private static boolean showEnd(Set<Long> used, @Nullable Claim claim) {
+            return !used.isEmpty() && (claim == null || used.size() > 1 || Collections.min(used) < 0);
+        }
+
+        private boolean isOldTraceOf(@Nullable Claim claim, long period) {
+            long oldPeriod = oldPeriodMicros(rules);
+            return period < 0 && claim != null && -period * oldPeriod > claim.time() - oldPeriod / 2;
         }
 
         private byte[] rowOf(KeyHash key, int index) {
-            return key(index, key.slot(),
-                    (periods.get(index) < 0 ? KeyHash.firstWith(key.prefix()) : key).digest().high());
+            return key(index, key.slot(), asKept(key, periods.get(index)));
         }
     }
 
+    public final PackedUses packed;
     private final Rows<Rows.Present> rows;
     private final Rows<Stored> register;
     private final LedgerRules rules;
@@ -71,6 +94,8 @@ public final class KeyUses {
     private final byte[] row = new byte[ROW_BYTES];
     private final ByteBuffer rowWriter = ByteBuffer.wrap(row);
     private Past past;
+    /** The value of {@link RowKeys#FIRST_USE}. */
+    private byte[] packedUpTo;
     /** The index of the period that was written last. */
     private int latest;
 
@@ -80,7 +105,15 @@ public final class KeyUses {
         this.rules = rules;
         this.header = header;
         Stored stored = Objects.requireNonNullElse(register.get(RowKeys.PERIODS), new Stored(List.of(), null));
-        past = new Past(rules, stored.periods, Objects.requireNonNullElse(stored.backfilled, 0L));
+        packed = new PackedUses(store);
+        packedUpTo = Objects.requireNonNullElse(store.get(Table.REGISTERS, RowKeys.FIRST_USE),
+                new byte[Character.BYTES]);
+        past = pastOf(stored.periods, Objects.requireNonNullElse(stored.backfilled, 0L));
+    }
+
+    /** As much of a key as a use in a period has. */
+    static long asKept(KeyHash key, long period) {
+        return (period < 0 ? KeyHash.firstWith(key.prefix()) : key).digest().high();
     }
 
     public boolean areKept() {
@@ -109,15 +142,22 @@ public final class KeyUses {
 
     /** Every payment comes here, so this allocates nothing. */
     public void add(int slot, long keyHigh, long period) {
-        if (past.periods.isEmpty() || past.periods.get(latest) != period) {
-            if (!past.periods.contains(period)) {
+        int open = past.first + (packedUpTo.length == ROW_BYTES ? 1 : 0);
+        if (past.periods.isEmpty() || past.periods.get(latest) != period || latest < open) {
+            if (past.periods.lastIndexOf(period) < open) {
                 save(Stream.concat(past.periods.stream(), Stream.of(period)).toList(), past.backfilled);
             }
-            latest = past.periods.indexOf(period);
+            latest = past.periods.lastIndexOf(period);
         }
         if (period < 0) outdateFindings();
         write(rowWriter.clear(), latest, slot, keyHigh);
         rows.putEncoded(row);
+    }
+
+    public void take(Parcel.OfPackedUses parcel) {
+        packed.take(parcel);
+        past = pastOf(past.periods, past.backfilled);
+        if (parcel.period() < 0) outdateFindings();
     }
 
     /** Says that some key has an ended use which {@link EarlierUses} may have missed. */
@@ -129,38 +169,96 @@ public final class KeyUses {
         return past;
     }
 
-    /** @param claim the key's present one */
+    /** By the uses that have not been packed, as none is before version 6. */
     public boolean hasEnded(KeyHash key, @Nullable Claim claim) {
+        return hasEnded(key, claim, List.of());
+    }
+
+    /** See {@link Past#hasEnded}. */
+    boolean hasEnded(KeyHash key, @Nullable Claim claim, List<Long> packedPeriods) {
         // Nothing is read until a period has passed.
-        if (past.periods.size() == 1 && past.periods.getFirst() == periodOf(header.clock)) return false;
-        return past.hasEnded(key, claim, use -> rows.get(use) != null);
+        if (packedPeriods.isEmpty() && past.periods.size() == 1 && past.periods.getFirst() == periodOf(header.clock))
+            return false;
+        return past.hasEnded(key, claim, packedPeriods, use -> rows.get(use) != null);
+    }
+
+    /** The period that is packed next, if any has rows. */
+    @Nullable
+    Long firstPeriod() {
+        return past.first < past.periods.size() ? past.periods.get(past.first) : null;
+    }
+
+    /** Null until the packing of that period has begun. */
+    Parcel.@Nullable OfUse lastPacked() {
+        return packedUpTo.length == ROW_BYTES ? useOf(packedUpTo) : null;
+    }
+
+    /** The next so many of that period, or all that are left. */
+    List<Parcel.OfUse> unpacked(int limit) {
+        return rows.page(Arrays.copyOf(packedUpTo, packedUpTo.length + 1), key -> indexOf(key) == past.first, limit)
+                .map(use -> useOf(use.key()));
+    }
+
+    void packedUpTo(Parcel.OfUse last) {
+        savePacked(key(past.first, last.slot(), last.keyHigh()));
+    }
+
+    void endFirstPeriod() {
+        savePacked(Arrays.copyOf(key(past.first + 1, 0, 0), Character.BYTES));
+    }
+
+    private void savePacked(byte[] upTo) {
+        packedUpTo = upTo;
+        register.store().put(Table.REGISTERS, RowKeys.FIRST_USE, upTo);
+        past = pastOf(past.periods, past.backfilled);
+    }
+
+    private Past pastOf(List<Long> periods, long backfilled) {
+        return new Past(rules, periods, backfilled, indexOf(packedUpTo), packed.depths());
     }
 
     private void save(List<Long> periods, long backfilled) {
-        past = new Past(rules, periods, backfilled);
+        past = pastOf(periods, backfilled);
         register.put(RowKeys.PERIODS, new Stored(periods, backfilled == 0 ? null : backfilled));
     }
 
     /** Where the uses of a move's slots begin, or empty if there are none. */
     public byte[] firstCursor(Move move) {
-        return cursor(move, 0);
+        return cursor(move, past.first);
     }
 
     public static boolean isCursor(byte[] cursor) {
-        return cursor.length == ROW_BYTES;
+        return cursor.length == ROW_BYTES || RowKeys.startsWith(cursor, AMONG_FILTERS);
     }
 
+    /** The rows come first, and then the filters. */
     public Reply page(Move move, byte[] cursor) {
-        int index = ByteBuffer.wrap(cursor).getChar();
+        if (RowKeys.startsWith(cursor, AMONG_FILTERS)) {
+            Reply.Parcels page = packed.page(move, Arrays.copyOfRange(cursor, AMONG_FILTERS.length, cursor.length),
+                    FILTERS_PER_PAGE);
+            return page.cursor().length == 0
+                    ? page
+                    : new Reply.Parcels(page.parcels(), RowKeys.concat(AMONG_FILTERS, page.cursor()));
+        }
+        int index = indexOf(cursor);
         Rows.Page<Rows.Present> page = rows.page(cursor,
-                key -> ByteBuffer.wrap(key).getChar() == index && move.covers(slotOf(key)), ROWS_PER_PAGE);
-        return new Reply.Parcels(page.map(use -> new Parcel.OfUse(slotOf(use.key()),
-                ByteBuffer.wrap(use.key()).getLong(2 * Character.BYTES), past.periods.get(index))),
+                key -> index >= past.first && indexOf(key) == index && move.covers(slotOf(key)), ROWS_PER_PAGE);
+        return new Reply.Parcels(page.map(use -> useOf(use.key())),
                 page.isLast() ? cursor(move, index + 1) : page.next());
     }
 
     private byte[] cursor(Move move, int index) {
-        return index < past.periods.size() ? key(index, move.from(), 0) : RowKeys.FIRST;
+        if (index < past.periods.size()) return key(index, move.from(), 0);
+        return past.depths == 0 ? RowKeys.FIRST : RowKeys.concat(AMONG_FILTERS, RowKeys.slot(move.from()));
+    }
+
+    private Parcel.OfUse useOf(byte[] key) {
+        return new Parcel.OfUse(slotOf(key), ByteBuffer.wrap(key).getLong(2 * Character.BYTES),
+                past.periods.get(indexOf(key)));
+    }
+
+    private static int indexOf(byte[] key) {
+        return ByteBuffer.wrap(key).getChar();
     }
 
     /** The period comes first, so that a row is known to be absent from the files of all others. */

@@ -115,6 +115,13 @@ public final class NamedRows {
         return null;
     }
 
+    /** Reads the rows whose keys start with a prefix, if they may be waited for. */
+    void scan(Table table, byte[] prefix) {
+        if (mayWait) store.scan(table, prefix, (key, _) -> RowKeys.startsWith(key, prefix));
+        else
+            blocked |= !store.isResident(table);
+    }
+
     /** Reads a row. An idempotency key that is known already leads on to its first answer. */
     private void follow(Table table, byte[] key, int length) {
         if (!store.find(table, key, length, found)) return;

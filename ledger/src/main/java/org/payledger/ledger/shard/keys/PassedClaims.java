@@ -72,6 +72,7 @@ public final class PassedClaims {
         return slots.get(command.slot) && mayInclude(command.key());
     }
 
+    /** No use is packed within its retention. */
     public boolean mayInclude(KeyHash key) {
         return slots.get(key.slot()) && isRetained(before) && uses.hasEnded(key, null);
     }

@@ -337,6 +337,7 @@ public final class Moves {
                 case Parcel.OfParked(KeyHash key, Parked parked) -> early.unpack(key, parked);
                 case Parcel.OfNotices(KeyHash key, ParkedPage page) -> early.unpack(key, page);
                 case Parcel.OfUse use -> uses.add(use.slot(), use.keyHigh(), use.period());
+                case Parcel.OfPackedUses filter -> uses.take(filter);
                 case Parcel.OfHome home -> moving.promote(home, move.source());
                 case Parcel.OfGaps gaps -> {
                     inherited.take(gaps.gaps());

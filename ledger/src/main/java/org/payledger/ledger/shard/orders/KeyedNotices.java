@@ -48,9 +48,9 @@ public final class KeyedNotices {
     public Reply deliver(Command.DeliverByKey command) {
         KeyHash key = KeyHash.of(sha256, command.key());
         Reply known = keyed.find(key, command.claimTime());
-        if (command.claimTime() == 0 && isOwners(known) && reuse.isAmbiguous(key, command.notice())) {
-            return cases.unmatched(key.slot(), command.key(), command.notice());
-        }
+        Reply uses = command.claimTime() == 0 && isOwners(known) ? reuse.screen(key, command.notice()) : Reply.OK;
+        if (uses instanceof Reply.MayBeUsed) return uses;
+        if (uses instanceof Reply.Absent) return cases.unmatched(key.slot(), command.key(), command.notice());
         if (known instanceof Reply.Located(long position, _)) {
             known = new Reply.Found(journal.track(journal.read(position)));
         }
@@ -67,10 +67,10 @@ public final class KeyedNotices {
         };
     }
 
-    public Reply check(Command.CheckKey command) {
+    public Reply settle(Command.SettleKey command) {
         Reply known = keyed.find(command.key(), 0);
         if (!isOwners(known)) return known;
-        return reuse.hasEndedUse(command.key()) ? Reply.ABSENT : Reply.OK;
+        return reuse.search(command);
     }
 
     /** Whether a look-up was answered by a shard that can speak for the key. */

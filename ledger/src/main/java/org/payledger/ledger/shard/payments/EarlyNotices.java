@@ -129,7 +129,7 @@ public final class EarlyNotices {
         Queue queue = giveUpIfOverdue(key);
         if (queue == null || !header.follows(RuleVersion.V0_6)) return true;
         if (reuse.awaitsUses()) return false;
-        while (queue != null && reuse.hasEndedUse(key))
+        while (queue != null && reuse.hasLatelyEndedUse(key))
             queue = giveUpPage(key, queue, _ -> true) ? null : parked.get(key);
         return true;
     }

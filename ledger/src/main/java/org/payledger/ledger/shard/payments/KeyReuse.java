@@ -1,5 +1,6 @@
 package org.payledger.ledger.shard.payments;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
@@ -10,6 +11,8 @@ import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.keys.BackfillWait;
 import org.payledger.ledger.shard.keys.EarlierUses;
 import org.payledger.ledger.shard.keys.KeyBook;
@@ -50,14 +53,20 @@ public final class KeyReuse {
         return charge == null ? !Payments.onlyConfirms(notice) : charge.created() == 0;
     }
 
-    /** On the key's owner: whether the notice could as well be about a use of the key that has expired. */
-    public boolean isAmbiguous(KeyHash key, Notice notice) {
-        return header.follows(RuleVersion.V0_6) ? hasEndedUse(key) : wasAmbiguousAtVersion5(key, notice);
+    /** On the key's owner: replies like {@link #search} whether the notice could as well be about a use of the key that has expired. */
+    public Reply screen(KeyHash key, Notice notice) {
+        if (header.follows(RuleVersion.V0_6)) return search(new Command.SettleKey(key, List.of(), List.of()));
+        return wasAmbiguousAtVersion5(key, notice) ? Reply.ABSENT : Reply.OK;
     }
 
-    /** For a command on the key's owner, from version 6. */
-    public boolean hasEndedUse(KeyHash key) {
-        return mayHaveForgottenAKey() && earlier.existFor(key);
+    /** See {@link EarlierUses#search}. */
+    public Reply search(Command.SettleKey answers) {
+        return mayHaveForgottenAKey() ? earlier.search(answers) : Reply.OK;
+    }
+
+    /** See {@link EarlierUses#haveEndedLately}. */
+    boolean hasLatelyEndedUse(KeyHash key) {
+        return mayHaveForgottenAKey() && earlier.haveEndedLately(key);
     }
 
     /** Whether a backfill may yet find an ended use of any key. */

@@ -63,6 +63,8 @@ public final class Catalogue {
     /** Where a scan from a key must begin, to meet none of the evicted rows that a store has yet to drop. */
     public byte[] firstKept(Table table, byte[] from) {
         byte[] first = table.isByPosition() && state.floor > 0 ? RowKeys.position(state.floor + 1) : RowKeys.FIRST;
+        byte[] use = table == Table.KEY_USES ? rows.get(Table.REGISTERS, RowKeys.FIRST_USE) : null;
+        if (use != null) first = Arrays.copyOf(use, Character.BYTES);
         return Arrays.compareUnsigned(from, first) < 0 ? first : from;
     }
 

@@ -23,6 +23,7 @@ public final class FrozenSubjects {
         }
         addRows(view, Table.PAYMENT_PARTS, subjects);
         addRows(view, Table.STATES, subjects);
+        addRows(view, Table.USE_LISTS, subjects);
         return subjects;
     }
 

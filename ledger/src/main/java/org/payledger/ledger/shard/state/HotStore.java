@@ -21,6 +21,13 @@ public final class HotStore extends HotReader implements Store {
         super(store);
         this.store = store;
         if (catalogue.floor() > 0) store.evict(catalogue.floor());
+        evictUses();
+    }
+
+    /** Lets the store drop the rows of the periods whose uses have all been packed. */
+    public void evictUses() {
+        byte[] first = catalogue.firstKept(Table.KEY_USES, RowKeys.FIRST);
+        if (first.length > 0) store.evict(Table.KEY_USES, first);
     }
 
     /** Thaws a transaction from the store's own rows, if it is frozen and has yet to be evicted. */

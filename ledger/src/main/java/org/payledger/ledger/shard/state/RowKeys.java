@@ -63,6 +63,10 @@ public final class RowKeys {
     static final byte[] FLOOR = {'V', 'f'};
     static final byte[] VOLUMES = {'V', 'v'};
     public static final byte[] CLOSING_SUMS = {'V', 'c'};
+    /** The index of the first period that has rows of uses, or the last of those rows that has been packed. */
+    public static final byte[] FIRST_USE = {'V', 'u'};
+    public static final byte[] PACKING = {'V', 'p'};
+    public static final byte[] CELL_DEPTHS = {'V', 'd'};
     public static final byte[] WATCHED_THAWED = {'V', 'w'};
 
     public static final int SLOT_BYTES = 2;

@@ -8,6 +8,7 @@ import org.payledger.ledger.store.Table;
 public final class ThawedKeys {
     private static final byte PART = 'p';
     private static final byte STATE = 's';
+    private static final byte USES = 'u';
     private static final byte[] PROGRESS = {'#'};
 
     private ThawedKeys() {}
@@ -15,7 +16,7 @@ public final class ThawedKeys {
     /** The key of a {@link Subject.Row}, from that of a row in a table that goes by position. */
     public static byte[] inSubject(Table table, byte[] key) {
         byte[] within = Arrays.copyOfRange(key, RowKeys.POSITION_BYTES - 1, key.length);
-        within[0] = table == Table.STATES ? STATE : PART;
+        within[0] = table == Table.STATES ? STATE : table == Table.USE_LISTS ? USES : PART;
         return within;
     }
 
