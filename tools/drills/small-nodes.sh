@@ -25,7 +25,9 @@ if [[ ${APART_MS:-} ]]; then
     routes+=($((port + 2 * nodes + node)) $((port + 2 * node + 1)))
     overrides+="${overrides:+, }\"$node\": \"127.0.0.1:${routes[-2]}\""
   done
-  taskset -c "$others" "${JAVA_HOME:+$JAVA_HOME/bin/}java" -Xmx256m "$(dirname "$0")/Delay.java" "$APART_MS" "${routes[@]}" &
+  # The Java on the path may be too old for the relay.
+  jdk=$(PAYLEDGER_JAVA_OPTS=-XshowSettings:properties "$payledger" --version 2>&1 | sed -n 's/^ *java.home = //p')
+  taskset -c "$others" "$jdk/bin/java" -Xmx256m "$(dirname "$0")/Delay.java" "$APART_MS" "${routes[@]}" &
   relay=$!
 fi
 
