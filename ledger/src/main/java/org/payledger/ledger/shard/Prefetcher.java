@@ -109,7 +109,11 @@ public final class Prefetcher {
             return new Reading.Answered(shard.read(frame));
         } catch (GuardedStore.WouldWait wait) {
             Function<StoreReader, Shard> copies = shard.copies();
-            Function<StoreReader, byte[]> answer = view -> copies.apply(view).read(frame);
+            Function<StoreReader, byte[]> answer = view -> {
+                Shard copy = copies.apply(view);
+                copy.state.journal.shareBoundariesOf(shard.state.journal);
+                return copy.read(frame);
+            };
             if (!mayLeave(frame)) return new Reading.Unfetched(view -> copies.apply(view).read(frame));
             return wait.bulky ? new Reading.Bulky(answer, isAided(frame)) : new Reading.Cold(answer);
         } finally {

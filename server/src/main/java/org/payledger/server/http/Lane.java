@@ -13,7 +13,7 @@ public enum Lane {
     /** Reads of many rows, which cost their shards as much as hundreds of payments. */
     LISTS(125, false, 12_000_000),
     /** Pages of all accounts, which cost the most for their size. */
-    SCANS(125, false, 2_500_000),
+    SCANS(125, false, 5_000_000),
     /** The parts of a backup's files. */
     BACKUPS(125, false, 16_000_000),
     /** What an operator needs, most of all from a node that is in trouble. */

@@ -28,6 +28,7 @@ import org.payledger.ledger.store.Table;
  */
 public final class History {
     private static final int ENTRIES_PER_MARK = Walk.MOST_STEPS;
+    private static final int FEW_ENTRIES = ENTRIES_PER_MARK / 2;
     private static final long LAST_POSITION = (1L << 48) - 1;
 
     private record Mark(long time, long position, Exact balance) {}
@@ -66,19 +67,37 @@ public final class History {
 
     Exact balanceAt(Account account, long time) {
         if (account.lastTime <= time) return account.balance();
+        String id = account.id();
+        long boundary = journal.knownBoundaryOf(time);
+        List<Recorded> few = boundary == 0 ? null : fewAbove(id, account.lastPosition, boundary);
+        if (few != null) return without(few, id, account.balance());
         Mark mark = marksAfter(account, time, LAST_POSITION, 1).getFirst();
-        Exact balance = mark.balance;
-        for (Recorded later : walkBack(account.id(), mark.position, 0, time, LAST_POSITION)) {
-            balance = balance.subtract(Exact.valueOf(later.transaction().entryOf(account.id()).amount()));
+        return without(walkBack(id, mark.position, boundary, time, LAST_POSITION), id, mark.balance);
+    }
+
+    private static Exact without(List<Recorded> entries, String account, Exact balance) {
+        Exact left = balance;
+        for (Recorded entry : entries) {
+            left = left.subtract(Exact.valueOf(entry.transaction().entryOf(account).amount()));
         }
-        return balance;
+        return left;
+    }
+
+    /** The account's entries above a position, or null as soon as their pace shows that a mark would be nearer. */
+    private @Nullable List<Recorded> fewAbove(String account, long last, long boundary) {
+        List<Recorded> found = new ArrayList<>();
+        for (long position = last; position > boundary; position = before(account, found.getLast())) {
+            if ((last - position) * FEW_ENTRIES < (last - boundary) * found.size()) return null;
+            found.add(journal.read(position));
+        }
+        return found;
     }
 
     /** See {@link Reply.Trace#hash}. */
     long trace(@Nullable Account part, Query.BalanceAt.Tracing tracing, long asOf) {
-        long position = tracing.wholeShard() ? journal.lastUpTo(asOf) : part == null ? 0 : lastUpTo(part, asOf);
+        long position = tracing.wholeShard() ? journal.boundaryOf(asOf) : part == null ? 0 : lastUpTo(part, asOf);
         if (position == 0 || journal.isEvictedBefore(position, tracing.after())) return 0;
-        long time = journal.timeOf(position);
+        long time = journal.timeOf(position, asOf);
         return time <= tracing.after() ? 0 : Hashes.mix(Hashes.mix(Hashes.mix(time) + position) + journal.shard);
     }
 

@@ -69,6 +69,7 @@ public final class Journal {
     private final Slice found = new Slice();
     private final Decoder in = new Decoder(new byte[0]);
     private final byte[] positionKey = RowKeys.position(0);
+    private Boundaries boundaries = new Boundaries();
     private int recordStart;
     private final MessageDigest run = Hashes.sha256();
     private boolean runStarted;
@@ -401,6 +402,39 @@ public final class Journal {
 
     private Stream<Long> following(long position, int count) {
         return LongStream.rangeClosed(position + 1, Math.min(position + count, lastPosition())).boxed();
+    }
+
+    /** Has a copy that will only answer queries share its original's {@link Boundaries}. */
+    public void shareBoundariesOf(Journal original) {
+        boundaries = original.boundaries;
+    }
+
+    /** Like {@link #lastUpTo}, for the time of a listing, which will be asked about again. */
+    public long boundaryOf(long asOf) {
+        long position = knownBoundaryOf(asOf);
+        if (position > 0) return position;
+        position = lastUpTo(asOf);
+        // Only a later record shows that no more of this time can come.
+        if (position > floor() && position < lastPosition())
+            boundaries.add(new Boundaries.Boundary(asOf, position, timeOf(position)));
+        return position;
+    }
+
+    /** What {@link #boundaryOf} has lately returned for a time, or else 0. */
+    public long knownBoundaryOf(long asOf) {
+        Boundaries.Boundary known = known(asOf);
+        return known == null ? 0 : known.position();
+    }
+
+    /** Like {@link #timeOf}, for a record that may be the {@link #boundaryOf} a time. */
+    public long timeOf(long position, long asOf) {
+        Boundaries.Boundary known = known(asOf);
+        return known != null && known.position() == position ? known.time() : timeOf(position);
+    }
+
+    /** Every replica must ask the archive for the same records, whatever it remembers. */
+    private Boundaries.@Nullable Boundary known(long asOf) {
+        return floor() == 0 || asOf > hot.catalogue.floorTime() ? boundaries.at(asOf) : null;
     }
 
     /** The position of the last record that is not later than a time, or 0. */
