@@ -69,12 +69,13 @@ public final class LoadClient implements AutoCloseable {
     }
 
     /**
-     * Sends once, and passes over any node whose connections and queue are full. It returns false if all are. Call it on the loop.
+     * Sends once, and passes over any node whose connections and queue are full. It returns false if all are, or if this is
+     * closed, since the loop may then take no more tasks. Call it on the loop.
      *
      * @param sinceNanos when the request began to wait for a connection, which counts towards its timeout
      */
     public boolean offer(Supplier<Request> request, long sinceNanos, Consumer<Response> done) {
-        for (int left = nodes.size(); left > 0; left--) {
+        for (int left = nodes.size(); left > 0 && !closed; left--) {
             NodePool node = pick();
             if (node.isFull()) continue;
             node.submit(new Attempt(request.get(), 1, sinceNanos, done));

@@ -97,6 +97,14 @@ class LoadClientTest {
     }
 
     @Test
+    void takesNoOfferOnceItIsClosed() {
+        var client = new LoadClient(loops.next(), LoadSettings.of(List.of(url(echo.getAddress().getPort())), null));
+        client.close();
+        assertThat(client.loop().submit(() -> client.offer(() -> Request.get("/"), System.nanoTime(), _ -> {}))
+                .syncUninterruptibly().getNow()).isFalse();
+    }
+
+    @Test
     void retriesPastASilentNodeAndARefusal() throws IOException {
         refusals.set(1);
         try (ServerSocket silent = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
