@@ -162,11 +162,13 @@ final class Coders {
         }
     }
 
-    /** The member's {@link Tag}, then the member. */
+    /** The member's {@link Tag}, then the member. A member's coder is made on first use, since a start needs few of them. */
     private static final class OfSealed extends Coder {
         private final Class<?>[] members;
         private final int[] tags;
-        private final @Nullable Coder[] byTag = new Coder[256];
+        private final @Nullable Class<?>[] byTag = new Class<?>[256];
+        /** Threads may race to fill it, since they find the same coder, whose fields are final. */
+        private final @Nullable Coder[] coders = new Coder[256];
 
         OfSealed(Class<?>[] members) {
             this.members = members;
@@ -177,7 +179,7 @@ final class Coders {
                     throw new IllegalStateException(members[i] + " needs a tag of its own");
                 }
                 tags[i] = tag.value();
-                byTag[tag.value()] = of(members[i]);
+                byTag[tag.value()] = members[i];
             }
         }
 
@@ -189,15 +191,25 @@ final class Coders {
             while (members[member] != type)
                 member++;
             out.writeByte(tags[member]);
-            requireNonNull(byTag[tags[member]]).write(out, value);
+            coder(tags[member]).write(out, value);
         }
 
         @Override
         public @Nullable Object read(Decoder in) {
-            int tag = in.readByte();
-            Coder member = byTag[tag];
+            return coder(in.readByte()).read(in);
+        }
+
+        private Coder coder(int tag) {
+            Coder made = coders[tag];
+            return made != null ? made : make(tag);
+        }
+
+        private Coder make(int tag) {
+            Class<?> member = byTag[tag];
             if (member == null) throw new MalformedException("unknown tag " + tag);
-            return member.read(in);
+            Coder made = of(member);
+            coders[tag] = made;
+            return made;
         }
     }
 }

@@ -94,7 +94,8 @@ final class RecordCoders {
                             true,
                             ClassOption.NESTMATE)
                     .lookupClass().asSubclass(Coder.class).getConstructor().newInstance();
-        } catch (ReflectiveOperationException e) {
+        } catch (ReflectiveOperationException | IllegalArgumentException e) {
+            // This may run within a read, which would take the latter for bad input.
             throw new IllegalStateException("no encoding for " + type, e);
         }
     }
