@@ -10,9 +10,11 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -23,13 +25,16 @@ import org.slf4j.LoggerFactory;
 /**
  * Has Linux give a one-core node its heap's memory ahead of use. The collector's pauses there are several times longer
  * when they touch a page for the first time. The JVM's {@code AlwaysPreTouch} would do the same before the node starts,
- * which keeps its shards waiting for up to ten seconds.
+ * which keeps its shards waiting for up to ten seconds. Even in the background a gigabyte costs a second or two, which a
+ * restarted node cannot spare, so only what will soon be used is touched in a hurry.
  */
 final class HeapToucher {
     private static final Path MAPPINGS = Path.of("/proc/self/maps");
     private static final Pattern ANONYMOUS = Pattern.compile("(\\w+)-(\\w+) rw-p \\w+ 00:00 0\\b");
     private static final long LARGEST_HEAP_BYTES = 4L << 30;
     private static final long STEP_BYTES = 2 << 20;
+    private static final long LEAD_BYTES = 48 << 20;
+    private static final Duration REST = Duration.ofMillis(500);
     /** Faults pages in as a write would, and changes nothing in them. Linux has had it since 5.14. */
     private static final int MADV_POPULATE_WRITE = 23;
 
@@ -58,6 +63,15 @@ final class HeapToucher {
                 .max(Comparator.comparingLong(mapping -> mapping.end - mapping.start)).orElseThrow();
     }
 
+    /** All of the young generation, and what has been promoted to the old, which is the only pool with a threshold. */
+    private static long bytesInUse() {
+        return ManagementFactory.getMemoryPoolMXBeans().stream().filter(pool -> pool.getType() == MemoryType.HEAP)
+                .mapToLong(pool -> pool.isUsageThresholdSupported()
+                        ? pool.getUsage().getUsed()
+                        : pool.getUsage().getCommitted())
+                .sum();
+    }
+
     /** The heap fills from its low end, so this keeps ahead of it. */
     private static void touch(Mapping heap) {
         Linker linker = Linker.nativeLinker();
@@ -65,6 +79,7 @@ final class HeapToucher {
                 FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
         try {
             for (long at = heap.start; at < heap.end; at += STEP_BYTES) {
+                if (at - heap.start > bytesInUse() + LEAD_BYTES) Thread.sleep(REST);
                 if ((int) madvise.invokeExact(at, Math.min(STEP_BYTES, heap.end - at), MADV_POPULATE_WRITE) != 0) {
                     LoggerFactory.getLogger(HeapToucher.class).warn("Linux would not fill in the heap, so pauses will "
                             + "be longer for a while. Adding -XX:+AlwaysPreTouch to jvm.options avoids that.");
