@@ -30,8 +30,7 @@ class Bench:
         run = uuid.uuid4().hex[:8]
         self.names = [f"{run}-{i}" for i in range(CUSTOMERS + MERCHANTS)]
         self.numbers = itertools.count()
-        # Plain numbers, since a record of each payment would make the collector run.
-        self.moves: dict[str, list[int]] = {name: [] for name in self.names}
+        self.paid: list[tuple[str, str, int]] = []
 
     def order(self) -> tuple[str, NewPayment]:
         number = next(self.numbers)
@@ -45,11 +44,7 @@ class Bench:
             assert answer.startswith("pay_")
         else:
             assert answer["amount"] == payment["amount"] and answer["customer"] == payment["customer"]
-        self.moves[payment["customer"]].append(-payment["amount"])
-        self.moves[payment["merchant"]].append(payment["amount"] - FEE)
-
-    def paid(self) -> int:
-        return sum(map(len, self.moves.values())) // 2
+        self.paid.append((payment["customer"], payment["merchant"], payment["amount"]))
 
     async def pay_in_task(self, end: float) -> None:
         while time.monotonic() < end:
@@ -90,11 +85,12 @@ class Bench:
         for outcome in await asyncio.gather(*map(self.ledger.create_account, new)):
             or_raise(outcome)
         await self.pay_for(WARM_UP_SECONDS)
-        before, start, start_cpu = self.paid(), time.monotonic(), time.process_time()
+        before, start, start_cpu = len(self.paid), time.monotonic(), time.process_time()
         await self.pay_for(seconds)
-        paid, took, cpu = self.paid() - before, time.monotonic() - start, time.process_time() - start_cpu
-        for name, moves in self.moves.items():
-            balances[name] += sum(moves)
+        paid, took, cpu = len(self.paid) - before, time.monotonic() - start, time.process_time() - start_cpu
+        for customer, merchant, amount in self.paid:
+            balances[customer] -= amount
+            balances[merchant] += amount - FEE
         accounts = await asyncio.gather(*map(self.ledger.account, self.names))
         assert {account["id"]: account["balance"] for account in accounts if account} == balances
         print(f"python {self.way}, {self.callers} callers: {paid / took:.0f} payments/s, {1e6 * cpu / paid:.0f} us of "

@@ -1,12 +1,17 @@
 import { isObject, isRecorded, type JsonObject, noAnswer, type Outcome, type Problem, readProblem } from './outcome.js';
+import type { Deadline, Pending } from './pending.js';
 
 export interface Request<T> {
-  /** The JSON object of its line, without the id. It is asked for at each attempt, since a signature grows old. */
-  line(): string;
-  /** It may cost a hash, so it is asked for only where leaders are known. */
-  target(): number;
+  /** The JSON members of its line, without the id. A signature grows old, so a signed line is made for each attempt. */
+  members: string | (() => string);
+  /** It may be a key, whose hash is taken only where leaders are known. */
+  target: number | string;
   /** Reads the body of a yes, or gives undefined if that is not the ledger's. */
   read(body: JsonObject): T | undefined;
+}
+
+export function membersOf({ members }: Request<unknown>): string {
+  return typeof members === 'string' ? members : members();
 }
 
 /** One request, from its first attempt to its outcome. */
@@ -21,17 +26,18 @@ export class Call<T = unknown> {
   /** URLs. All the addresses of a name are taken to be one cluster's. */
   rejectedBy: Set<string> | undefined;
   #problem: Problem | undefined;
-  readonly #resolve: (outcome: Outcome<unknown>) => void;
-  /** It also keeps the process alive, as nothing else in the client does. */
-  readonly #deadline: NodeJS.Timeout;
+  /** It is dropped at the end, or whatever still lists the call would keep its answer from the collector. */
+  #resolve: ((outcome: Outcome<unknown>) => void) | undefined;
+  readonly #deadline: Deadline;
 
   constructor(
     readonly request: Request<T>,
     readonly timeoutMs: number,
     resolve: (outcome: Outcome<T>) => void,
+    pending: Pending,
   ) {
     this.#resolve = resolve as (outcome: Outcome<unknown>) => void;
-    this.#deadline = setTimeout(() => this.giveUp(), timeoutMs);
+    this.#deadline = pending.add(this);
   }
 
   /** Ends the call if the answer, which may be to any attempt, settles it. Otherwise it returns the problem. */
@@ -63,7 +69,8 @@ export class Call<T = unknown> {
   #end(outcome: Outcome<T>): void {
     if (this.ended) return;
     this.ended = true;
-    clearTimeout(this.#deadline);
-    this.#resolve(outcome);
+    this.#deadline.release(this);
+    this.#resolve?.(outcome);
+    this.#resolve = undefined;
   }
 }

@@ -4,7 +4,8 @@ import { Gateways } from './gateways.js';
 import { Link, type LinkOwner, TICK_MS } from './link.js';
 import { Links } from './links.js';
 import { isRejection, noAnswer, type Outcome, type Problem } from './outcome.js';
-import { covers } from './routing.js';
+import { Pending } from './pending.js';
+import { covers, keyTarget } from './routing.js';
 
 /** One process cannot fill packets for more nodes. */
 const MOST_NODES_IN_USE = 8;
@@ -27,11 +28,9 @@ export class Dispatcher implements LinkOwner {
   #inUse: Link[] = [];
   /** Where few nodes lead, those are the busiest, and calls are spread instead. */
   #toLeaders = false;
-  #pending = 0;
+  readonly #pending = new Pending();
   /** Each settled call earns a resend, so a cluster that falls behind is not given ever more copies of its backlog. */
   #savedResends = MOST_SAVED_RESENDS;
-  /** Retries that wait for that budget. */
-  readonly #retries = new Set<Call>();
   #ticker: NodeJS.Timeout | undefined;
   #idleTicks = 0;
   #gateways = new Gateways();
@@ -49,23 +48,17 @@ export class Dispatcher implements LinkOwner {
 
   call<T>(request: Request<T>, timeoutMs: number): Promise<Outcome<T>> {
     return new Promise((resolve) => {
-      if (this.#pending >= this.#maxPending) {
+      if (this.#pending.count >= this.#maxPending) {
         resolve({
           kind: 'unknown',
-          problem: noAnswer('overloaded', `this client already has ${this.#pending} calls pending`),
+          problem: noAnswer('overloaded', `this client already has ${this.#pending.count} calls pending`),
         });
         return;
       }
-      this.#pending++;
       this.#calls++;
       this.#idleTicks = 0;
       this.#ticker ??= setInterval(() => this.#tick(), TICK_MS).unref();
-      const call: Call<T> = new Call(request, timeoutMs, (outcome) => {
-        this.#pending--;
-        if (call.failures > 0) this.#retries.delete(call);
-        resolve(outcome);
-      });
-      this.#send(call);
+      this.#send(new Call(request, timeoutMs, resolve, this.#pending));
     });
   }
 
@@ -108,8 +101,8 @@ export class Dispatcher implements LinkOwner {
 
   #retry(call: Call): void {
     if (call.ended) return;
-    if (this.#retries.size === 0 && this.#spendResend()) this.#send(call);
-    else this.#retries.add(call);
+    if (this.#pending.retries.size === 0 && this.#spendResend()) this.#send(call);
+    else this.#pending.retries.add(call);
   }
 
   #spendResend(): boolean {
@@ -120,13 +113,12 @@ export class Dispatcher implements LinkOwner {
   }
 
   #send(call: Call): void {
-    const gateway =
-      this.#toGateways.size > 0 && this.#toGateways.get(this.#gateways.byTarget.get(call.request.target()));
+    const gateway = this.#toGateways.size > 0 && this.#toGateways.get(this.#gateways.byTarget.get(targetOf(call)));
     (gateway && drawback(gateway, call) === 0 ? gateway : this.#choose(call)).add(call);
   }
 
   #choose(call: Call): Link {
-    const target = this.#toLeaders ? call.request.target() : undefined;
+    const target = this.#toLeaders ? targetOf(call) : undefined;
     let best: Link | undefined;
     for (const link of this.#inUse) {
       if (drawback(link, call) > 0) continue;
@@ -158,7 +150,7 @@ export class Dispatcher implements LinkOwner {
       this.#calls = 0;
       this.#countedSinceMs = nowMs;
     }
-    if (links.size > 0 && this.#pending > LOAD_FOR_GATEWAY * links.size) this.#behindUntilMs = nowMs + STEADY_MS;
+    if (links.size > 0 && this.#pending.count > LOAD_FOR_GATEWAY * links.size) this.#behindUntilMs = nowMs + STEADY_MS;
     this.#toGateways.clear();
     if (nowMs < this.#behindUntilMs || nowMs >= this.#busyUntilMs) return;
     for (const [url, link] of links) {
@@ -172,9 +164,9 @@ export class Dispatcher implements LinkOwner {
     this.#review();
     this.#reviewGateways();
     this.#savedResends = Math.min(MOST_SAVED_RESENDS, this.#savedResends + RESENDS_EARNED_IN_TICK);
-    for (const call of this.#retries) {
+    for (const call of this.#pending.retries) {
       if (!this.#spendResend()) break;
-      this.#retries.delete(call);
+      this.#pending.retries.delete(call);
       this.#send(call);
     }
     for (const link of this.#links.all) {
@@ -184,12 +176,16 @@ export class Dispatcher implements LinkOwner {
         this.#send(call);
       }
     }
-    if (this.#pending === 0 && ++this.#idleTicks > IDLE_TICKS) {
+    if (this.#pending.count === 0 && ++this.#idleTicks > IDLE_TICKS) {
       clearInterval(this.#ticker);
       this.#ticker = undefined;
       for (const link of this.#links.all) link.disconnect();
     }
   }
+}
+
+function targetOf({ request: { target } }: Call): number {
+  return typeof target === 'string' ? keyTarget(target) : target;
 }
 
 /** How much speaks against a node for a call. Each reason outweighs all lesser ones together, and a rest counts 4. */

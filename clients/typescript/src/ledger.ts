@@ -1,9 +1,10 @@
 import { createHmac, randomUUID } from 'node:crypto';
-import type { Request } from './call.js';
+import { membersOf, type Request } from './call.js';
 import { Dispatcher } from './dispatcher.js';
 import type * as api from './documents.js';
 import { isRejection, type JsonObject, LedgerError, type Outcome } from './outcome.js';
 import { Pages } from './pages.js';
+import { LONGEST_TIMEOUT_MS } from './pending.js';
 import {
   readAccount,
   readDocument,
@@ -55,8 +56,6 @@ type Reader<T> = (body: JsonObject) => T | undefined;
 
 const PAGE_ROWS = 1000;
 const SECRET_PREFIX = 'whsec_';
-/** The longest wait that Node's timers take. */
-const LARGEST_SETTING = 2 ** 31 - 1;
 /** A node takes 128 KiB, id included. It cannot say which call a longer line was. */
 const MOST_LINE_BYTES = 127 * 1024;
 
@@ -110,8 +109,8 @@ export class Ledger {
   /** Its id serves as the key: the same definition replays, and another is refused. */
   createAccount(account: api.NewAccount, options?: CallOptions): Promise<Outcome<api.Account>> {
     const id = text('an id', account.id);
-    const line = toJson({ path: '/v1/accounts', body: account });
-    return this.#call({ line: () => line, target: () => accountTarget(id), read: readAccount }, options);
+    const members = toMembers({ path: '/v1/accounts', body: account });
+    return this.#call({ members, target: accountTarget(id), read: readAccount }, options);
   }
 
   pay(key: string, payment: api.NewPayment, options?: CallOptions): Promise<Outcome<api.Payment>> {
@@ -166,16 +165,16 @@ export class Ledger {
     const signingKey = this.#signingKey;
     if (!signingKey) throw new TypeError('make the client with a webhookSecret');
     const body = toJson(notification);
-    const line = () => {
+    const members = () => {
       const id = `msg_${randomUUID()}`;
       const seconds = String(Math.floor(Date.now() / 1000));
       const signature = createHmac('sha256', signingKey).update(`${id}.${seconds}.${body}`).digest('base64');
       const headers = { 'webhook-id': id, 'webhook-timestamp': seconds, 'webhook-signature': `v1,${signature}` };
-      return JSON.stringify({ path: '/v1/notifications', headers, body });
+      return toMembers({ path: '/v1/notifications', headers, body });
     };
     const { payment, payment_key: key }: { payment?: string; payment_key?: string } = notification;
     const target = key ? keyTarget(key) : idTarget(payment ?? '');
-    return this.#call({ line, target: () => target, read: readReceipt }, options);
+    return this.#call({ members, target, read: readReceipt }, options);
   }
 
   account(id: string, options?: CallOptions): Promise<api.Account | undefined> {
@@ -279,8 +278,8 @@ export class Ledger {
     const fields = Object.entries(query).flatMap(([name, value]) =>
       value === undefined ? [] : `${name}=${escaped(value instanceof Date ? value.toISOString() : String(value))}`,
     );
-    const line = toJson({ method: 'GET', path: fields.length === 0 ? path : `${path}?${fields.join('&')}` });
-    const request = { line: () => line, target: () => ANYWHERE, read };
+    const members = toMembers({ method: 'GET', path: fields.length === 0 ? path : `${path}?${fields.join('&')}` });
+    const request = { members, target: ANYWHERE, read };
     const outcome = await this.#call(request, { timeoutMs: timeoutMs ?? this.#timeoutMs }, this.#pageDispatcher);
     if (outcome.kind === 'applied') return outcome.value;
     throw new LedgerError(outcome.problem, !isRejection(outcome.problem));
@@ -294,8 +293,8 @@ export class Ledger {
     read: Reader<T> = readDocument,
     headers?: object,
   ): Promise<Outcome<T>> {
-    const line = toJson({ path, key: text('a key', key), headers, body });
-    return this.#call({ line: () => line, target: () => keyTarget(key), read }, options);
+    const members = toMembers({ path, key: text('a key', key), headers, body });
+    return this.#call({ members, target: key, read }, options);
   }
 
   async #lookUp<T>(
@@ -305,17 +304,16 @@ export class Ledger {
     options?: CallOptions,
     read: Reader<T> = readDocument,
   ): Promise<T | undefined> {
-    const outcome = await this.#call(
-      { line: () => toJson({ method: 'GET', path }), target: () => target, read },
-      options,
-    );
+    const outcome = await this.#call({ members: toMembers({ method: 'GET', path }), target, read }, options);
     if (outcome.kind === 'applied') return outcome.value;
     if (outcome.problem.status === 404 && outcome.problem.code === notFound) return undefined;
     throw new LedgerError(outcome.problem, !isRejection(outcome.problem));
   }
 
   #call<T>(request: Request<T>, options?: CallOptions, dispatcher = this.#dispatcher): Promise<Outcome<T>> {
-    if (Buffer.byteLength(request.line()) > MOST_LINE_BYTES) {
+    const members = membersOf(request);
+    // No character takes over three bytes.
+    if (3 * members.length > MOST_LINE_BYTES && Buffer.byteLength(members) > MOST_LINE_BYTES) {
       return Promise.resolve({
         kind: 'unknown',
         problem: { status: 413, code: 'too_large', detail: `a call is at most ${MOST_LINE_BYTES} bytes` },
@@ -323,6 +321,10 @@ export class Ledger {
     }
     return dispatcher.call(request, positive('timeoutMs', options?.timeoutMs ?? this.#timeoutMs));
   }
+}
+
+function toMembers(line: object): string {
+  return toJson(line).slice(1, -1);
 }
 
 /** JSON has NaN as null, which the ledger would take for a field that was left out. */
@@ -346,7 +348,7 @@ function escaped(part: string): string {
 
 function positive(name: string, value: number): number {
   if (!(value > 0)) throw new TypeError(`${name} must be positive`);
-  return Math.min(value, LARGEST_SETTING);
+  return Math.min(value, LONGEST_TIMEOUT_MS);
 }
 
 function nodeUrl(given: string): string {

@@ -11,7 +11,10 @@ const TICKS_IN_SECOND = 1000 / TICK_MS;
 const LEAST_SILENCE_TICKS = 250 / TICK_MS;
 const SILENCES_IN_ATTEMPT = 16;
 const LONGEST_REOPEN_TICKS = 60 * TICKS_IN_SECOND;
-const PACKET_GAP_MS = 1;
+/** A packet costs the nodes far more than a call, so the gap between two grows with the calls that wait in any case. */
+const LEAST_GAP_MS = 1;
+const GAP_MS_FOR_CALL = 0.01;
+const LONGEST_GAP_MS = 5;
 const MOST_IN_PACKET = 400;
 const MOST_STREAMS = 5;
 /** Cold nodes fall silent in turn, and would otherwise pass the same backlog round and round. */
@@ -88,7 +91,9 @@ export class Link implements StreamOwner {
       this.#flushDue = false;
       this.flush();
     };
-    if (this.#unanswered > 0 && performance.now() - this.#flushedMs < PACKET_GAP_MS) setTimeout(flush, PACKET_GAP_MS);
+    const gapMs = Math.min(LONGEST_GAP_MS, Math.max(LEAST_GAP_MS, this.#unanswered * GAP_MS_FOR_CALL));
+    const waitMs = this.#flushedMs + gapMs - performance.now();
+    if (this.#unanswered > 0 && waitMs > 0) setTimeout(flush, Math.ceil(waitMs));
     else setImmediate(flush);
   }
 

@@ -1,5 +1,5 @@
 import type { Agent } from 'node:http';
-import type { Call } from './call.js';
+import { type Call, membersOf } from './call.js';
 import { Connection, type Endpoint } from './connection.js';
 import { type JsonObject, noAnswer, type Problem } from './outcome.js';
 
@@ -58,7 +58,7 @@ export class Stream {
     let packet = askRoutes ? ROUTES : '';
     for (const call of calls) {
       this.attempts.set(++this.#lastId, { call, superseded: false });
-      packet += `{"id":${this.#lastId},${call.request.line().slice(1)}\n`;
+      packet += `{"id":${this.#lastId},${membersOf(call.request)}}\n`;
     }
     if (this.lasting) this.connection.write(packet);
     else this.connection.end(packet);
