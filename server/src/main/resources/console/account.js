@@ -1,19 +1,11 @@
 // An account: its balance, its statement, and its part on each shard.
 
-import { get, path } from './api.js';
+import { get, path, post } from './api.js';
+import { endOf, rangeForm } from './period.js';
 import { place } from './place.js';
-import { badge, card, count, el, failure, heading, idLink, money, muted, pagedTable, table, tile, time, words } from './ui.js';
+import { attempt, badge, card, count, el, failure, heading, idLink, money, muted, pagedTable, table, tile, time, words } from './ui.js';
 
 const PAGE_SIZE = 50;
-const DAY_MS = 86_400_000;
-
-/** The last microsecond of a day in UTC, or of one some days later. A range includes its end and not its start. */
-function endOf(day, daysLater = 0) {
-  if (!day) return null;
-  const date = new Date(Date.parse(day) + daysLater * DAY_MS);
-  if (Number.isNaN(date.getTime())) throw new Error(`“${day}” is not a date.`);
-  return `${date.toISOString().slice(0, 10)}T23:59:59.999999Z`;
-}
 
 async function statement({ id, currency }, { from, to, order = 'desc' }) {
   const here = place;
@@ -40,20 +32,23 @@ async function statement({ id, currency }, { from, to, order = 'desc' }) {
     await pagedTable(['Time (UTC)', 'Type', 'Id', '>Amount', '>Balance'], first, fetchPage, toRow, 'No entries.')];
 }
 
-/** The choice goes into the address, so that it can be shared and come back to. */
-function rangeForm(id, choice) {
-  const day = (name, label) => el('label', {}, label, el('input', { type: 'date', name, value: choice[name], max: '9999-12-31' }));
+function statementForm(id, choice) {
   const order = (value, label) => el('option', { value, selected: value === choice.order ? '' : null }, label);
-  const onsubmit = event => {
-    event.preventDefault();
-    const target = `${path`#/accounts/${id}`}?${new URLSearchParams([...new FormData(event.target)].filter(([, value]) => value))}`;
-    if (location.hash === target) history.replaceState(null, '');
-    else history.pushState(null, '', target);
+  return rangeForm(path`#/accounts/${id}`, choice,
+    el('select', { name: 'order', 'aria-label': 'Order' }, order('desc', 'Newest first'), order('asc', 'Oldest first')));
+}
+
+/** Every click has the same key, so one whose answer was lost can be repeated. */
+function blockButton({ id, status }) {
+  const key = `console-${crypto.getRandomValues(new BigUint64Array(2)).join('-')}`;
+  const blocked = status === 'debits_blocked';
+  const problem = el('div');
+  const onclick = () => attempt(button, problem, async () => {
+    await post(path`/v1/accounts/${id}/updates`, { status: blocked ? 'active' : 'debits_blocked' }, { 'idempotency-key': key });
     dispatchEvent(new Event('hashchange'));
-  };
-  return el('form', { class: 'range', onsubmit }, day('from', 'From'), day('to', 'To'),
-    el('select', { name: 'order', 'aria-label': 'Order' }, order('desc', 'Newest first'), order('asc', 'Oldest first')),
-    el('button', {}, 'Show'));
+  });
+  const button = el('button', { onclick }, blocked ? 'Unblock' : 'Block debits');
+  return [blocked && badge(status), button, problem];
 }
 
 export async function accountPage(id, choice = {}) {
@@ -62,14 +57,14 @@ export async function accountPage(id, choice = {}) {
     get(path`/v1/accounts/${id}/sub_accounts`)]);
   const amount = value => money(value, account.currency);
   return [
-    heading(`${words(account.kind)} account`, account.id, account.status === 'debits_blocked' && badge(account.status)),
+    heading(`${words(account.kind)} account`, account.id, ['customer', 'merchant', 'internal'].includes(account.kind) && blockButton(account)),
     el('div', { class: 'tiles' },
       tile('Balance', amount(account.balance), `on ${count(account.sub_accounts, 'shard')}`),
       tile('Available', amount(account.available), ['credit limit ', amount(account.credit_limit)]),
       tile('Pending', amount(account.pending), 'until processors confirm it'),
       tile('Held', amount(account.held), 'by open holds'),
       tile('Owed', amount(account.owed), 'for refunds and disputes', account.owed ? 'warn' : 'plain')),
-    el('div', { class: 'columns wide' }, card('Statement', rangeForm(id, choice), entries),
+    el('div', { class: 'columns wide' }, card('Statement', statementForm(id, choice), entries),
       card('Sub-accounts', null, muted('Rights are what a shard may debit without asking another.'),
         table(['Shard', '>Balance', '>Rights'],
           parts.data.toSorted((a, b) => a.shard - b.shard)

@@ -62,6 +62,6 @@ export function meetNode() {
   if (!status) getStatus().catch(() => {});
 }
 
-export function post(url, body) {
-  return call(url, { method: 'POST', headers: { 'content-type': 'application/json' }, body: JSON.stringify(body) });
+export function post(url, body, headers = {}) {
+  return call(url, { method: 'POST', headers: { 'content-type': 'application/json', ...headers }, body: JSON.stringify(body) });
 }

@@ -6,6 +6,7 @@ import { exceptionsPage } from './exceptions.js';
 import { overviewPage } from './overview.js';
 import { holdPage, paymentPage, searchPage, transactionPage } from './payment.js';
 import { arrive, enter, leave } from './place.js';
+import { trialBalancePage } from './trial-balance.js';
 import { alertBox, el, failure, idLink, muted } from './ui.js';
 
 const main = document.querySelector('main');
@@ -42,7 +43,9 @@ function page(signal) {
   const [name, argument] = address.split('/').slice(1).map(decodeURIComponent);
   search.elements.query.value = name === 'find' ? argument : '';
   if (name) meetNode();
-  if (name === 'accounts') return accountPage(argument, Object.fromEntries(new URLSearchParams(query)));
+  const choice = Object.fromEntries(new URLSearchParams(query));
+  if (name === 'accounts') return accountPage(argument, choice);
+  if (name === 'trial-balance') return trialBalancePage(choice);
   if (name === 'find') return findPage(argument);
   if (name === 'exceptions') return exceptionsPage(argument === 'closed' ? 'closed' : 'open');
   return overviewPage(signal);
@@ -77,7 +80,7 @@ async function route(reason) {
   const { signal } = current;
   document.body.classList.toggle('has-key', session.key != null);
   for (const link of document.querySelectorAll('nav a')) {
-    link.classList.toggle('current', link.hash.split('/')[1] === (location.hash.split('/')[1] ?? ''));
+    link.classList.toggle('current', link.hash.split('/')[1] === (location.hash.split(/[/?]/)[1] ?? ''));
   }
   let content;
   try {

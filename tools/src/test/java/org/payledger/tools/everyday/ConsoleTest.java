@@ -337,12 +337,37 @@ class ConsoleTest {
             for (String subject : List.of(id, "web-phone-buyer")) {
                 search(subject);
                 await("//h1[.='" + subject + "']");
+                assertThat(browser.executeScript("return document.documentElement.scrollWidth")).isEqualTo(360L);
                 assertThat(browser.findElements(By.className("money"))).hasSizeGreaterThan(5).allSatisfy(
                         amount -> assertThat(amount.getRect().getX() + amount.getRect().getWidth()).isBetween(1, 360));
             }
         } finally {
             browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
         }
+    }
+
+    @Test
+    void blocksAnAccountAndUnblocksIt() {
+        pay("web-block", 5);
+        search("web-block-shop");
+        await("//button[.='Block debits']").click();
+        WebElement unblock = await("//button[.='Unblock']");
+        assertThat(cluster.run("show", "--json", "web-block-shop")).contains("debits_blocked");
+        unblock.click();
+        await("//button[.='Block debits']");
+        assertThat(cluster.run("show", "--json", "web-block-shop")).contains("active");
+    }
+
+    @Test
+    void showsATrialBalanceThatClosesForAnyDates() {
+        client.createAccount(NewAccount.customer("web-books", "MOP", 1234)).join().orThrow();
+        await("//nav/a[.='Books']").click();
+        assertThat(await("//section[.//h2='MOP']//tbody/tr[last()]").getText())
+                .isEqualTo("Total 0.00 MOP 12.34 MOP 12.34 MOP 0.00 MOP");
+        showDates(LocalDate.of(2001, 1, 1), LocalDate.of(2001, 1, 31));
+        await("//p[.='No entries.']");
+        showDates(LocalDate.of(2001, 1, 1), LocalDate.now(ZoneOffset.UTC));
+        await("//h2[.='MOP']");
     }
 
     @Test
