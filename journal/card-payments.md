@@ -47,8 +47,8 @@ The model judged 120 seeds of bare shards and 90 of whole nodes with card storie
 | The refusal bound counts a failed card as a credit and a debit | 0 | `PendingMoneyTest` |
 
 Seeds from 3,000,000,000 and `chaos` also judge searches by reference and charge, trial balances, internal accounts and statements that go newest first. In those seeds, card payments wait for an upgrade to be
-finalized, and history leaves the nodes. 300 of them passed, and so did 150 more that all had an upgrade, and 400 with lost quorums. The model does not send `GET /v1/keys`, `allow_negative`
-or a charge that names a hold, which have only scripted tests.
+finalized, and history leaves the nodes. 300 of them passed, and so did 150 more that all had an upgrade, and 400 with lost quorums. The model does not send `GET /v1/keys` or `allow_negative`,
+which have only scripted tests. Charges that name a hold begin with seed 70,000,000,000.
 
 Seeds from 10,000,000,000 add charges in the ledger's own notices and [disputes that are lowered](whole-dispute-reports.md). In `chaos` they also send permitted and forbidden writes with a `payments` key, singly, in batches and as replays.
 The simulations have no HTTP, so they judge only that such a key keeps its role on every node. The stories found no bug in the ledger. They found two in the test: the model forgot that a refund ends with the failed charge that carried it out,

@@ -56,7 +56,7 @@ public final class ChaosCommand implements Callable<Integer> {
     private @Nullable List<Fault> faults;
 
     @Option(names = "--seed", description = "Decides the faults and the traffic, but not how they interleave. Default: random", showDefaultValue = Visibility.NEVER)
-    private long seed = Acquirers.FIRST_SEED_WITH_APPEALS + new SplittableRandom().nextInt(Integer.MAX_VALUE);
+    private long seed = Acquirers.FIRST_SEED_WITH_HELD_CHARGES + new SplittableRandom().nextInt(Integer.MAX_VALUE);
 
     @Option(names = "--rate", description = "Payments a second in the standard mix.")
     private int rate = 1000;

@@ -32,7 +32,6 @@ import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.AccountStatus;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
-import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
@@ -216,7 +215,7 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
         }
         gateway.requireSwitchedOn(Notice.class, notice);
         if (notify.paymentKey() != null) return gateway.notifyByKey(notify.paymentKey(), notice, wanted);
-        TransactionId payment = gateway.ids().parse(Ids.PAYMENT, requireNonNull(notify.payment()));
+        TransactionId payment = gateway.ids().parseNotified(requireNonNull(notify.payment()));
         return payment == null
                 ? gateway.notifyUnknown(notify.payment(), notice)
                 : gateway.notify(payment, notice, wanted);

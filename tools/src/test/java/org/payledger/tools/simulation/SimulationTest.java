@@ -93,6 +93,19 @@ final class SimulationTest {
     }
 
     @Test
+    void keepsEveryPromiseWhenChargesRaceTheCaptureOfTheirHold() {
+        Set<Integer> statuses = ConcurrentHashMap.newKeySet();
+        LongStream.range(0, 3).parallel()
+                .forEach(number -> Run.of(Acquirers.FIRST_SEED_WITH_HELD_CHARGES + number, _ -> {},
+                        history -> history.exchanges().forEach(exchange -> {
+                            if (exchange.operation() instanceof Notify notify
+                                    && String.valueOf(notify.payment()).startsWith("hold_"))
+                                statuses.add(exchange.reply().status());
+                        })));
+        assertThat(statuses).contains(200, 202);
+    }
+
+    @Test
     void aSeedReplaysExactly() {
         List<Run.Result> results = LongStream.of(4, 5, 4, 5).parallel().mapToObj(Run::of).toList();
         assertThat(results.subList(0, 2)).isEqualTo(results.subList(2, 4));

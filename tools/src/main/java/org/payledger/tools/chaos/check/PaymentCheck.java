@@ -21,6 +21,7 @@ import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Fact;
 import org.payledger.tools.chaos.history.Operation.Notify;
 import org.payledger.tools.chaos.history.Operation.Pay;
+import org.payledger.tools.chaos.history.Operation.PlaceHold;
 import org.payledger.tools.chaos.history.Operation.Refund;
 import org.payledger.tools.chaos.history.Reply;
 import org.payledger.tools.chaos.history.Views.Part;
@@ -108,9 +109,13 @@ final class PaymentCheck {
 
     void notification(Exchange exchange, Notify notify) {
         Known payment = payments.namedBy(notify, exchange.sent());
+        boolean byHold = notify.payment() != null && outcomes.madeBy(notify.payment()) instanceof PlaceHold;
         boolean right = switch (exchange.reply().status()) {
-            case 200 -> payment != null && !exchange.window().before(payment.made());
-            case 202 -> notify.paymentKey() != null && (payment == null || !payment.made().before(exchange.window()));
+            // A failure is no news for a hold that has ended with no capture.
+            case 200 ->
+                payment == null ? byHold && !notify.fact().confirms() : !exchange.window().before(payment.made());
+            case 202 -> (byHold || notify.paymentKey() != null)
+                    && (payment == null || !payment.made().before(exchange.window()));
             default -> payment == null
                     ? notify.paymentKey() == null || couldBeDecided(notify.paymentKey(), exchange.window())
                     : payments.mayBeForEarlierUse(notify, payment, exchange.answered());

@@ -40,6 +40,8 @@ final class Payments {
     }
 
     private final Map<String, Known> byId = new HashMap<>();
+    /** The ids of payments, by those of their holds. */
+    private final Map<String, String> captures = new HashMap<>();
     private final Map<String, Charges> charged = new HashMap<>();
     private final Map<List<Object>, Instant> times = new HashMap<>();
     private final Set<String> inDoubt = new HashSet<>();
@@ -54,6 +56,7 @@ final class Payments {
         outcomes.byTransaction().forEach((id, outcome) -> {
             Terms terms = terms(outcome);
             if (terms != null) byId.put(id, new Known(id, terms, outcome.window(), new HashMap<>(2)));
+            if (outcome.operation() instanceof Capture capture) captures.put(capture.hold(), id);
         });
         for (Exchange exchange : history.exchanges()) {
             if (exchange.operation() instanceof Notify notify) learn(exchange, notify, listed);
@@ -116,7 +119,9 @@ final class Payments {
 
     @Nullable
     Known namedBy(Notify notify, long time) {
-        return notify.paymentKey() == null ? withId(notify.payment()) : withKey(notify.paymentKey(), time);
+        return notify.paymentKey() == null
+                ? withId(captures.getOrDefault(notify.payment(), notify.payment()))
+                : withKey(notify.paymentKey(), time);
     }
 
     /** Whether a fact names a key whose first life has ended. Such a key names no payment. */

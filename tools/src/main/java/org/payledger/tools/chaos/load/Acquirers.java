@@ -9,9 +9,11 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import org.payledger.tools.chaos.history.Fact;
+import org.payledger.tools.chaos.history.Operation.Capture;
 import org.payledger.tools.chaos.history.Operation.Channel;
 import org.payledger.tools.chaos.history.Operation.Notify;
 import org.payledger.tools.chaos.history.Operation.Pay;
+import org.payledger.tools.chaos.history.Operation.PlaceHold;
 import org.payledger.tools.chaos.history.Operation.ReadPayment;
 import org.payledger.tools.chaos.history.Operation.Refund;
 
@@ -24,6 +26,8 @@ import org.payledger.tools.chaos.history.Operation.Refund;
 public record Acquirers(Caller caller, Population people, RandomGenerator random, Duration window, long seed) {
     /** Only the seeds from this one on have money that moves again for a dispute, so that earlier ones stay what they were. */
     public static final long FIRST_SEED_WITH_APPEALS = 20_000_000_000L;
+    /** The same for charges that name a card's hold. */
+    public static final long FIRST_SEED_WITH_HELD_CHARGES = 70_000_000_000L;
 
     private static final long PRICE = 1000;
     private static final int LONGEST_WAIT_MILLIS = 3000;
@@ -53,6 +57,10 @@ public record Acquirers(Caller caller, Population people, RandomGenerator random
 
     /** They name the key. If its payment is so late that they may have been given up, they come again by its id. */
     private void earlyCharges() {
+        if (seed >= FIRST_SEED_WITH_HELD_CHARGES && random.nextBoolean()) {
+            heldCharges();
+            return;
+        }
         Pay sale = sale(random.nextBoolean());
         List<Event> events = charges();
         events.forEach(event -> caller.soon(random,
@@ -62,6 +70,18 @@ public record Acquirers(Caller caller, Population people, RandomGenerator random
         caller.soon(random, () -> caller.whenApplied(sale, id -> {
             if (late.get()) events.forEach(event -> report(id, event));
         }));
+    }
+
+    /** They name a card's hold, and race its capture. */
+    private void heldCharges() {
+        var hold = new PlaceHold(newId(random), "", people.smallMerchant(random), PRICE, CONTENDED, 86_400,
+                Cards.PROCESSOR);
+        caller.whenApplied(hold, id -> {
+            charges().forEach(event -> caller.soon(random,
+                    () -> caller.send(new Notify(newId(random), id, null, event.fact, event.channel))));
+            caller.soon(random, () -> caller.whenApplied(new Capture(newId(random), id, PRICE, random.nextLong(100)),
+                    paid -> caller.later(LONGEST_WAIT_MILLIS, () -> caller.send(new ReadPayment(paid)))));
+        });
     }
 
     /** A success with no charge speaks of the whole amount, but a card's charge overrules it. */
