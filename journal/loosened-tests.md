@@ -520,3 +520,6 @@ In seeds 102002166 and 101005844 the operator repeated orders for two minutes, t
 
 The ledger [now lists these itself](charge-files.md#what-the-adapter-still-decides). Four rows of `payment-stories.csv` and one of `NoticeOrderTest` expected no exception, and now expect that `excess`, with the same money.
 `anExceptionWhoseWithdrawalWasLostIsWithdrawnAgain` needs one that a file has listed, so it begins before an upgrade. The logs in `stories/0.6.0.gz` that have such a payout or an open dispute's report have new hashes.
+
+In seed 104200015 a replica declined an order since it was loading the copy that a dead command had asked of the archive. The judge looked half a millisecond later, before the request had its last answer, and called that reason false.
+It now also accepts a request that is still being fetched.

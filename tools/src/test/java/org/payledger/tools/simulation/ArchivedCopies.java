@@ -55,11 +55,11 @@ final class ArchivedCopies {
         }
     }
 
-    /** Says, only once, that a replica has taken the archive's copy for a request that a dead command had left. */
+    /** Says, only once, that a replica is taking or has taken the archive's copy for a request that a dead command had left. */
     boolean endIfServedLate(Holder copy) {
         var request = new CopyRequest(cluster.directoryOf(copy), copy.shard());
         try {
-            boolean served = request.answer().filter(ArchivedCopies::wasTaken).isPresent();
+            boolean served = request.answer().filter(answer -> wasTaken(answer) || answer.stage() == CopyRequest.Stage.FETCHING).isPresent();
             request.withdraw();
             return served;
         } catch (IOException e) {
