@@ -2,9 +2,13 @@ package org.payledger.tools.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Tracked;
 import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation.Funds;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
@@ -56,6 +60,25 @@ final class LostMajorityTest {
         assertThat(script.balance("shop")).isEqualTo(200);
         script.callers.await(new Transfer("new key", "shop", "funding:USD", 200, "USD"));
         assertThat(script.balance("shop")).as("what the payout left").isZero();
+    }
+
+    @Test
+    void aLookUpShowsThatAKeyHasPaidThoughALostSurvivorRefusedIt() {
+        var payout = new Transfer("payout", "shop", "funding:USD", 200, "USD");
+        script.callers.await(deposit("lost"));
+        script.callers.await(payout);
+        loseAndForce();
+        assertThat(script.callers.await(payout).status()).isEqualTo(402);
+        script.kill(2);
+        script.cluster.invariants.forgetStates(0, 1);
+        script.start(0);
+        script.forceWithMap(0, 0);
+        assertThat(script.balance("shop")).isZero();
+        var found = new CompletableFuture<Optional<Outcome<Tracked>>>();
+        script.node(0).enter(script.cluster.scheduler.random(),
+                gateway -> gateway.findByKey(payout.key()).thenAccept(found::complete));
+        script.cluster.demand("the look-up", found::isDone);
+        assertThat(found.join()).containsInstanceOf(Outcome.Applied.class);
     }
 
     private void payOut200AndLoseIt() {
