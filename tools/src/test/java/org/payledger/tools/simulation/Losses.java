@@ -56,10 +56,12 @@ final class Losses {
         bringAllBack();
         clocks.putRight();
         rescue.losePowerBesideAnEarlierSurvivor(traffic);
-        cluster.await(cluster::isWell, Duration.ofSeconds(10));
-        rescue.force(() -> false);
-        // An order may have needed some node to be stopped.
-        bringAllBack();
+        // A survivor may lead for a moment before a rival overrules it, and an order may need some node to be stopped.
+        for (int round = 0; round < 2; round++) {
+            cluster.await(cluster::isWell, Duration.ofSeconds(10));
+            rescue.force(() -> false);
+            bringAllBack();
+        }
         operator.finish();
         cluster.demand("a cluster that is well after a forced quorum", cluster::isWell);
         rescue.finish();
