@@ -523,3 +523,6 @@ The ledger [now lists these itself](charge-files.md#what-the-adapter-still-decid
 
 In seed 104200015 a replica declined an order since it was loading the copy that a dead command had asked of the archive. The judge looked half a millisecond later, before the request had its last answer, and called that reason false.
 It now also accepts a request that is still being fetched.
+
+Seed 104100302 reached the wait for a restore in a second way. With the clocks a year back, the archive's copy of an earlier survivor overruled one that had obeyed and led, which is the listed limit of `RivalInTheArchiveTest`.
+The restore now covers that too, and the operator gives up once a copy has twice been declined in that state. It also looks at the shards once more after its last order, since it had left while that survivor still led.

@@ -59,7 +59,8 @@ final class ArchivedCopies {
     boolean endIfServedLate(Holder copy) {
         var request = new CopyRequest(cluster.directoryOf(copy), copy.shard());
         try {
-            boolean served = request.answer().filter(answer -> wasTaken(answer) || answer.stage() == CopyRequest.Stage.FETCHING).isPresent();
+            boolean served = request.answer()
+                    .filter(answer -> wasTaken(answer) || answer.stage() == CopyRequest.Stage.FETCHING).isPresent();
             request.withdraw();
             return served;
         } catch (IOException e) {

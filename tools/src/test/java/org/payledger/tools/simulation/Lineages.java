@@ -241,16 +241,18 @@ final class Lineages {
     }
 
     /**
-     * Whether an obeyed order has counted on a copy of some shard, and an earlier survivor's lineage has since overruled that copy on
-     * every node. No order for that shard can then be obeyed.
+     * Whether an earlier survivor's lineage has overruled, on every node, a copy that was forced or that an obeyed order counted on. No
+     * order for that shard can then be obeyed.
      */
     boolean hasOverruledWhatAnOrderCountedOn() {
-        return countedOn.entrySet().stream().anyMatch(told -> {
-            List<Holder> left = cluster.ids().stream().map(id -> new Holder(id, told.getKey()))
-                    .filter(copy -> logOf(copy).last().index() > 0).toList();
-            return !left.isEmpty() && left.stream().allMatch(copy -> !isOfTheLatest(copy)
-                    && logOf(copy).lineage().overrules(told.getValue().lineage()) && lacks(copy, Fate.LACKS_A_FORCING));
-        });
+        return branches.keySet().stream().filter(name -> Objects.equals(branches.get(name), latest.get(name.shard)))
+                .anyMatch(present -> {
+                    List<Holder> left = cluster.ids().stream().map(id -> new Holder(id, present.shard))
+                            .filter(copy -> logOf(copy).last().index() > 0).toList();
+                    return !left.isEmpty()
+                            && left.stream().allMatch(copy -> logOf(copy).lineage().overrules(present.lineage)
+                                    && lacks(copy, Fate.LACKS_A_FORCING));
+                });
     }
 
     int forcings() {

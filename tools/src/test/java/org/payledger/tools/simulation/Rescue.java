@@ -43,6 +43,7 @@ final class Rescue {
     private boolean isPartitioned;
     private boolean finished;
     private boolean isAway;
+    private boolean isRestoreDue;
     /** An old copy and an old map together may know nothing of a growth, and then no order can be judged. */
     private boolean mapMayBeOld = true;
 
@@ -61,6 +62,7 @@ final class Rescue {
         cluster.demand("the forced quorums", () -> {
             List<Integer> leaderless = orders.shards().filter(this::needsALeader).boxed().toList();
             if (leaderless.isEmpty() || interrupted.getAsBoolean()) return true;
+            if (isRestoreDue) throw new Cluster.Stall("every copy of some shard lacks a forced quorum");
             if (cluster.lacksASecondSource()) findMoreCopies();
             leaderless.forEach(this::tend);
             return false;
@@ -164,7 +166,10 @@ final class Rescue {
     }
 
     private void ended(Holder copy, Fate fate) {
-        if (fate == Fate.LACKS_A_FORCING) outdated.add(copy);
+        if (fate == Fate.LACKS_A_FORCING) {
+            // By the second refusal of one copy, the operator has been round them all.
+            isRestoreDue |= !outdated.add(copy) && cluster.lineages.hasOverruledWhatAnOrderCountedOn();
+        }
         if (fate.lasts()) declined.add(copy);
         else if (fate != Fate.OBEYED && fate != Fate.VOID) retryLater(copy.shard());
         if (fate == Fate.NODE_IS_SILENT) heal();
