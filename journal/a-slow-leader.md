@@ -56,4 +56,4 @@ But its longest wait was worse on every set. Perhaps the further packets from al
 
 ## Choice
 
-Nothing changed. The third rule is [a patch](trials/small-machines/keep-to-gateways.patch) for ba25da51, and should come with a cure for the cause, which is untried: a leader that lags, while a follower's machine is much less hindered, should hand over.
+Nothing changed. The third rule is [a patch](trials/small-machines/keep-to-gateways.patch) for ba25da51, and has not been tried with [the later cure for the cause](withheld-time.md).

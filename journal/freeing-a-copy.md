@@ -15,6 +15,7 @@ still uncompared 10 s after the copy, and then answered nothing for 8 s. We foun
 | Option | Outcome |
 |---|---|
 | Let a copy and its source serve alone | Not built. A wrong row of the source would reach callers, which the rule exists to prevent |
+| Let them serve once the source has [checked its rows against its journal](a-sole-source.md) | Not built. That check misses a lost key, so a wait would become a chance of paying twice |
 | Compare at the loops' priority | Not built. It would take half of a one-core node from payments, just after the shard has lost a node |
 | Keep a running hash of all live rows, so that a copy can check itself | Not built. Each write would have to read the row that it replaces, and replicas drop expired rows at different times |
 | Take an absent replica for a copy if it is the origin that the others name | Not built. It may since have been rebuilt from another origin |

@@ -75,6 +75,25 @@ Dropping the [rests](pace-by-load.md) lowered the median in every run that had c
 
 The worker of a loop's own, with its short slice, is the next thing to try. The two together lowered the median in four of six runs on one-core nodes, always within the noise.
 
+## Taking out the waits that are left
+
+[`trials/waits`](trials/waits/run.py) gave each setting two seconds in turn, three times over, on three warm shards at 25,000 a second through the client. Its patch applies to ec097ec0. It was one run on the benchmark machine, whose host was quiet,
+and every answer and balance was right. The nodes still grew faster from one round to the next.
+
+| | Median, ms | The nodes' CPU for a payment, µs |
+|---|---|---|
+| Unchanged | 5.9 / 5.9 / 5.2 | 283 / 274 / 254 |
+| No rests, as in all the rows below | 5.3 / 4.9 / 5.0 | 295 / 271 / 256 |
+| Replicas' loops poll for 60 µs before they sleep | 5.2 / 4.4 / 4.6 | 349 / 333 / 334 |
+| Callers' loops too | 5.1 / 4.5 / 4.6 | 414 / 376 / 382 |
+| Replicas' loops poll for 500 µs | 4.6 / 4.2 / 4.1 | 391 / 390 / 382 |
+| A second entry in flight, 400 µs after the first | 5.9 / 4.9 / 4.9 | 335 / 289 / 298 |
+| The loop itself syncs the log, with no worker to wake | 5.9 / 5.0 / 4.9 | 264 / 242 / 238 |
+
+So rests cost about 0.6 ms, and waking the replicas' loops about 0.8. The other 4.3 ms are two steps' fsyncs, packets and work, the wait behind the entry before, and the caller's side. **No setting comes near 3 ms, and none was kept.**
+Polling buys a quarter of the median for 44% more CPU. The gain without rests overlaps the unchanged range, and was not weighed against a full machine's rate.
+They are taken at all because Linux counts each wake as a wait for a core: loops on this half-idle machine waited for 2 to 8% of the time, where 5% is taken for full.
+
 ## Replicas 80 ms apart
 
 `APART_MS=80 SHARDS=N tools/drills/small-nodes.sh 3 '--client --customers 50000 --merchants 5000 --warm-up 5 --rate 10000,25000,25000 --seconds 10'` ran on a busy machine. A relay delays all that passes between the
@@ -88,6 +107,15 @@ nodes, and loses nothing. The client is next to every node. These are the last s
 | 3 | 0.6.0 | All | 273 | 367 |
 
 So three shards take three round trips and 33 ms. Each step has one, and a leader on another node than the one that was called adds one.
+
+The same drill later ran three times on the benchmark machine, beside three other drills, with no warm-up of the nodes. All took the full rate, and every answer and balance was right.
+
+| Shards | p50, ms | p99, ms |
+|---|---|---|
+| 1, the default for such nodes | 173 / 172 / 172 | 206 / 199 / 199 |
+| 3 | Cut from the output / 264 / 270 | Cut / 310 / 346 |
+
+So the default meets the goal of three round trips, and three shards miss it by a tenth. They would save a whole one if one node led them all, which would then be as busy as with one shard.
 
 ## Five replicas
 
