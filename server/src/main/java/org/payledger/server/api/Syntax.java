@@ -19,6 +19,14 @@ public final class Syntax {
     private static final int LABEL_VALUE_CHARACTERS = 500;
     static final String ACCOUNT_ID_RULE = "must be 1 to " + ACCOUNT_ID_CHARACTERS + " of A-Z a-z 0-9 _ . -";
     private static final String KEY_RULE = "must be 1 to " + KEY_CHARACTERS + " printable ASCII characters";
+    /** By character. Branches for letters and digits would be guessed wrong all through a UUID. */
+    private static final boolean[] IN_ACCOUNT_ID = new boolean[128];
+
+    static {
+        for (char c = 0; c < IN_ACCOUNT_ID.length; c++) {
+            IN_ACCOUNT_ID[c] = Character.isLetterOrDigit(c) || c == '_' || c == '.' || c == '-';
+        }
+    }
 
     private Syntax() {}
 
@@ -64,8 +72,7 @@ public final class Syntax {
     private static boolean isPlainAccount(String id) {
         for (int i = 0; i < id.length(); i++) {
             char c = id.charAt(i);
-            boolean letter = (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z');
-            if (!letter && (c < '0' || c > '9') && c != '_' && c != '.' && c != '-') return false;
+            if (c >= IN_ACCOUNT_ID.length || !IN_ACCOUNT_ID[c]) return false;
         }
         return !id.isEmpty() && id.length() <= ACCOUNT_ID_CHARACTERS;
     }
