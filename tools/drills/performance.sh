@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Takes the figures of docs/operating/performance.md on one new local cluster. The arguments pick rows.
 # TLS=1 turns on TLS, and ARCHIVE=none turns off the archive.
-# Run it from the root of the checkout to be measured, on a quiet machine with 32 cores and 40 GB of free disk.
+# Run it from the root of the checkout to be measured, on a quiet machine with 32 cores, 64 GB of memory and 40 GB of free disk.
 # A row that fails does not stop the others, but the drill then exits with 1.
 set -euo pipefail
 
@@ -14,8 +14,11 @@ until grep -qs ^ready "$dir.log"; do
   sleep 0.2
 done
 
+# With so many cores the parallel collector's pauses are short, and it leaves the nodes a fifth of the generator's CPU.
+generator='-XX:-UseZGC -XX:+UseParallelGC -XX:+UseTransparentHugePages -Xms8g -Xmx16g -Xmn6g'
+
 bench() {
-  ./payledger bench --dir "$dir" --pids "$(cat "$dir"/node-*/pid | xargs | tr ' ' ,)" "$@"
+  PAYLEDGER_JAVA_OPTS=$generator ./payledger bench --dir "$dir" --pids "$(cat "$dir"/node-*/pid | xargs | tr ' ' ,)" "$@"
 }
 
 # An earlier release, measured for comparison, lacks some options.
@@ -68,7 +71,7 @@ measure() {
     single-limit) climb 50000,70000,90000,110000,130000,150000 ;;
     client-warm) bench --client --rate 50000,100000,100000,100000,25000 --warm-up 1 --seconds 9 ;;
     single-warm) bench --rate 25000,50000,50000,50000,25000 --warm-up 1 --seconds 9 ;;
-    client-held) hold 160000 20000 --client ;;
+    client-held) hold 220000 20000 --client ;;
     single-held) hold 70000 10000 ;;
     flat-held) bench "${batched[@]}" --flat-out --warm-up 8 --seconds "${HOLD_SECONDS:-120}" ;;
     cards) if offers --cards; then bench --cards --client --flat-out --warm-up 15 --seconds 15; fi ;;

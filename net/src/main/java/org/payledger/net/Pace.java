@@ -26,7 +26,7 @@ final class Pace {
         /** A step waits for several of its turns, so a long rest pays only where packets go to other machines. */
         EVERYTHING(1, 8),
         /** Its turns must be short, since a payment waits for many of them. */
-        REPLICAS(6, 6),
+        REPLICAS(1, 6),
         /** Longer turns make larger frames, which spares the replicas' loops too. */
         CALLERS(24, 24);
 

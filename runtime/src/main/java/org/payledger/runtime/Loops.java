@@ -32,6 +32,11 @@ public record Loops(List<? extends Loop> all, int forReplicas) {
         return loops < FEWEST_TO_DIVIDE ? loops : onlyForCallers(loops);
     }
 
+    /** Whether replicas and callers have loops of their own. */
+    public boolean areDivided() {
+        return forReplicas < all.size();
+    }
+
     /** The loop for the work that a node does once, such as gossip. */
     public Loop first() {
         return all.getFirst();

@@ -127,7 +127,8 @@ public final class Hosts implements Sightings {
                 store -> new Shard(shard, rules, genesis, store));
         var entries = DistributionSummary.builder(METRICS + "entry").baseUnit("bytes")
                 .description("Log entries proposed here").tag("shard", "" + shard).register(registry);
-        var host = new ShardHost(shard, loops.ofShard(shard), state, clock, clusterVersion, entries, digests, examiner,
+        var host = new ShardHost(shard, loops.ofShard(shard), loops.areDivided(), state, clock, clusterVersion, entries,
+                digests, examiner,
                 found -> prover.begin(digests.self(), shard, rules, found),
                 machine -> consensus.open(shard, holders, machine));
         gauge(host, "leading", "1 if this replica leads", it -> it.leads() ? 1 : 0);

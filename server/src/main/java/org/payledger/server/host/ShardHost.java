@@ -94,7 +94,8 @@ public final class ShardHost {
     private volatile LongSupplier logWantedAfter = () -> 0;
     private volatile long lagMicros;
 
-    ShardHost(int number, Loop loop, ShardState state, EntryClock clock, IntSupplier clusterVersion,
+    /** @param hasOwnLoop whether its loop serves no callers, and so has nothing else to do while an entry travels */
+    ShardHost(int number, Loop loop, boolean hasOwnLoop, ShardState state, EntryClock clock, IntSupplier clusterVersion,
             DistributionSummary entryBytes, DigestPeers peers, Survivor.Examiner examiner, Proof.Checks checks,
             Function<StateMachine<List<Caller>>, Replica<List<Caller>>> opener) {
         this.number = number;
@@ -117,7 +118,7 @@ public final class ShardHost {
         proposals = new Proposals((frames, callers) -> {
             reads.send();
             return readAhead.propose(frames, callers);
-        }, loop::nanoTime, cadence(), task -> loop.defer(Loop.Stage.PROPOSE, task));
+        }, loop::nanoTime, cadence(), task -> loop.defer(Loop.Stage.PROPOSE, task), hasOwnLoop);
         merges = new MergeWatch(replica);
         fitness = new Fitness(replica, crossCheck, polls, merges, soundTime, loop, proof);
         trials = new Trials(loop, state, replica, batches, proof::wrongRows);

@@ -119,7 +119,7 @@ final class OvertakenReadTest {
                 store -> new Shard(0, LedgerRules.defaults(1), SlotMap.even(1), store));
         state.restore(null);
         states.add(state);
-        hosts.add(new ShardHost(0, loop, state, (_, _, _, _) -> Optional.of(new EntryClock.EntryDate(1, 0)),
+        hosts.add(new ShardHost(0, loop, false, state, (_, _, _, _) -> Optional.of(new EntryClock.EntryDate(1, 0)),
                 RuleVersion.LATEST::number, new SimpleMeterRegistry().summary("entries"), new Peers(node),
                 _ -> fail("no order was given"), _ -> _ -> true, machine -> {
                     machines.add(machine);

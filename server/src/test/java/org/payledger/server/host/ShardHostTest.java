@@ -60,7 +60,7 @@ class ShardHostTest {
         state = new ShardState(storage, loop, directory,
                 store -> new Shard(0, LedgerRules.defaults(1), SlotMap.even(1), store));
         state.restore(null);
-        host = new ShardHost(0, loop, state, (_, _, _, _) -> Optional.of(new EntryClock.EntryDate(1, 0)),
+        host = new ShardHost(0, loop, false, state, (_, _, _, _) -> Optional.of(new EntryClock.EntryDate(1, 0)),
                 RuleVersion.LATEST::number,
                 new SimpleMeterRegistry().summary("entries"), new NoPeers(),
                 _ -> fail("no order was given"), _ -> _ -> true,

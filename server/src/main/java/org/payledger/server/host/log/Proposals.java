@@ -12,7 +12,7 @@ import org.payledger.server.host.log.Caller.Refusal;
 /**
  * The frames that wait for a leader's log. There is one rule for batching: at the end of a turn, all of them become one
  * entry, unless the last one is still on its way to a majority that is near. So what arrives during a write or a round shares the
- * next. It belongs to the replica's loop.
+ * next. A busy leader with cores to spare {@linkplain #OVERLAP_BYTES overlaps} two entries. It belongs to the replica's loop.
  */
 public final class Proposals {
     /** The log. If it takes an entry, {@link #settled} must be called once that is committed or abandoned. */
@@ -23,8 +23,13 @@ public final class Proposals {
 
     /** An entry takes frames until it has this size. It bounds how long a read waits behind one entry. */
     public static final int ENTRY_BYTES = 256 << 10;
-    /** Entries that may be in flight to followers that are near. All but the first must be full. */
+    /** Entries that may be in flight to followers that are near. So many must be full. */
     public static final int MAX_IN_FLIGHT = 4;
+    /**
+     * So much is worth a second entry, which then travels while the first is applied. Otherwise a busy loop stands idle for each
+     * round trip, and its entries grow to make up for that. See {@code journal/tail-of-the-mix.md}.
+     */
+    static final int OVERLAP_BYTES = 16 << 10;
     /** The same for those that are far away, where the {@link Cadence} spaces them. */
     static final int MAX_IN_LONG_FLIGHT = 2 * Cadence.BEATS;
     static final int MAX_WAITING_BYTES = 32 << 20;
@@ -46,6 +51,7 @@ public final class Proposals {
     private final LongSupplier nanos;
     private final Cadence cadence;
     private final Executor endOfTurn;
+    private final boolean overlaps;
     private final ArrayDeque<Waiting> finishing = new ArrayDeque<>();
     private final ArrayDeque<Waiting> starting = new ArrayDeque<>();
     private final AtomicInteger waitingBytes = new AtomicInteger();
@@ -54,7 +60,9 @@ public final class Proposals {
     private int inFlight;
     private boolean deferred;
 
-    public Proposals(Log log, LongSupplier nanos, Cadence cadence, Executor endOfTurn) {
+    /** @param overlaps whether to spend a little more CPU for a shorter wait */
+    public Proposals(Log log, LongSupplier nanos, Cadence cadence, Executor endOfTurn, boolean overlaps) {
+        this.overlaps = overlaps;
         this.cadence = cadence;
         this.log = log;
         this.nanos = nanos;
@@ -101,8 +109,12 @@ public final class Proposals {
         if (finishing.isEmpty() && starting.isEmpty()) return false;
         if (!unconfirmedNanos.isEmpty() && nanos.getAsLong() - unconfirmedNanos.getFirst() > UNCONFIRMED_NANOS)
             return false;
-        return inFlight < (waitingBytes() >= ENTRY_BYTES ? MAX_IN_FLIGHT : 1)
-                || (inFlight < MAX_IN_LONG_FLIGHT && cadence.isDue(this::deferIfDue));
+        return inFlight < mostToNearFollowers() || (inFlight < MAX_IN_LONG_FLIGHT && cadence.isDue(this::deferIfDue));
+    }
+
+    private int mostToNearFollowers() {
+        if (waitingBytes() >= ENTRY_BYTES) return MAX_IN_FLIGHT;
+        return overlaps && waitingBytes() >= OVERLAP_BYTES ? 2 : 1;
     }
 
     private void deferIfDue() {

@@ -25,9 +25,33 @@ class ProposalsTest {
     private long nanos;
     private long roundTripNanos;
     private final ArrayDeque<Runnable> timers = new ArrayDeque<>();
-    private final Proposals proposals = new Proposals(
-            (frames, _) -> leading && entries.add(frames.stream().map(frame -> (int) frame.id()).toList()),
-            () -> nanos, new Cadence(() -> nanos, () -> roundTripNanos, (task, _) -> timers.add(task)), deferred::add);
+    private Proposals proposals = newProposals(false);
+
+    private Proposals newProposals(boolean overlaps) {
+        return new Proposals(
+                (frames, _) -> leading && entries.add(frames.stream().map(frame -> (int) frame.id()).toList()),
+                () -> nanos, new Cadence(() -> nanos, () -> roundTripNanos, (task, _) -> timers.add(task)),
+                deferred::add, overlaps);
+    }
+
+    @Test
+    void aLeaderWithItsOwnLoopOverlapsTwoLargeEntriesButNoSmallOrThirdOne() {
+        proposals = newProposals(true);
+        offer(1, 10, START);
+        offer(2, 10, START);
+        offer(3, Proposals.OVERLAP_BYTES, START);
+        offer(4, Proposals.OVERLAP_BYTES, START);
+        assertThat(entries).containsExactly(List.of(1), List.of(2, 3));
+        settle();
+        assertThat(entries).last().isEqualTo(List.of(4));
+    }
+
+    @Test
+    void aLeaderThatSharesItsLoopWaitsWithAnEntryThatIsNotFull() {
+        offer(1, 10, START);
+        offer(2, Proposals.OVERLAP_BYTES, START);
+        assertThat(entries).containsExactly(List.of(1));
+    }
 
     @Test
     void makesOneEntryOfAllThatArrivesInATurn() {
