@@ -39,6 +39,8 @@ A neighbour must still be four times better, by its stalls for each unit of work
 | | Seconds with a p99 over 500 ms | 2 / 3 / 3 | 2 / 2 / 2 |
 | `client-flood` | Elections, with the first | 4 / 2 / 1 | 2 / 2 / 2 |
 
-**The goal of 500 ms is still missed.** Three stalls take 300 ms to see. One run on cores that other work shared reached 1,687 ms.
+**The goal of 500 ms is still missed.** Three stalls take 300 ms to see, and the node often needs another turn to hand over and cut its streams.
+In one traced run at 20,000 a second, the calls that were sent again then joined queues of 8,000 to 13,000 at each other node, and waited about 450 ms more. Sending them ahead of newer calls is untried.
+One run on cores that other work shared reached 1,687 ms.
 
 The host's steal was tested only from a file, since we could not make a host take a core. A processor that is simply slower withholds nothing, and is still left to the median of 15 s.
