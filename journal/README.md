@@ -30,6 +30,7 @@ its test. Those that are still open say so.
 | [Fewer packets](fewer-packets.md) | Heartbeats ride on entries, and a small leader sends at once only to a majority |
 | [Coming back](coming-back.md) | The rules before [sure and unsure](sure-and-unsure.md); a new shard still starts on all its nodes |
 | [Few logs, and the cost of applying](few-logs.md) | One shard on a small machine and three on 32 cores. Several shards beat one log with several loops |
+| [What sets the p99 of the mix](tail-of-the-mix.md) | Fresh memory, and a leader that idles for each round trip. A busy one now overlaps two entries |
 | [A store at 100,000 payments a second](busy-store.md) | Recent payments stay in memory, and merges are spread over time |
 | [One round trip for a step](one-round-trip.md) | A follower of three commits by itself, and questions travel with the log |
 | [Benching](benching.md) | A silent voter stops counting in two committed steps, and an unsure one may then take its place |
