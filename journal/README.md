@@ -125,6 +125,7 @@ its test. Those that are still open say so.
 | [Slow leaders](slow-leaders.md) | When a leader moves off a machine |
 | [Failures at the peak](hardships.md) | Early checkpoints, what does not speed up a cold start, and each hardship beside 0.5.0 |
 | [Cold backlogs](cold-backlogs.md) | Why the fault test drains a backlog slowly, and what does not help |
+| [Cold starts](cold-starts.md) | Where a restarted node's seconds go, its capacity against 0.5.0, and the compilers' options |
 | [Seeking windows](seeking-windows.md) | Crashes aimed at rare moments of a disk, and what 800,000 seeds found |
 | [Histories that look the same](indistinguishable-histories.md) | Five wrong answers that no system can avoid, and the attempts to refute each |
 | [Loosened tests](loosened-tests.md) | Which excuses in the fault tests are gone, and why the others are sound |
