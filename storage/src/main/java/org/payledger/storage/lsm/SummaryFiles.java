@@ -55,8 +55,11 @@ final class SummaryFiles {
         List<SummaryFile> files = new ArrayList<>();
         for (Path path : in(home)) {
             try {
+                // Its writer may have been killed just before it synced it, and the next checkpoint will count on it.
+                Disk.sync(path);
                 files.add(open(path));
             } catch (IOException e) {
+                delete(path);
                 LOG.info("Passing over {}: {}", path, e.getMessage());
             }
         }

@@ -118,6 +118,20 @@ class SealTest {
     }
 
     @Test
+    void aSummaryThatAKilledProcessNeverSyncedIsDurableOnceACheckpointHasIt() throws IOException {
+        live(LIFE_DAYS);
+        store.close();
+        for (Path summary : summariesIn(node.path("store"))) {
+            byte[] whole = Files.readAllBytes(summary);
+            Files.delete(summary);
+            Files.write(summary, whole);
+        }
+        restart(INDEX_BYTES);
+        store.shareSummaries();
+        assertThat(summariesIn(save())).isNotEmpty().noneMatch(node.machine.disk()::isDirty);
+    }
+
+    @Test
     void keysThatFitInMemoryHaveNoSummaryAndCostNoRead() {
         restart(Long.MAX_VALUE);
         live(20);
