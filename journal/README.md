@@ -32,6 +32,7 @@ its test. Those that are still open say so.
 | [Few logs, and the cost of applying](few-logs.md) | One shard on a small machine and three on 32 cores. Several shards beat one log with several loops |
 | [What sets the p99 of the mix](tail-of-the-mix.md) | Fresh memory, and a leader that idles for each round trip. A busy one now overlaps two entries |
 | [A store at 100,000 payments a second](busy-store.md) | Recent payments stay in memory, and merges are spread over time |
+| [Stalls and work on a leader's loop](leaders-loop.md) | A worker keeps memory ready, and three shards stay the default |
 | [One round trip for a step](one-round-trip.md) | A follower of three commits by itself, and questions travel with the log |
 | [Benching](benching.md) | A silent voter stops counting in two committed steps, and an unsure one may then take its place |
 | [The kept log](kept-log.md) | A short absence does not end in a copy |

@@ -55,6 +55,27 @@ balances fourfold, and the pace alone would need nine loops. A partition of the 
 peak, and a single shard's 52,000 was reached only with no load. Backups were not changed: they ran at 108 MB a second with no load, and 7-10 beside it, with a starved
 reader. At about 60,000 keys a second on three cores, `verify` would still take over four hours for a billion.
 
+## Accounts that are paid during a listing
+
+Beside payments, most of a page's query went on the few accounts that had been paid since the listing's time. Each cost a seek in every run of the marks, and an old block of the journal, only to learn that the entry there
+was early enough. Every page also had each shard search its journal for that time again, for the trace.
+
+A shard now remembers where the times of its last 16 listings fall (`Boundaries`). So a walk stops by position, and an account with few later entries needs no mark. Times that have left the nodes do not use it, since replicas
+must ask the archive for the same records. That halved the nodes' CPU for a row, so the pace of balances went from 2.5 to 5 MB a second for each loop.
+
+One node with three shards and 600,000 customers took the mix at 12,000 a second. It shared four cores with the generator and `BulkReads.java`. The versions alternated, and each figure is from a run's last 12 s of listing, or
+for the p99 its last 24. The later build also had other changes.
+
+| Three runs each | Before | After |
+|---|---|---|
+| Balances a second | 115,000 / 101,000 / 164,000 | 152,000 / 160,000 / 183,000 |
+| Queries, as a share of the node's CPU | 21% / 20% / 22% | 12% / 12% / 14% |
+| The median second's p99 with no reader, ms | 18 / 22 / 20 | 19 / 17 / 15 |
+| Beside the listing | 41 / 41 / 40 | 33 / 33 / 42 |
+
+Each pair is faster, but the machine grew quieter and **the ranges of the rate overlap, so only the lower cost is shown. Both goals are still missed.** At the old pace, one run with the boundaries listed 112,000 against 95,000.
+This was not run on one-core nodes, with replicas, or at the peak. What is left of a page is the scan, the coding of whole homes, JSON, and a copy of the shard.
+
 ## Every other call
 
 `tools/drills/other-calls.sh` gave the first column, on one shard with 100,000 customers and 300,000 payments. The second is the three-shard cluster above, at
