@@ -127,4 +127,5 @@ Every node reads four shards twice a second for its lease, which is 160 reads a 
 15. Does a client that leaves only when most gateways are behind keep the other shards quick? The same sets.
 16. That rule still left the gateways. Does it help to count only the calls that a gateway has not reached? The same sets.
 17. The peak on the same sets again, with 0.5.0 first, and the comparison with TigerBeetle.
-18. What do 1,000 machines do with eight shards at the peak and through the faults, and then with fifty at 25,000 and 250,000 a second, now that clients use some of the gateways and idle nodes keep no lease?
+18. What do 1,000 machines do with eight shards at the peak and through the faults, and then with fifty at 25,000 and 250,000 a second, now that clients use some of the gateways and idle nodes keep no lease? Clusters of over 500 were refused again, so this stays open.
+19. Do 24 machines of two cores hold the peak within 50 ms, and clear the partition and ten power losses within 10 s?
