@@ -192,7 +192,7 @@ public final class RestorePlanner {
                     throw new NotRestorable(
                             Times.format(timeMicros) + " cannot be restored, since it lies between a forced"
                                     + " quorum of shard " + forcing.shard() + " and its next checkpoint",
-                            way.beginMicros - 1);
+                            Math.max(way.beginMicros, way.route.checkpoint().timeMicros()) - 1);
                 }
             }
         }
