@@ -526,3 +526,6 @@ It now also accepts a request that is still being fetched.
 
 Seed 104100302 reached the wait for a restore in a second way. With the clocks a year back, the archive's copy of an earlier survivor overruled one that had obeyed and led, which is the listed limit of `RivalInTheArchiveTest`.
 The restore now covers that too, and the operator gives up once a copy has twice been declined in that state. It also looks at the shards once more after its last order, since it had left while that survivor still led.
+
+In seed 104101142 the longer copy was empty, and the operator now stops that node too. In 104200956 every machine was lost with its clock two minutes ahead, so the restored cluster started behind its own ledger.
+A debit that needed a hold's funds then rightly got 503. Such a restore now has the excuse that jumps of days have, for that one answer. No other seed gets it.

@@ -26,6 +26,7 @@ import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.server.volumes.VolumeFiles;
+import org.payledger.simulator.Machine;
 import org.payledger.simulator.Simulation;
 import org.payledger.simulator.disk.Crash;
 import org.payledger.storage.files.Disk;
@@ -145,7 +146,9 @@ final class Backups {
                         success -> success.answered() < source.beganNanos
                                 && !cluster.lineages.mayHaveLost(Resending.shardOf(success.reply()), success.window()));
             }
-            new Aftermath(restored, traffic.callers, cluster.clocksJumpedByDays()).check(feed);
+            boolean clocksWentBack = cluster.isGivenUp
+                    && point.timeMicros() > ArchiveScript.micros(Machine.START.plusNanos(cluster.scheduler.nowNanos()));
+            new Aftermath(restored, traffic.callers, cluster.clocksJumpedByDays() || clocksWentBack).check(feed);
             return OptionalLong.empty();
         }
     }
