@@ -72,6 +72,7 @@ final class Admission {
     private long underWay;
     private long matchedRoom;
     private long startedInTurn;
+    private long sliceNanos;
     private double finishedLately;
     private long nowNanos;
     private long servedNanos;
@@ -155,6 +156,11 @@ final class Admission {
         return underWay;
     }
 
+    /** A request of several {@linkplain #finished lengths} is costly to start too, so this turn gives as many slices of writes. */
+    void lengthen(int lengths) {
+        sliceNanos = lengths * Lane.WRITES.sliceNanos;
+    }
+
     void started(int cost) {
         underWay += cost;
         startedInTurn += cost;
@@ -183,12 +189,13 @@ final class Admission {
     boolean startSome() {
         if (turns.isEmpty()) return false;
         long begun = stopwatch.getAsLong();
+        sliceNanos = lane.sliceNanos;
         while (!turns.isEmpty() && hasRoom()) {
             Line line = turns.element();
             Waiter next = floods(line) ? line.takeLast() : line.takeFirst();
             if (next.isWaiting()) next.start();
             if (line.isEmpty() || startedInTurn >= TURN_BYTES) endTurn();
-            if (stopwatch.getAsLong() - begun > lane.sliceNanos) return !turns.isEmpty() && hasRoom();
+            if (stopwatch.getAsLong() - begun > sliceNanos) return !turns.isEmpty() && hasRoom();
         }
         return false;
     }

@@ -138,6 +138,7 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     @Override
     public void expectLengths(int count) {
         lengths = count;
+        connection.loop.admission(lane).lengthen(count);
     }
 
     @Override

@@ -269,4 +269,19 @@ class AdmissionTest {
         assertThat(refused).isZero();
         assertThat(finished).hasSize(5000);
     }
+
+    @Test
+    void onlyATurnWithRequestsOfSeveralCallsHasALongerSlice() {
+        admission = new Admission(Lane.NOTIFICATIONS, ROOM, ROOM, () -> {
+            if (lengths > 1 && !underWay.isEmpty()) admission.lengthen(lengths);
+            return underWay.size() * 300_000L;
+        });
+        offer("a", 50);
+        lengths = 4;
+        admission.startSome();
+        assertThat(underWay).hasSize(14);
+        lengths = 1;
+        admission.startSome();
+        assertThat(underWay).hasSize(16);
+    }
 }
