@@ -80,6 +80,7 @@ its test. Those that are still open say so.
 | [A payment's totals](payment-totals.md) | A row for each refund and dispute, totals for each charge, and exceptions that follow the facts |
 | [Parked notices](parked-notices.md) | One shard decides about each |
 | [Stripe](stripe.md) | Follow the money that Stripe says it moved |
+| [Stripe on full nodes](stripe-on-full-nodes.md) | Its signed events get more of a busy loop's turn |
 | [Stripe's charges](charge-files.md) | Each one's file lies among its payment's rows, behind a small index |
 | [Lowered disputes](whole-dispute-reports.md) | A report is a dispute's whole state, ordered by its balance transactions |
 | [Stripe's objects](objects-describe-themselves.md) | Each is described only by itself, and events are told apart by id |

@@ -84,6 +84,8 @@ Each figure is the last step's, of 8 s for the mix and 5 s for cards. Other work
 | The mix with `--cards` | 70,700, 80,900, 83,200 | 133.9, 105.0, 101.8 | 3,725, 1,963, 1,779 |
 
 So the mix costs 3 to 6% more CPU, which **misses** the goal of 3%. In a profile on another machine, the trial balance's sums were about 1% of the samples. The rest was not found.
+Those ranges overlap, and the feature can no longer be reverted for a better comparison. In a later profile of the mix at 6,000 a second, without the compiler's threads, the sums had 0.5% of 21,000 samples.
+All of the general path for facts, which cards widened but did not add, had 1.9%. That suggests under 3%, but a profile cannot see the checks that are spread through each posting.
 
 We expected a card payment to be faster than a wallet's, since it takes one step, but it did not keep up. A wallet's payment and its success are read where they lie in the log, while a card's are decoded and take the general path.
 In the profile, applying entries rose from 26% of the samples to 40%, and half of that rise or more was the confirmation.

@@ -130,7 +130,7 @@ At 5 million payments, calls to the digest were half of the comparison's profile
 Seeking past each account's evicted marks would save those, and was not tried. Leaving old rows out of the comparison would break the promise that `verify` compares every row, for rows that still decide answers.
 
 The first attempts ran flat out on three nodes, with keys of 30 s. Requests then waited longer than that, and the generator took expired keys for wrong answers.
-Stripe's events also went unanswered for over a minute while the other load saturated the nodes. We did not find out whether that was only the shedding of load.
+Stripe's events also went unanswered for over a minute while the other load saturated the nodes. They had [too small a share of each turn](stripe-on-full-nodes.md).
 
 ## What stays
 

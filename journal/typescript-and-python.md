@@ -104,6 +104,23 @@ With a fixed 16 answers for each turn of the loop, one slow task would throttle 
 Python has 7.5, 9.9 and 7.4 times `http.client`, so it **misses** the goal in two rounds of three. Node has 5.8, 7.2 and 7.0 times `node:http`, and **misses** it too. An hour earlier the same TypeScript had 11.2, 7.8 and 5.8.
 It was not changed: the nodes take three fifths of the CPU there, and in the client JSON takes 29% and the collector 20%.
 
+### A fourth pass
+
+In TypeScript, a call now lets go of its answer when it ends, calls share timers and have no closures, and the gap between packets grows to 5 ms. They were timed only together, and the collector's share fell from 19% to 11%.
+Python's client is unchanged, and its load keeps a tuple for each payment again. These ran as in `clients.sh`, on two cores of the shared machine. The last three rounds had newer nodes, and took 4 s in place of 5.
+
+| Thousands of payments a second | Four rounds | Three more | Caller's CPU for each |
+|---|---|---|---|
+| Node, `node:http` | 6.1, 6.4, 6.3, 5.7 | 6.5, 7.6, 6.6 | 81-111 µs |
+| Node, `Ledger`, before | 40.3, 40.6, 41.0, 38.8 | | 18-19 µs |
+| Node, `Ledger` | 47.9, 45.9, 44.7, 51.5 | 55.7, 58.9, 53.7 | 9-13 µs |
+| Python, `http.client` | 4.3, 3.7, 3.2, 3.9 | 4.2, 3.3, 3.3 | 205-282 µs |
+| Python, `Ledger` | 25.4, 33.9, 26.5, 31.6 | 31.6, 33.2, 21.9 | 21-32 µs |
+
+Node has 7.1 to 9.0 times the plain call, and Python 5.9 to 10.1. So the goal is **missed** in four rounds of seven and in three. The nodes take about two thirds of the CPU beside Node. With 256 callers, `node:http` made 7,200 to 7,800.
+
+None of these gained clearly: 5,000 and 2,500 callers, Python's packets to one node at a time, twice its gap, and keeping one of its undocumented C encoders.
+
 ## Lists
 
 A list goes through all its pages by itself, since a page that is not the last may be empty, and a caller who read only the first could miss an order. Pages travel on streams of their own, because a

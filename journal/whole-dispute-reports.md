@@ -62,4 +62,4 @@ One of the adapter's stated limits was a wrong sum too: a refund that had been t
 Here an invented id is safe, because there is at most one for a refund, and `reconcile` joins the two.
 
 Seeds from 20,000,000,000 tell stories of up to six turns, in which money is withdrawn, lowered, raised and returned in any state, often within one second. The model sums the longest list,
-and now also checks that no look-up of a payment with charges sees a dispute go back, which it had skipped.
+and now also checks that no look-up of a payment with charges sees a dispute go back, which it had skipped. With the old rule for wins planted, the first four seeds do not pass.

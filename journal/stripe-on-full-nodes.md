@@ -1,0 +1,29 @@
+# Stripe's events on full nodes
+
+## The problem
+
+In [a drill](eviction.md#measured), Stripe's events went unanswered for over a minute while payments saturated the nodes. Three nodes that shared three cores with both generators did the same. The nodes had answered, but with 429:
+they took fewer events than were offered, and the retries piled up. A flooded lane serves its newest requests first, so a single new event mostly got through within a second or two.
+
+## Method
+
+One cold node with two shards had one core. On two others, `bench --client --flat-out` ran for 50 s beside `bench --stripe --rate 500 --batch 200 --connections 2000`, which offers about 1,000 events a second.
+Other work shared those cores, and nothing ran on the benchmark machine. Only the first two rows alternated. No answer was wrong.
+
+| Change | Events refused, thousands | An event's longest wait, s |
+|---|---|---|
+| None | 388, 24, 691, 11 | 50, 16, over 60, 11 |
+| An event earns its lane four times the room | 65, 365, 76, 466 | 19, 47, 24, 56 |
+| Also a slice of 4 ms for all notifications, in place of 0.5 | 14, 8, 2 | 11, 10, 6 |
+| **That slice only in a turn with one of Stripe's signed events** | 19, 8, 15 | 14, 10, 12 |
+
+## Choice
+
+A saturated loop has few turns, and half a millisecond parses only a few events of 3 KB. So four of eight runs fell behind for good, and none of the six with the longer slice did. **The ranges still overlap**, since the old code's good runs were as good.
+The last row leaves the standard mix and unsigned floods as they were. A turn that starts such events can be 3.5 ms longer.
+
+## Wrong guesses
+
+- We first blamed the lane's room, which grows only while requests take under 300 ms. Its least size over an event's latency gave just the rate that we saw, and one pair of runs agreed. Three more pairs showed **no gain by itself**.
+  It stays because that bound is real, but the longer slice was not tried without it.
+- The generator sent a refused event again within 100 ms, against `Retry-After`, which made a dozen refusals for each success. It now waits 1 to 2 s, in every row above. That alone did not end the long waits.
