@@ -292,8 +292,11 @@ final class Pass implements Runnable {
         advance();
         save();
         rethrow(outcomes);
-        if (saved != null && readUpTo >= Math.min(horizon, horizon()) && readUpTo <= now()) {
-            caughtUp = Moment.now(host.clock());
+        Moment ended = Moment.now(host.clock());
+        // A pause or a leap of the clock during the round can leave it far behind.
+        if (saved != null && readUpTo >= Math.min(horizon, horizon()) && readUpTo <= now()
+                && horizon() - readUpTo <= FAR_BEHIND_SECONDS) {
+            caughtUp = ended;
         }
     }
 

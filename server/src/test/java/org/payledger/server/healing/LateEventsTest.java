@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -47,6 +48,8 @@ class LateEventsTest {
     private final Remote remote = new Remote(processor.url(), FakeProcessor.API_KEY, Duration.ZERO);
     private final EventList list = new NativeEventList(remote);
     private final TestNode node;
+    /** Is given the end of each window that is read. */
+    private volatile LongConsumer duringRead = _ -> {};
 
     LateEventsTest(@TempDir Path dir) throws IOException {
         node = new TestNode(ledger, dir).withAccounts();
@@ -64,6 +67,7 @@ class LateEventsTest {
     private String list(QueryStringDecoder query) {
         long from = Math.max(now.get() - 720 * HOUR, Long.parseLong(parameter(query, "from", "")));
         long to = Long.parseLong(parameter(query, "to", ""));
+        duringRead.accept(to);
         return events.stream().filter(event -> event.second >= from && event.second < to).map(Event::json)
                 .collect(Collectors.joining(",", "{\"data\":[", "],\"next_cursor\":null}"));
     }
@@ -156,6 +160,20 @@ class LateEventsTest {
             goOnTo(220);
         }
         assertThat(node.get("/v1/payments?key=tardy").json().required("amount_refunded").asLong()).isZero();
+    }
+
+    @Test
+    void aSweepDoesNotRestIfHoursHavePassedDuringItsRound() throws Exception {
+        try (var _ = healer()) {
+            awaitStart();
+            listRefund("k", 1);
+            duringRead = to -> {
+                if (to == start) now.set(start + 20 * HOUR);
+            };
+            now.set(start + Sweep.FIRST.age().toSeconds());
+            awaitPosition(Sweep.FIRST.name(), start + 8 * HOUR);
+        }
+        assertThat(refunded()).isEqualTo(1);
     }
 
     @Test
