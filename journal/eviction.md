@@ -53,6 +53,19 @@ The model knows no expiry of keys, so the fault tests set `payledger.evictAfterM
 
 On f3182404, after the fix of a move of the archive, 1,800 evicting seeds from 2000050000 passed with all faults, and 3,000 from 2000040000 with losses.
 
+### `chaos --evict` misses its limits on waiting
+
+These are the runs of seed 10000731905 since [its test was mended](loosened-tests.md#060-the-fault-tests-long-statements).
+
+| Code | Cores | Outcome |
+|---|---|---|
+| c6f53b81 | Nine, on a machine with a load of 75 to 120 | **Failed** its settling, with 911,000 requests unanswered. Payments waited 35 s from the first fault on. Its checks of money did not run |
+| With [cheaper old pages](bugs/old-pages-never-finish.md) | The same | Stopped by us after 190 s, for want of cores |
+| bf9e9e74 | Eight | Every check of money passed, over 836,000 payments. **Failed** two limits: beside greedy readers, 25 of 19,004 payments were answered within 3 s, and the last growth took over 120 s. The longest wait was 69 s |
+
+The cause is unproved. History leaves after a second in that test, so a delayed notice needs a thaw, which takes three commands, the last in a frame of its own. The greedy readers began 2 s after a 44 s outage of the archive, and may have met its backlog.
+Letting those commands share frames, as queries now do, is the first thing to try.
+
 ### After a real upgrade
 
 Three nodes of each release recorded payments, holds, transfers and Stripe's charges, refunds and disputes, with keys of 30 s. They were upgraded, and all of that left for the archive. Every node was then killed, and one rebuilt.
@@ -133,6 +146,8 @@ The first attempts ran flat out on three nodes, with keys of 30 s. Requests then
 Stripe's events also went unanswered for over a minute while the other load saturated the nodes. They had [too small a share of each turn](stripe-on-full-nodes.md).
 
 ## What stays
+
+The uses of keys have since [left too](packed-uses.md), and 4.9 B stay. This section and the last are from before that.
 
 **The goal was 4 B a payment, and 15 B stay,** in place of 60. These are from the run of 100 million.
 

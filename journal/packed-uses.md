@@ -44,3 +44,39 @@ A cell costs about 30 B beside its filter, so packing saves nothing below some 5
 `PackedUsesTest` and `LostPackingTest` cover false hits, moves, a lost packing and uses from before version 5. `EvictedUsesTest` runs whole simulated nodes for four lives of a key, with the archive's faults and damage, power losses, an added shard and a forced quorum.
 The general seeds do not reach a packing, since their model knows no expiry.
 Seven bugs were planted, five and then two more, and each of the ten new tests failed. One of them, a hit that counts at a claim, was hidden by another.
+Eight seeds of `EvictedUsesTest` passed.
+
+## Measured
+
+`tools/drills/eviction.sh 36000 SECONDS 1 --in-flight 4000` ran for 2,730 s and for 255 s, on three cores that the node shared with the load. Those were too few: the long run made 91.7 million payments in place of 100, and fell four minutes behind its schedule.
+Every answer and final balance was right. Eviction has a low priority, so it fell behind too, and the stores reached 5 GB. We paused each drill until every period was packed and evicted. The short run had `--hot-days 1` until then.
+So neither has the rows of the last one or two periods, which a running ledger always keeps.
+
+| With 91.7 million payments | For each payment |
+|---|---|
+| Filters | 1.88 B, in place of 12.4 |
+| Marks | 1.36 B |
+| 2.18 million of Stripe's charges | 1.69 B |
+
+**So 4.9 B stay, and the goal of 4 is still missed.** A payment that is not Stripe's leaves 3.2 B. The stores had 480 MB, and the short run's backup 67 MB.
+
+Each backup was restored onto three nodes on those three cores, in turn and three times.
+
+| Seconds | 8.5 million | 91.7 million | By the medians | [Before](eviction.md#measured), on five cores |
+|---|---|---|---|---|
+| `restore` | 1.7, 2.2, 2.4 | 2.7, 2.8, 3.1 | 1.3 times | 1.8 times |
+| `verify` | 9.3, 9.8, 12.4 | 17.5, 23.9, 25.6 | 2.4 times | 5 times |
+| A node that starts on an empty disk | 8.0, 9.0, 9.6 | 16.4, 18.8, 21.0 | 2.1 times | 4 times |
+
+**The goal was no longer, and is missed too.** Marks and charges are nearly all the rows that are left, and `verify` still goes through evicted marks three times. We did not profile this.
+
+### What the archive costs the main job
+
+`tools/drills/archive-cost.sh` ran without and with an archive in turn, on 16 cores of the benchmark machine. Its virtual cores waited for the host for very different times, and the rate followed that.
+
+| Archive | The machine's cores waited, s | Flat out, payments a second | p99 at 40,000 a second, with keys of 18 s |
+|---|---|---|---|
+| Without | 163, 287, 289 | 142,500, 122,300, 133,200 | 167, 118, 83 ms |
+| With | 97, 365, 791 | 148,200, 125,800, 85,000 | 48, 87, 229 ms, while evicting and packing |
+
+The ranges overlap, so this shows no cost. It is also too noisy to show that the cost is within 5%.
