@@ -529,3 +529,22 @@ The restore now covers that too, and the operator gives up once a copy has twice
 
 In seed 104101142 the longer copy was empty, and the operator now stops that node too. In 104200956 every machine was lost with its clock two minutes ahead, so the restored cluster started behind its own ledger.
 A debit that needed a hold's funds then rightly got 503. Such a restore now has the excuse that jumps of days have, for that one answer. No other seed gets it.
+
+## The changes from c6f53b81 to 96d31522
+
+The independent tester, a model that wrote none of them, read these changes. Those not listed add checks or follow a signature. It did not decode the recorded stories, whose hashes changed four times.
+
+| Change | Verdict |
+|---|---|
+| The resent `up_to` payout | As strict, since the old test demanded an overdraft. A caller that leaves `exactly` out can still get another amount |
+| The late event; disputes after a win; payouts of failed charges | Stricter |
+| CSV files got a final line end | As strict. A cut between rows stays a known issue, with no test |
+| A sole source's wrong row is refused, and not shown right | As strict for answers. A new expected failure pins the lost key |
+| A seed may end in a restore (8c55f755, 80291d65) | **Looser for progress**, in one listed state that was widened after a second seed failed. Stricter for money |
+| A stranded restore is made again as of an earlier time | Sound. If the archive holds no such time, the seed passes with its money unchecked |
+| The operator erased a rival, and a story lost two thirds of its seeds | Looser, and both were undone in c73ef1e0 |
+| The operator stops a node with a longer copy, and looks once more | Sound, since the runbook says so |
+| The judge accepts a copy that is being fetched | Slightly wider. It excuses only a refusal |
+| A restore behind its own ledger's time may answer 503 for a hold's funds | Sound, since the promises allow that answer |
+| `RepeatedKeysTest` waits for the review | As strict |
+| The generator's Stripe waits a second before it retries | A lighter load under refusals, so figures from before and after it cannot be compared |
