@@ -13,6 +13,35 @@ on the same machine, with the standard mix of 1,000,000 customers, 40,000 mercha
 
 ## The mix through the Java client
 
+This sitting was at 098b3765, after [the work on the tail](tail-of-the-mix.md). **All later sections are from before that work.** Each run had a new cluster and one rate. The next run's was 20,000 higher if that had its p99 within 50 ms,
+and otherwise 20,000 lower. Both versions' generators had the JVM options in `performance.sh`. Every answer and final balance was right, and both versions took all that was offered.
+
+```sh
+payledger bench --dir D --pids P --client --rate R --warm-up 36 --seconds 120
+```
+
+| Version | Run | Waits | Offered | p50, ms | p99, ms | Longest, ms | Seconds with p99 over 50 ms | CPU, µs | Generator's CPU, µs |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.5.0 | 1 | 48 | 120,000 | 15.8 | 59.6 | 165 | 64 | 88 | 40 |
+| | 2 | 2 | **100,000** | 9.2 | 22.3 | 97 | 1 | 97 | 44 |
+| | 3 | 4 | 120,000 | 11.8 | 51.4 | 231 | 17 | 80 | 37 |
+| 0.6.0 | 1 | 6 | 220,000 | 18.5 | 69.2 | 344 | 62 | 73 | 21 |
+| | 2 | 2 | **200,000** | 12.7 | 37.8 | 148 | 8 | 71 | 21 |
+| | 3 | 2 | **220,000** | 15.0 | 38.0 | 189 | 4 | 69 | 21 |
+
+**0.6.0 held 200,000 in its one try, and 220,000 in one of two. 0.5.0's limit is just under 120,000. That is 1.7 to 1.8 times, and the goal was twice.** 240,000 was not tried for two minutes.
+Each version's first run was its worst. The machine's memory was then unused, which [had slowed other first runs](tail-of-the-mix.md#causes), but we did not trace these.
+
+These ran once, for 30 s each, with every answer and final balance right. Single requests followed the third runs, and show no gain. TLS had a new cluster and 36 s of warm-up.
+
+| Load | Version | p50, ms | p99, ms | CPU, µs | Generator's CPU, µs |
+|---|---|---|---|---|---|
+| 90,000 as single requests | 0.5.0 | 18.6 | 47.4 | 189 | 74 |
+| | 0.6.0 | 14.5 | 59.5 | 182 | 67 |
+| 180,000 through the client, with TLS and `--long-names` | 0.6.0 | 15.1 | 42.0 | 87 | 26 |
+
+## The same, before the work on the tail
+
 `tools/drills/performance.sh client-warm client-held` ran with the product at 29a3ff7e. After 50 s of short steps, it held two rates for 120 s each, each with new accounts and 12 s that were not measured. The second
 was 20,000 higher if the first had its p99 within 50 ms, and otherwise 20,000 lower. Every answer and final balance was right, and both versions took all that was offered.
 
@@ -31,7 +60,7 @@ was 20,000 higher if the first had its p99 within 50 ms, and otherwise 20,000 lo
 | | 3 | 4 | 180,000 | 13.6 | 53.2 | 352 | 13 | 75 | 26 |
 | | | | **160,000** | 11.7 | 35.2 | 240 | 8 | 77 | 24 |
 
-**0.6.0 reaches 50 ms at 180,000 a second, and 0.5.0 at 120,000. That is 1.5 times, and the goal was twice.** Both rates are on the edge: each held once, missed once, and once had a p99 that rounds to 50.0. The estimated
+**That code reached 50 ms at 180,000 a second, and 0.5.0 at 120,000. That is 1.5 times, and the goal was twice.** Both rates are on the edge: each held once, missed once, and once had a p99 that rounds to 50.0. The estimated
 roofline is 480,000. [Steps of 7 s](few-logs.md#three-shards-again) with a fifth of the customers had held 200,000, which two minutes do not.
 
 These were the short steps, of 9 s each. The first met nodes that had only opened the accounts.
@@ -135,7 +164,7 @@ served 121,000 / 163,000 / 125,000 against 140,000 / 144,000 / 153,000. So a one
 The second pair's floods are lost. The generator logged a stack trace from `NodePool` as its loops shut down, and we had kept only the start of each drill's output.
 A run with replicas 80 ms apart gave no result for either version. Its relay was probably started with an older Java.
 
-## The last sitting
+## Single requests again, TLS and small nodes
 
 This was at 80a84682. `bench --rate 90000 --warm-up 12 --seconds 60` followed 30 s of steps with 50,000 customers. Every answer and final balance was right, in all of this section's runs.
 
@@ -181,11 +210,11 @@ Bulk reads beside the peak, replicas 80 ms apart and the archive's cost were not
 
 | Payments a second | First version | 0.3.0 | [0.4.0](figures-of-0.4.0.md) | 0.5.0, above | 0.6.0, above |
 |---|---|---|---|---|---|
-| The mix through the client, p99 within 50 ms | Not measured | Not measured | 150,000, for 6 s or less | 120,000 | 180,000 |
+| The mix through the client, p99 within 50 ms | Not measured | Not measured | 150,000, for 6 s or less | About 120,000 | 200,000-220,000 |
 | The mix as single requests, p99 within 50 ms | 10,000-30,000 | 70,000 | About 100,000, for 6 s or less | 70,000-90,000 | 70,000-90,000 |
 | Payments alone, batched | 99,000-113,000 | 463,000-517,000, for 20 s | 494,000, for 6 s or less | 307,000-366,000 | 442,000-453,000 |
 | CPU for one of those, µs | 181-210 | 33-36 | 21 | 23-29 | 25-26 |
 
-So the main job runs about six times as fast as the first version's best, through a client that batches, and up to three times as single requests. Batches run four times as fast. Nearly all of that last gain had come by 0.3.0.
+So the main job runs about seven times as fast as the first version's best, through a client that batches, and up to three times as single requests. Batches run four times as fast. Nearly all of that last gain had come by 0.3.0.
 
 The runs with TLS above came before [a fix to the client](bugs/tls-reader-rests-after-each-record.md), which they led to.
