@@ -48,7 +48,7 @@ From outside, the rehearsal's median and busiest machines were 38% and 84% busy 
 **Only 200 of the nodes carry this load.** The others are spares, which take calls only while the gateways are behind. So the run shows that they cost little, and not that they add speed.
 
 **Packets set the latency, and not payments.** Ten times the rate costs a leader a quarter more, and has a lower median. Fifty gateways relay in a grid, so most calls make a further hop, and each hop waits for its link's turn.
-The peak's median is 32 ms [with eight shards](a-slow-leader.md), 43 with 20 and 83 with 50. We did not find out why it falls as the rate rises.
+The peak's median is 32 ms [with eight shards](a-slow-leader.md), 43 with 20 and 83 with 50. It fell as the rate rose, since [the clients then began to use the gateways](#afterwards).
 
 ## What the rehearsal changed
 
@@ -68,3 +68,35 @@ We suspected the launcher of filling a one-core node 90 s after its first start.
 | In the idle scheduling class | 15; 40 | 18; 56 |
 
 The idle class did not help, so the launcher is unchanged. The archive was done within 140 s, and `peak` measures from about 190 s on.
+
+## Afterwards
+
+We asked for 1,000 machines once more, and **clusters of over 500 were refused again.** So neither change below has run on a large cluster.
+
+**At the peak the clients had used no gateway.** A client used them only with 500 calls a second for each, which is 25,000 for fifty, and each generator made 14,000. The nodes' counters agree: other nodes took 7.3 million payments,
+about those of the peak and the faults. Their calls climbed the tree of spares. The Java client now uses as many gateways as it has calls for, from eight up. The Python and TypeScript clients keep the old rule.
+
+| Simulated by `trials/short-path/Count.java`: 495 nodes, 50 shards, 25,000 a second | One-way hops | p50 | p99 |
+|---|---|---|---|
+| Any node, as in the run, which had 83 and 137 | 10.9 | 89 | 128 |
+| 8 gateways for each of five clients | 7.1 | 48 | 72 |
+| 28, as those generators now would | 6.4 | 42 | 68 |
+| All 50 | 5.7 | 33 | 50 |
+
+At 250,000 the same model gives 44 and 63, where the run had 57 and 123, so it only ranks the shapes. There, five or ten columns, other weights and no bursts each moved the p99 by 3 ms at most. Twice the writes took it to 42.
+
+**Idle nodes were paced by the shards.** With eight shards, a thousand nodes would have sent each leader 1,000 reads a second for their leases, and shard 0 as many for the API keys. Above 100 nodes, one with no callers now lets its lease lapse
+and reads one list a second, which is an eighth. It cannot stop, since revoking the root key waits for every node. The keys are polled about a hundred times a second in all.
+
+**Two cores do not reach 50 ms.** Twenty-four such machines with eight shards and two generators ran 80291d65, once for each row, with 60 million accounts. Every answer and final balance was right.
+
+| Load | Payments' p50; p99; merchants' reads' p99 | Busy from outside: median, busiest |
+|---|---|---|
+| The peak | 35; 89; 89 | 51%, 88% |
+| The peak on new data, with `packet_micros` 250 | 27; 56; 53 | 79%, 95% |
+
+The pace is fixed by the packet, so a second core buys little until that is lowered. One run of each, a quarter of an hour apart, is too little to change the default.
+
+With the default, a partition of 30 s cleared 7 s after it healed. Ten nodes then lost power, among them all of shard 0's, and that cleared 18 s after their start, so **the goal of 10 s is still missed.** Shard 0 had a leader after 8 s, and its cold nodes took the rest.
+
+The wide read is still unbuilt. With eight shards, merchants' reads were no slower than payments in either row.

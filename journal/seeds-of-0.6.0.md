@@ -204,3 +204,27 @@ The losses under c699a0cf ran on a draft of it, with the same rules for forced q
 | 97000057 | The judge, and then a listed wait | A rival had answered another shard's order, and was lost. An empty node took the first survivor's copy from the archive, which set the rival's aside when it returned. Every copy then lacked that order, so the shard waits for a restore. The judge is mended. The operator [now restores there](loosened-tests.md#a-seed-that-needs-a-restore), and the seed passes on that commit's nodes |
 
 Scripted tests show the first two fixes. Their three seeds were not replayed, since they now play differently.
+
+## Further seeds, and seeds that end in a restore
+
+With `-Dsimulation.restore=true`, every machine is lost amid the forced quorums, and the archive's latest time is restored. Each run was stopped, so its count is that of its last report.
+
+| Code | First seeds | Losses, some always with an archive | Ending in a restore | Failed |
+|---|---|---|---|---|
+| c6f53b81 | 101000000 | 7,000 | | 3 |
+| A draft of b71e61f6 | 102000000 | | 1,160 | 2 |
+| b71e61f6 | 103000000 | 1,500 | 1,000 | 5 |
+| c73ef1e0 | 104000000 | 2,500 | 1,500 | 6 |
+| 8a77c482 | 105000000 | 2,500 | 2,000 | 0 |
+
+None paid a key twice. Each passes with its fixes laid over the commit that it failed on.
+
+| Seeds | In | Cause |
+|---|---|---|
+| 101007786 | The product | [A restore left out a shard that had slots](bugs/restore-leaves-out-a-rivals-new-shard.md) |
+| 102001891, 103100300, 103200143 | The product | [The restore was stranded too](bugs/restore-is-stranded-too.md) |
+| 103200926, 103200929, 104201050 | The product | [A restored mending asked a missing shard](bugs/restored-mending-asks-a-missing-shard.md) |
+| 104200754 | The product | [The search for the latest time gave up](bugs/newest-time-gives-up.md) |
+| 101015506, 103200250, 104100302 | A listed limit | An earlier survivor's copy from the archive overruled the present one, and [the operator restores](loosened-tests.md#a-seed-that-needs-a-restore). For the second, the archive's damage is first undone |
+| 101005844, 102002166, 104101142 | The operator | It did not stop a node, as the runbook says to |
+| 104200015, 104200956 | The judge | It called a true refusal false, and a right 503 a stall |
