@@ -262,6 +262,125 @@ Stripe's healing, thin events and connected accounts, splits, `up_to`, reconcili
 
 ## The release check of 0.6.0
 
+A model that wrote none of the product made this check on real processes. It extended the recorder and checker of [the first one](#the-first-release-check-of-060), which are outside the repository.
+
+**At 96d31522, 25 of 25 scenarios ended, with 2,113,927 payments and 2 failed checks.** They shared 13 cores. These failed: stripe (seed 541132), orders (seed 354767).
+The run took 523 s, and its peak averaged 23,625 payments a second. No payment was lost or applied twice.
+
+- **One failure is a wrong answer, and is [open](../docs/known-issues.md#other-ways-to-lose-a-payment-or-get-a-wrong-answer).** A dispute's amount changed three times in one second, across the upgrade, and it cost 30.00 where Stripe had booked 20.00.
+- The other was the checker's. Thin events were fetched only after a won dispute had opened again, so the ledger never heard of the win. The merchant and the fees were right. The checker now allows that, and passes the same record. Nobody has reviewed that change.
+
+Fourteen earlier scripts of bugs, about CSV files, disputes, healing, `reconcile` and a forced leader, also passed at that commit. The other 77 were not run.
+
+The new scenarios drop unsynced writes on real ext4, fill disks, cut links one way, move most clocks, declare nodes gone, force rivals, reuse keys whose uses have left, upgrade from 0.3.0 or 0.4.0, and restart behind a load balancer.
+They also use the Java client, imports, exports, a backup elsewhere and a drain, and try random disputes and mangled bodies. Each had passed on an earlier commit. As a control, the losses of power failed once `fsync` did nothing.
+
+| Promise | Checked | Broken |
+|---|---|---|
+| CONTROL: the checker reports an error planted in the record | 13 | 0 |
+| Stripe's events end in the same money, state and exceptions in any order | 1,600 | 0 |
+| A backup elsewhere alone holds all that was acknowledged before it | 2,907 | 0 |
+| A balance holds all that was acknowledged, and nothing unsent | 55,819 | 0 |
+| A block binds every later debit | 1,292 | 0 |
+| A body means the same however it is spelled and sent, and a mangled one moves nothing | 1,500 | 0 |
+| A caller that never retries loses nothing to a restart behind a load balancer | 17,782 | 0 |
+| A contended insufficient_funds is true | 3,111 | 0 |
+| A converted dispute costs what Stripe booked, within a cent for each movement | 708 | 0 |
+| A cursor gets 400 exactly if its pages were lost | 5 | 0 |
+| A damaged or missing S3 object is named, and gives no wrong answer | 298 | 0 |
+| A dead leader is replaced within a second | 2 | 0 |
+| A dispute costs what Stripe booked, after a win too | 522 | 0 |
+| A dispute that began under 0.5.0 costs its merchant the same, or is listed | 800 | 1 |
+| A hold, refund or reversal happens once | 12,894 | 0 |
+| A key keeps its answer | 564,876 | 0 |
+| A key keeps its answer until its retention ends | 32,223 | 0 |
+| A key pays again only after its retention | 664 | 0 |
+| A key refuses another body | 3,299 | 0 |
+| A key that has expired names no payment | 664 | 0 |
+| A look-up is fresh, and never goes back | 30,108 | 0 |
+| A new API key works, and a revoked one does not, on any node | 44 | 0 |
+| A notice by key counts exactly if the key was never used before, though its use has left the nodes | 25,652 | 0 |
+| A notification is accepted, early, late or twice | 29,747 | 0 |
+| A payment ends with what Stripe booked (healed) | 181 | 0 |
+| A payment ends with what Stripe booked (healed, connected) | 64 | 0 |
+| A payment ends with what Stripe booked (pushed) | 245 | 0 |
+| A payment ends with what Stripe booked (pushed, connected) | 221 | 0 |
+| A payment ends with what Stripe booked (thin) | 48 | 1 |
+| A payment ends with what Stripe booked (thin, connected) | 44 | 0 |
+| A refund with no id counts once | 472 | 0 |
+| A refusal is recorded, and never guessed | 14,222 | 0 |
+| A refused key has not paid after a loss, unless a rival was forced | 1,445 | 0 |
+| A restore or forced quorum loses at most the stated time | 237,091 | 0 |
+| A role allows what the manual lists, and nothing more | 356 | 0 |
+| A second charge moves nothing | 128 | 0 |
+| A snapshot sums to zero, is fresh, and equals the feed | 147 | 0 |
+| A token admits one node | 2 | 0 |
+| An acknowledged write is in the ledger, with the right entries | 2,242,485 | 0 |
+| An export equals the feed at its time | 62,724 | 0 |
+| An import opens each account once | 8,000 | 0 |
+| An order is declined beside a paused node, and beside a silent one unless that is declared gone | 3 | 0 |
+| An uncontended debit is refused exactly when funds are short | 14,349 | 0 |
+| An up_to payout that is sent again has its first amount, or is refused | 994 | 0 |
+| At most one answer is not marked as a replay | 472,053 | 0 |
+| Balance, pending, held and available are exact at rest | 10,843 | 0 |
+| Balances are exact beyond 64 bits, in any currency and on internal accounts | 34,382 | 0 |
+| Each exception is listed once, and stays closed with its first note | 562 | 0 |
+| Every request settles and every node recovers | 46 | 0 |
+| Every shard serves after can-stop says yes | 5 | 0 |
+| Every transaction sums to zero | 2,279,430 | 0 |
+| Facts in any order end in the formula's money | 5,424 | 0 |
+| Facts that disagree move what the manual says | 205 | 0 |
+| idempotency_key_expired comes only after its day, and is final | 26 | 0 |
+| Input at a limit is taken, and beyond it is refused | 198 | 0 |
+| No account is overdrawn, and pending money is not spent | 1,782,609 | 0 |
+| No hold ends early, whatever the clocks do | 1,328 | 0 |
+| No hold is captured after its expiry | 532 | 0 |
+| No sound replica is accused of a wrong row | 100 | 0 |
+| Nothing is applied twice, or after a refusal | 2,156,916 | 0 |
+| Past balances and trial balances equal the feed | 319 | 0 |
+| Pruning on S3 spares the window, backups and old history | 7 | 0 |
+| Reconcile passes right books, and names each planted difference | 555 | 0 |
+| Splits share refunds and disputes by the formula | 6,870 | 0 |
+| Statements, lists and searches equal the feed | 621 | 0 |
+| The Java client gives each call its own answer | 130,406 | 0 |
+| The Python client's lists and feed equal the ledger | 10,109 | 0 |
+| The TypeScript client's lists and feed equal the ledger | 10,083 | 0 |
+| The feed is in order, and neither skips nor repeats | 1,135,786 | 0 |
+| up_to moves exactly what is available | 3,072 | 0 |
+| Verify and the audit find nothing | 38 | 0 |
+| Without a majority, a request is refused as retryable after 3 s (measured to 3.5 s) | 60 | 0 |
+
+| Find | State |
+|---|---|
+| `export balances` never ended for an evicted time | [Mended](bugs/old-pages-never-finish.md), and the seed passes |
+| A slight lowering of a converted dispute counted twice, in 10 of 745 stories. `reconcile` left 90 of 455 right ones undecided | Mended in c8e2b4ce |
+| A dispute whose events shared a second across the upgrade had the wrong money, in 7 of 800 stories | Mended in fb44c2b1 |
+| The steps after a rival's forced quorum [could pay an order under two keys](bugs/lost-refusal-hides-a-payment.md) | The manual has a further step, which the check now takes |
+| By reading: a sole source's failed check was never repeated, and a sweep could give an old event to a later payment | Mended in 5819427e and d8d3d098 |
+| Beside other debits, an `up_to` payout moved 3% of its amount from a rich account | The manual allows it |
+
+**The three scenarios that the first check had eased.**
+
+| Easing | Verdict |
+|---|---|
+| Stripe's history left after 15 s, and not 3 s | It softened a real fault, the slow reads of old history. Undone |
+| The upgrade carried 600 payments a second, and not 2,000 | Needless, since 2,000 passed twice on three cores. Undone |
+| The peak had the cores to itself until it was verified | Right for the load, which is otherwise no peak. `verify` shares them again, with its first limit. It also passed on three cores, at 14,574 a second |
+
+Stripe's load also withdraws money after a win again.
+
+**Runs that failed through the scripts.** One declared paused nodes gone, which the command rightly refuses. One did not clear the set-aside files as `status` asks. One used streams on 0.3.0.
+Two checks demanded more than the manual, and were changed after they failed, with no second reviewer. One wanted the whole amount of an `up_to` payout beside other debits. The other wanted a dispute that 0.5.0 had listed to be mended before its events were sent again.
+
+**Not checked:**
+
+- Faults: torn sectors, a machine put back with its memory, clocks set back during a full stop, parted orders, a wrong row on a sole source, quorums that an older release forced, and more than ten nodes or one machine.
+- Rules: events that are listed days late, cut CSV files, the exceptions `unfollowed`, `pending_too_long`, `healing_gap` and `stranded_slots`, and the limits on connections, bodies and one payment's facts.
+- The order of service under overload, gateways, idle nodes' leases, and the console.
+- The real Stripe and the real S3. Eviction and expiry ran with times of seconds.
+
+## The first release check of 0.6.0
+
 A model that wrote none of the product made this check, with a new recorder and checker that are outside the repository. The checker's model of the money comes from the manual.
 Each scenario runs real processes in a network namespace of its own, where a cut drops packets. Some callers contend for nearly empty accounts, and their answers are bounded by the feed's order.
 Others have accounts of their own, so each of their answers has one right value.
@@ -344,13 +463,7 @@ Other runs failed through the scripts:
 - The run that restored under Stripe raised ten alarms. Its stand-in had left a bank debit unfinished, and it looked for lost payments under their old ids in the output of `reconcile`.
 - The load no longer withdraws a dispute's money after a win, since that is a [known issue](../docs/known-issues.md). The scripted case demands its exception.
 
-**Not checked:**
-
-- Faults: lost unsynced writes, full disks, one-way cuts, wrong clocks on a majority, a machine put back with its memory, rival forced quorums, `--gone`, and more than ten nodes or one machine.
-- Rules: the two ages of a hold, `idempotency_key_expired`, refunds with no id, second charges, the listing and closing of most exceptions, other currencies, sums beyond 64 bits, internal accounts, roles, and limits on input.
-- Times: the 3 s before a refusal, failover, the order of service under overload, warming up, and a stop behind a load balancer.
-- Tools: the Java client beyond what the commands use, the console, imports and exports, backups outside the archive, moving an archive, draining a node, and upgrades from before 0.5.0.
-- The real Stripe and the real S3. A stand-in and SeaweedFS took their places. Eviction and expiry ran with times of seconds.
+Its rerun at c6f53b81 failed in seed 219044, where `reconcile` twice gave no verdict.
 
 ## Results for 0.3.0
 

@@ -24,6 +24,7 @@ import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
 import org.payledger.server.api.Notification;
+import org.payledger.testkit.KnownIssue;
 
 /** A dispute counts for what Stripe has withdrawn and not given back. */
 class StripeDisputesTest extends StripeScript {
@@ -252,6 +253,21 @@ class StripeDisputesTest extends StripeScript {
         for (int seed = 0; seed < 2 * ORDERS; seed++) {
             assertThat(rig.node.balance("order-" + seed)).as("seed %d", seed).isEqualTo(kept);
         }
+    }
+
+    @Test
+    @KnownIssue(symptom = "what the merchant keeps] expected: 8000L but was: 7000L")
+    void aDisputeThatChangesThriceInOneSecondAcrossTheUpgradeCostsItsLastAmount()
+            throws IOException, InterruptedException {
+        restartBeforeFinalizing();
+        List<Event> events = tell(
+                "3000 needs_response, 2000 under_review -2000, 3000 lost -1000, 2000 needs_response 1000", 0);
+        events.forEach(event -> event.setCreated(rig.account.second));
+        Event last = events.removeLast();
+        rig.send(events);
+        rig.finalizeUpgrade();
+        rig.send(List.of(last));
+        assertThat(rig.node.balance("order-0")).as("what the merchant keeps").isEqualTo(8_000);
     }
 
     @Test
