@@ -89,7 +89,7 @@ public final class HttpServer implements AutoCloseable {
 
     /** Ends each connection after its next answer, so that its caller connects anew, perhaps to another node. */
     public void releaseCallers() {
-        forEachConnection(Connection::release);
+        forEachConnection(Connection::closeAfterNext);
     }
 
     /** Stops listening, gives the requests in flight a few seconds to finish, and closes every connection. It blocks. */

@@ -151,7 +151,7 @@ public final class Server implements AutoCloseable {
         var listener = new HttpServer.Listener(config.httpListen().resolve(), loops.forCallers(),
                 certificates.clients(), Limits.DEFAULT);
         var balancers = Balancers.of(registry);
-        var stalls = keep(new Stalls(first, node.cluster().gossip(), this::releaseCallers));
+        var stalls = keep(new Stalls(first, node.cluster().gossip()::isTooSlowForCallers, this::releaseCallers));
         api = keep(ApiServer.start(new ApiServer.Options(listener, loop -> node.gatewayOn(NettyLoop.of(loop)),
                 checker -> balancers.checked(checker, isHealthy() && !stalls.turnCallersAway()), registry, clusterTime,
                 config.apiKeyHash(), config.webhookSecrets(), directory.apiKeys(),
@@ -206,7 +206,7 @@ public final class Server implements AutoCloseable {
         return new Node.Environment(loops.loops(), network, directory, maps, chart, consensus,
                 Storage.create(tuning.storeMemoryBytes(), tuning.indexMemoryBytes(), new SecureRandom()),
                 tuning.rebuildAfter(), registry,
-                ThisMachine.compilingMillis(), new SpeedProbe(), ThisMachine.core(),
+                ThisMachine.compilingMillis(), new SpeedProbe(), ThisMachine.ownCpuNanos(),
                 new OldCharges(loops.loops().first()), Archiving.DEFAULT);
     }
 

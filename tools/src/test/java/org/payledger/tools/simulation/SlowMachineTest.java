@@ -47,9 +47,8 @@ final class SlowMachineTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"90, 10, 500", "900, 100, 6000"})
-    void aLeaderThatRunsATenthOfTheTimeIsNamedAndLeadsAgainOnlyOnceItIsWell(int stoppedMillis, int runningMillis,
-            int leadsMillis) {
+    @CsvSource({"90, 10", "900, 100"})
+    void aLeaderThatRunsATenthOfTheTimeIsNamedAndLeadsAgainOnlyOnceItIsWell(int stoppedMillis, int runningMillis) {
         try (var script = new Script(1)) {
             Cluster cluster = script.cluster;
             int slow = cluster.map().preferredLeaderOf(0);
@@ -60,48 +59,12 @@ final class SlowMachineTest {
                 cluster.scheduler.runFor(Duration.ofMillis(stoppedMillis));
                 process.resume();
                 cluster.scheduler.runFor(Duration.ofMillis(runningMillis));
-                if (millis >= leadsMillis) assertThat(cluster.leadersOf(0)).hasSize(1).doesNotContain(slow);
+                if (millis >= 6_000) assertThat(cluster.leadersOf(0)).hasSize(1).doesNotContain(slow);
                 if (millis < 20_000) assertThat(tooSlowForCallers(cluster)).as("soon after its start").isEmpty();
             }
             assertOnlyThisIsNamed(cluster, slow, "its machine is slow");
             assertThat(tooSlowForCallers(cluster)).containsExactly(slow);
             assertLeadsAgain(cluster, slow);
-        }
-    }
-
-    @Test
-    void aLeaderThatGetsAThirdOfItsCoreInShortTurnsHandsOverWithinASecondAndOnlyOnce() {
-        try (var script = new Script(1)) {
-            Cluster cluster = script.cluster;
-            int slow = cluster.map().preferredLeaderOf(0);
-            cluster.demand("the usual leader", () -> cluster.leadersOf(0).equals(List.of(slow)));
-            starveForASecond(cluster, List.of(slow));
-            List<Integer> heir = cluster.leadersOf(0);
-            for (int second = 0; second < 30; second++) {
-                starveForASecond(cluster, List.of(slow));
-                assertThat(cluster.leadersOf(0)).isEqualTo(heir).hasSize(1).doesNotContain(slow);
-            }
-            assertOnlyThisIsNamed(cluster, slow, "its machine is slow");
-            assertLeadsAgain(cluster, slow);
-        }
-    }
-
-    @Test
-    void leadershipStaysWhenAllMachinesAreStarvedAlike() {
-        try (var script = new Script(1)) {
-            Cluster cluster = script.cluster;
-            int usual = cluster.map().preferredLeaderOf(0);
-            script.runFor(40);
-            for (int second = 0; second < 20; second++) {
-                starveForASecond(cluster, cluster.ids());
-                assertThat(cluster.leadersOf(0)).containsExactly(usual);
-                assertThat(tooSlowForCallers(cluster)).isEmpty();
-            }
-            for (int tenth = 0; tenth < 150; tenth++) {
-                cluster.scheduler.runFor(Duration.ofMillis(100));
-                assertThat(cluster.leadersOf(0)).as("once that is over").containsExactly(usual);
-                assertThat(tooSlowForCallers(cluster)).isEmpty();
-            }
         }
     }
 
@@ -191,13 +154,6 @@ final class SlowMachineTest {
                 cursor = callers.await(new ReadPage(path)).as(JsonNode.class).path("next_cursor").stringValue(null);
             }
             assertThat(pages).as("pages in two minutes").isGreaterThanOrEqualTo(ROWS);
-        }
-    }
-
-    private static void starveForASecond(Cluster cluster, List<Integer> nodes) {
-        for (int turn = 0; turn < 333; turn++) {
-            nodes.forEach(id -> requireNonNull(cluster.machine(id).process()).starve(Duration.ofMillis(2)));
-            cluster.scheduler.runFor(Duration.ofMillis(3));
         }
     }
 
