@@ -1,5 +1,8 @@
 # Handing over by withheld time
 
+**This rule is not in the product.** It was committed as ec097ec0 and removed in d6473480. After later changes, its test `leadershipStaysWhenAllMachinesAreStarvedAlike` failed at 30d944f7: the leader moved once the starvation was over.
+The cause was not found, so [the earlier rule](a-slow-leader.md) stands. The figures below show what mending it would gain.
+
 ## The problem
 
 A leader that ran a tenth of the time was judged only after [four half-seconds](slow-leaders.md#a-machine-that-keeps-stopping). One that lost two thirds of its core in turns of 3 ms [seldom looked stalled at all](a-slow-leader.md), and held calls for 13 to 20 s.
