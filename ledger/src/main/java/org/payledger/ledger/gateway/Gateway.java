@@ -75,6 +75,8 @@ public final class Gateway {
     public static final int ALL_SWITCHED_ON = Integer.MAX_VALUE;
     /** The {@link #clusterVersion} at which the rules of release 0.6.0 are on. */
     public static final int VERSION_6 = Calls.VERSION_6;
+    /** The same for release 0.7.0. */
+    public static final int VERSION_7 = Calls.VERSION_7;
 
     private static final int REGISTERS_SHARD = 0;
 

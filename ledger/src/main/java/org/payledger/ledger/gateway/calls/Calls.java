@@ -25,6 +25,7 @@ import org.payledger.ledger.protocol.ReplyReader;
 /** Sends commands and queries, those of one loop turn in one frame per shard, and carries the clock between shards. */
 public final class Calls {
     public static final int VERSION_6 = 6;
+    public static final int VERSION_7 = 7;
 
     private static final int MAX_FRAME_BYTES = 128 * 1024;
     private static final int MAX_FRAME_CALLS = 1024;
