@@ -25,5 +25,7 @@ public enum Service {
     /** How far a shard's log has been archived, and who is to upload a checkpoint. */
     ARCHIVE,
     /** Has a replica read a volume back, before its history leaves the nodes. */
-    VOLUMES
+    VOLUMES,
+    /** Which archive a node sees, and log that a leader must ship but has not got. */
+    SHIPPING
 }
