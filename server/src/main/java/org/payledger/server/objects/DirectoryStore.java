@@ -31,12 +31,18 @@ public record DirectoryStore(Path root) implements ObjectStore {
         return name.replaceFirst("(\\.[0-9]+)?\\.draft$", "");
     }
 
-    /** Creates the directory if it is missing, so that only its owner can read it. */
+    /** Creates the directory if it is missing, so that only its owner can read it. Many may do that at once. */
     public void createRoot() throws IOException {
         if (Files.isDirectory(root)) return;
-        if (Files.exists(root)) throw new IOException(root + " is not a directory");
-        Disk.createDirectories(root);
-        Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
+        Path parent = root.toAbsolutePath().resolveSibling("");
+        Disk.createDirectories(parent);
+        try {
+            Files.createDirectories(root,
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        } catch (FileAlreadyExistsException e) {
+            throw new IOException(root + " is not a directory", e);
+        }
+        Disk.sync(parent);
     }
 
     @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -55,6 +56,19 @@ class ObjectStoreTest {
         assertThatThrownBy(() -> store.list("ledger/")).hasMessageContaining("Not a directory");
         assertThatThrownBy(() -> store.download("ledger/one", folder.resolve("copy")))
                 .hasMessageContaining("Not a directory");
+    }
+
+    @Test
+    void manyMayCreateOneRootAtOnceAndEachFindsItPrivate() throws Exception {
+        try (ExecutorService threads = Executors.newFixedThreadPool(8)) {
+            for (int round = 0; round < 500; round++) {
+                var store = new DirectoryStore(root.resolve("objects-" + round));
+                assertThat(AllAtOnce.run(IntStream.range(0, 8).boxed().toList(), threads, _ -> {
+                    store.createRoot();
+                    return PosixFilePermissions.toString(Files.getPosixFilePermissions(store.root()));
+                })).containsOnly("rwx------");
+            }
+        }
     }
 
     @ParameterizedTest
