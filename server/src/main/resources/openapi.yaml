@@ -1060,7 +1060,7 @@ paths:
   /v1/cluster/finalize:
     post:
       operationId: finalizeUpgrade
-      summary: Raise the cluster's version by one, which switches its rules and formats on for good (admin)
+      summary: Raise the cluster's version, which switches its rules and formats on for good (admin)
       description: >-
         It is 422 `cluster_change_refused` unless every node answers and supports the version, apart from dead ones whose
         replicas have been rebuilt. A version that has been reached changes nothing.

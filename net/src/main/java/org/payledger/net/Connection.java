@@ -22,9 +22,9 @@ public interface Connection {
     /** A random number that the process at the other end chose when it started. */
     long process();
 
-    /** Whether the handshake showed that the other end lacks this release's newest protocol version. */
-    default boolean isOfEarlierRelease() {
-        return false;
+    /** How many of this release's cluster versions the other end lacks, at the least, as its handshake showed. */
+    default int releasesBehind() {
+        return 0;
     }
 
     /** Whether the other end is on this machine. */

@@ -105,8 +105,8 @@ final class Endpoint {
         link(connection.node(), bulk).accept(connection);
     }
 
-    boolean takesFromEarlierRelease(Message message) {
-        return message.service() == Service.CLUSTER.ordinal() || mesh.worksWithEarlierReleases();
+    boolean takes(Message message, int releasesBehind) {
+        return releasesBehind == 0 || message.service() == Service.CLUSTER.ordinal() || mesh.worksWith(releasesBehind);
     }
 
     /** @param arrival null for a message from this node */

@@ -28,11 +28,12 @@ final class Handshake extends ByteToMessageDecoder {
     record Identity(int node, long process, byte[] secret) {}
 
     /**
-     * Versions cover the framing of messages, whose contents follow the cluster's version. Ranges must meet. Version 5 is framed
-     * as 4 is, and only tells the releases from 0.6.0 on from {@linkplain Connection#isOfEarlierRelease earlier ones}.
+     * Versions cover the framing of messages, whose contents follow the cluster's version. Ranges must meet. All since 4 are
+     * framed alike. From 0.6.0 on, each new cluster version raises the newest, to {@linkplain Connection#releasesBehind tell
+     * releases apart}.
      */
     static final int OLDEST_VERSION = 4;
-    static final int NEWEST_VERSION = 5;
+    static final int NEWEST_VERSION = 6;
     static final int MAGIC = 0x504c_4447;
 
     private static final int FIRST_RANGED_VERSION = 4;
@@ -85,7 +86,7 @@ final class Handshake extends ByteToMessageDecoder {
             }
             ByteBuffer greeting = ByteBuffer.wrap(theirs).position(NODE_OFFSET);
             var connection = new SocketConnection(context.channel(), greeting.getInt(), greeting.getLong(),
-                    greeting.getInt(2 * Integer.BYTES) < NEWEST_VERSION);
+                    Math.max(0, NEWEST_VERSION - greeting.getInt(2 * Integer.BYTES)));
             context.pipeline().addLast(connection).remove(this);
             result.complete(connection);
         }

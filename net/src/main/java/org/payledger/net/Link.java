@@ -404,7 +404,7 @@ final class Link {
                     missed(why);
                 }
                 case ONE_WAY, REQUEST, REPLY, REFUSAL, UNDELIVERABLE -> {
-                    if (!connection.isOfEarlierRelease() || endpoint.takesFromEarlierRelease(message))
+                    if (endpoint.takes(message, connection.releasesBehind()))
                         endpoint.received(message, bulk, arrival);
                 }
             }

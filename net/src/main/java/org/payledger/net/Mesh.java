@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.payledger.runtime.Loops;
@@ -20,7 +20,7 @@ public final class Mesh implements Network, Sockets.Acceptor {
     private final Map<Integer, Long> processes = new ConcurrentHashMap<>();
     private final Complaints complaints = new Complaints();
     private final RoutedRequests routedRequests = new RoutedRequests();
-    private volatile BooleanSupplier withEarlierReleases = () -> true;
+    private volatile IntPredicate withEarlierReleases = _ -> true;
 
     /**
      * @param process the random number by which peers know this process
@@ -42,13 +42,15 @@ public final class Mesh implements Network, Sockets.Acceptor {
     /**
      * Says when nodes of earlier releases take part. At other times all that they send is dropped, but for {@link Service#CLUSTER},
      * by which they learn that they must stop. If they were not heard at all, they could go on serving among themselves.
+     *
+     * @param condition takes a peer's {@link Connection#releasesBehind}
      */
-    public void workWithEarlierReleasesWhile(BooleanSupplier condition) {
+    public void workWithEarlierReleasesWhile(IntPredicate condition) {
         withEarlierReleases = condition;
     }
 
-    boolean worksWithEarlierReleases() {
-        return withEarlierReleases.getAsBoolean();
+    boolean worksWith(int releasesBehind) {
+        return withEarlierReleases.test(releasesBehind);
     }
 
     @Override

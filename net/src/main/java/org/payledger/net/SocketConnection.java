@@ -20,15 +20,15 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
     private final boolean loopback;
     private final int node;
     private final long process;
-    private final boolean earlierRelease;
+    private final int releasesBehind;
     private final List<Message> early = new ArrayList<>();
     private @Nullable Listener listener;
     private @Nullable Throwable failure;
     private boolean closed;
     private long wroteNanos;
 
-    SocketConnection(Channel channel, int node, long process, boolean earlierRelease) {
-        this.earlierRelease = earlierRelease;
+    SocketConnection(Channel channel, int node, long process, int releasesBehind) {
+        this.releasesBehind = releasesBehind;
         this.channel = channel;
         this.node = node;
         this.process = process;
@@ -50,8 +50,8 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
     }
 
     @Override
-    public boolean isOfEarlierRelease() {
-        return earlierRelease;
+    public int releasesBehind() {
+        return releasesBehind;
     }
 
     @Override

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.net.CallFailed.Reason;
 import org.payledger.runtime.Descriptors;
 
@@ -157,14 +157,15 @@ class MeshOverSocketsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void anEarlierReleaseThatTakesNoPartIsHeardOnlyAboutTheCluster(boolean takesPart) throws Exception {
+    @CsvSource({"4, 2, true", "4, 1, false", "4, 0, false", "5, 1, true", "5, 0, false", "6, 0, true"})
+    void anEarlierReleaseThatTakesNoPartIsHeardOnlyAboutTheCluster(int protocol, int mostBehind, boolean takesPart)
+            throws Exception {
         var network = (Mesh) start(0, "secret");
-        network.workWithEarlierReleasesWhile(() -> takesPart);
+        network.workWithEarlierReleasesWhile(behind -> behind <= mostBehind);
         var gossiped = new CompletableFuture<Integer>();
         network.serve(Service.CLUSTER, (from, _, _) -> gossiped.complete(from));
         try (var socket = new Socket(LOOPBACK, Objects.requireNonNull(addresses.get(0)).port())) {
-            greetAsNode7OfRelease040(socket);
+            greetAsNode7(socket, protocol);
             ByteBuf calls = Unpooled.buffer();
             for (Service service : List.of(Service.SHARD, Service.CLUSTER))
                 new Message(Message.Kind.REQUEST, service.ordinal(), false, Message.NO_HOPS, 7, 0, 1, new byte[1])
@@ -175,8 +176,9 @@ class MeshOverSocketsTest {
         assertThat(handled).hasSize(takesPart ? 1 : 0);
     }
 
-    private static void greetAsNode7OfRelease040(Socket socket) throws Exception {
-        byte[] greeting = ByteBuffer.allocate(40).putInt(Handshake.MAGIC).putInt(4).putInt(4).putInt(7).array();
+    private static void greetAsNode7(Socket socket, int newestProtocol) throws Exception {
+        byte[] greeting = ByteBuffer.allocate(40).putInt(Handshake.MAGIC).putInt(4).putInt(newestProtocol).putInt(7)
+                .array();
         socket.getOutputStream().write(0);
         socket.getOutputStream().write(greeting);
         var proof = Mac.getInstance("HmacSHA256");

@@ -44,10 +44,6 @@ public final class Finalization {
      */
     public static ClusterMap to(int version, ClusterMap map, List<NodeReport> reports) {
         if (version <= map.clusterVersion()) return map;
-        if (version > map.clusterVersion() + 1) {
-            throw new IllegalArgumentException(
-                    "the cluster is at version " + map.clusterVersion() + ", and rises by one version at a time");
-        }
         List<String> obstacles = obstacles(version, map, reports);
         if (obstacles.isEmpty()) return map.atClusterVersion(version);
         int unnamed = obstacles.size() - NODES_NAMED;

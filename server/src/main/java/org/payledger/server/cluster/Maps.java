@@ -133,6 +133,11 @@ public final class Maps {
         return clusterVersion.get() == ClusterVersions.THIS_RELEASE.newest();
     }
 
+    /** Whether a node that lacks so many of this release's cluster versions may take part. */
+    public boolean servesBeside(int releasesBehind) {
+        return !awaitsVersion() && clusterVersion() <= ClusterVersions.THIS_RELEASE.newest() - releasesBehind;
+    }
+
     /** Whether this node has yet to hear of a version that it serves. See {@link FullStop}. */
     public boolean awaitsVersion() {
         return clusterVersion.get() < ClusterVersions.THIS_RELEASE.oldest();

@@ -194,7 +194,7 @@ public final class Server implements AutoCloseable {
         var chart = new MapChart(maps);
         var network = new Mesh(config.node(), sockets.process(), loops.loops(), sockets, () -> chart.layout().grid(),
                 tuning.perPacket());
-        network.workWithEarlierReleasesWhile(() -> !maps.awaitsVersion() && !maps.isFinalized());
+        network.workWithEarlierReleasesWhile(maps::servesBeside);
         sockets.listen(config.peerListen().resolve(), network);
         if (maps.awaitsVersion()) {
             FullStop.askPeers(maps, sockets, network);

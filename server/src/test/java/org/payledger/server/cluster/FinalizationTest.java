@@ -41,8 +41,9 @@ class FinalizationTest {
     }
 
     @Test
-    void skipsNoVersion() {
-        assertThatThrownBy(() -> Finalization.to(NOW + 2, MAP, UPGRADED)).hasMessageContaining("one version at a time");
+    void goesToAnyVersionThatEveryNodeSupportsAndNoFurther() {
+        assertThat(Finalization.to(NOW, MAP.atClusterVersion(NOW - 2), UPGRADED)).isEqualTo(MAP);
+        assertThatThrownBy(() -> Finalization.to(NOW + 2, MAP, UPGRADED)).hasMessageContaining("node 0 supports");
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.codec.Codec;
 import org.payledger.net.Address;
@@ -51,7 +52,7 @@ class FullStopTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {5, 6})
+    @ValueSource(ints = {5, 6, 7})
     void aNodeWithAnEmptyDiskTakesItsClustersVersionThoughAnotherHasYetToHearOfIt(int version) throws IOException {
         startPeer(1, 4);
         startPeer(2, version);
@@ -60,9 +61,16 @@ class FullStopTest {
         assertThat(maps.statedVersion()).isEqualTo(version);
     }
 
+    @ParameterizedTest
+    @CsvSource({"4, false, false", "5, true, true", "6, true, false", "7, false, false"})
+    void anEarlierReleaseTakesPartOnlyAtVersionsThatItServes(int version, boolean last, boolean lastButOne) {
+        var at = new Maps(maps.current().atClusterVersion(version));
+        assertThat(List.of(at.servesBeside(1), at.servesBeside(2))).containsExactly(last, lastButOne);
+    }
+
     @Test
     void aFinalizedNodeGoesOnWhenAPeerAtVersion4Wakes() {
-        maps.offer(maps.current().atClusterVersion(6).published());
+        maps.offer(maps.current().atClusterVersion(7).published());
         maps.heardOf(1, 4);
         assertThat(maps.unsupported()).isNotDone();
         assertThat(maps.isFinalized()).isTrue();

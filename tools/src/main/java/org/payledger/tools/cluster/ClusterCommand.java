@@ -136,13 +136,13 @@ public final class ClusterCommand {
             "Switch on the rules and formats of the release that every node now runs.",
             "After it, no node can go back to the release before."})
     void finalizeUpgrade(@Mixin ClusterOptions cluster,
-            @Parameters(arity = "0..1", paramLabel = "VERSION", description = "The cluster version to go to. Default: the next, if some node supports it.") @Nullable Integer version) {
+            @Parameters(arity = "0..1", paramLabel = "VERSION", description = "The cluster version to go to. Default: the newest that some node supports.") @Nullable Integer version) {
         LedgerClient client = cluster.client();
         JsonNode status = client.get("/v1/status", "cluster_version", "nodes");
         int before = status.path("cluster_version").asInt();
-        boolean upgrading = status.path("nodes").valueStream()
-                .anyMatch(node -> node.path("supports").path("newest").asInt(0) > before);
-        int wanted = version != null ? version : upgrading ? before + 1 : before;
+        int newest = status.path("nodes").valueStream().mapToInt(node -> node.path("supports").path("newest").asInt(0))
+                .reduce(before, Math::max);
+        int wanted = version != null ? version : newest;
         JsonNode finalized = client.post("/v1/cluster/finalize", Map.of("version", wanted), "members");
         // The nodes may run a later release than this command, whose map it cannot read.
         if (finalized.path("format").asInt() <= ClusterMap.FORMAT) record(cluster, finalized);

@@ -82,7 +82,7 @@ class EarlierReleasesTest {
                 assertThat(finalized.status()).as("%s", finalized).isZero();
                 assertHolds(urls, archive.apiKey(), archive);
             }
-            assertThat(versionOf(urls, cluster)).isEqualTo(6);
+            assertThat(versionOf(urls, cluster)).isEqualTo(7);
             pay(urls, archive.apiKey());
             assertThat(statusOf(urls, archive.revokedApiKey())).isEqualTo(401);
             LedgerClient admin = client(urls, cluster.apiKey());

@@ -87,7 +87,7 @@ final class ForcedBeforeFinalizingTest {
             script.assertDeclined(3, 1, "no replica of shard 0");
             script.start(0, 1, 2, 4, 5);
             script.awaitWell();
-            assertThat(script.cluster.map().clusterVersion()).isEqualTo(LATEST - 1);
+            assertThat(script.cluster.map().clusterVersion()).isEqualTo(ClusterVersions.THIS_RELEASE.oldest());
         }
     }
 
