@@ -6,13 +6,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.payledger.client.model.NewAccount;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Money;
+import org.payledger.tools.csv.Conventions;
 import org.payledger.tools.csv.SpreadsheetCsv;
 import org.payledger.tools.csv.SpreadsheetCsv.Column;
 
@@ -22,12 +22,14 @@ final class AccountFile implements AutoCloseable {
     private static final String KIND = "kind|type";
     private static final Pattern KINDS = Pattern.compile("(?i)customer|merchant|internal");
     private static final Pattern VALID_ID = Pattern.compile("(?!\\.\\.?$)[A-Za-z0-9_.-]{1,128}");
-    private static final Pattern HAS_CENTS = Pattern.compile(".*[.,](\\d{1,2}|\\d{4,})\\D*|.*\\p{Sc}.*");
-    private static final Pattern THREE_DIGITS_LAST = Pattern.compile(".*[.,]\\d{3}\\D*");
-    private static final Pattern ABOUT_MONEY = Pattern.compile("(?i).*(bal|open|credit|limit|amount).*");
-    private static final Pattern LIKE_AN_AMOUNT = Pattern.compile(
-            "([A-Za-z]{3})?[^\\p{L}\\d]{0,4}\\d[\\d.,'\u2019\\p{Zs}]{0,40}([eE][-+]?\\d+)?[^\\p{L}\\d]{0,4}([A-Za-z]{3})?");
     private static final long MAX_AMOUNT = (1L << 53) - 1;
+
+    /**
+     * A file, and how to read it.
+     *
+     * @param ignoredColumns the names of columns that hold no part of an account's definition
+     */
+    record Source(Path file, boolean majorUnits, List<String> ignoredColumns) {}
 
     private final Path file;
     private final SpreadsheetCsv csv;
@@ -38,14 +40,15 @@ final class AccountFile implements AutoCloseable {
     private final Column currency;
     private final Column openingBalance;
     private final Column creditLimit;
-    /** Columns that might be meant as an amount that the file lacks. Those that look it move to the suspects. */
+    private final Column allowNegative;
+    /** The columns that are neither read nor ignored. Each moves to the filled ones at its first cell that is not empty. */
     private final List<Column> unread = new ArrayList<>();
-    private final List<Column> suspects = new ArrayList<>();
+    private final List<Column> unreadAndFilled = new ArrayList<>();
 
-    AccountFile(Path file, boolean majorUnits) {
-        this.majorUnits = majorUnits;
-        csv = SpreadsheetCsv.open(file, ID, KIND, "currency");
-        this.file = file;
+    AccountFile(Source source, Conventions conventions) {
+        majorUnits = source.majorUnits;
+        file = source.file;
+        csv = SpreadsheetCsv.open(file, conventions, ID, KIND, "currency");
         headerLine = csv.line();
         id = csv.column(ID);
         kind = csv.column(KIND);
@@ -53,28 +56,32 @@ final class AccountFile implements AutoCloseable {
         currency = csv.column("currency");
         openingBalance = csv.column("opening_balance|balance");
         creditLimit = csv.column("credit_limit");
-        if (!openingBalance.present() || !creditLimit.present()) {
-            unread.addAll(csv.columnsExcept(id, kind, currency, openingBalance, creditLimit));
-            suspect(column -> ABOUT_MONEY.matcher(column.name()).matches());
-        }
+        allowNegative = csv.column("allow_negative");
+        Column[] read = {id, kind, currency, openingBalance, creditLimit, allowNegative};
+        Predicate<Column> ignored = column -> source.ignoredColumns.stream().anyMatch(column::isNamed);
+        Stream.of(read).filter(Column::present).filter(ignored).findFirst().ifPresent(column -> {
+            throw aboutHeader("the column \"" + column.name() + "\" cannot be ignored; remove or rename it");
+        });
+        csv.columnsExcept(read).stream().filter(ignored.negate()).forEach(unread::add);
     }
 
-    private void suspect(Predicate<Column> test) {
-        unread.removeIf(column -> test.test(column) && suspects.add(column));
+    /** An account's definition never changes, so no part of one may be lost to a column's name. */
+    List<CommandFailure> unreadColumns() {
+        return unreadAndFilled.stream().map(column -> aboutHeader("the column \"" + column.name()
+                + "\" would not be read. Make it the only one named id, kind, currency, opening_balance, credit_limit or"
+                + " allow_negative. If it is none of those, remove it or give --ignore-column '"
+                + column.name().replaceAll("\\s+", " ").replace("'", "'\\''") + "'")).toList();
     }
 
-    /** An account's definition never changes, so a misnamed column of amounts must not be taken for zeros. */
-    Optional<CommandFailure> unreadAmounts() {
-        if (suspects.isEmpty()) return Optional.empty();
-        return Optional.of(new CommandFailure(file + ", line " + headerLine + ": rename the column "
-                + suspects.stream().map(column -> '"' + column.name() + '"').collect(Collectors.joining(" and "))
-                + " to opening_balance or credit_limit. If that is not what it holds, remove it, or add both of those"));
+    private CommandFailure aboutHeader(String message) {
+        return new CommandFailure(file + ", line " + headerLine + ": " + message);
     }
 
     /** Moves to the next row, and returns false at the end. */
     boolean next() {
         if (!csv.next()) return false;
-        suspect(column -> LIKE_AN_AMOUNT.matcher(csv.textSoFar(column)).matches());
+        unread.removeIf(column -> (!csv.textSoFar(column).isEmpty() || csv.mayBeCut(column))
+                && unreadAndFilled.add(column));
         return true;
     }
 
@@ -103,7 +110,19 @@ final class AccountFile implements AutoCloseable {
             throw csv.problem(String.valueOf(e.getMessage()));
         }
         return new NewAccount(name, type, code, amount(openingBalance, code, decimals),
-                amount(creditLimit, code, decimals));
+                amount(creditLimit, code, decimals), mayGoNegative(type) ? true : null);
+    }
+
+    private boolean mayGoNegative(NewAccount.Kind type) {
+        if (csv.textSoFar(allowNegative).isEmpty()) csv.requireEnded(allowNegative);
+        boolean allowed = switch (csv.textSoFar(allowNegative).toLowerCase(Locale.ROOT)) {
+            case "true", "yes", "1" -> true;
+            case "false", "no", "0", "" -> false;
+            default -> throw csv.problem(csv.quote(allowNegative) + " is not true, false or empty");
+        };
+        if (allowed && type != NewAccount.Kind.INTERNAL)
+            throw csv.problem(csv.quote(allowNegative) + " is only for an internal account");
+        return allowed;
     }
 
     long line() {
@@ -115,25 +134,14 @@ final class AccountFile implements AutoCloseable {
     }
 
     private long amount(Column column, String code, int decimals) {
-        String cell = csv.textSoFar(column);
-        boolean minor = !majorUnits && decimals > 0;
-        if (minor && HAS_CENTS.matcher(csv.amountText(column, code)).matches()) throw looksMajor(cell);
+        if (!majorUnits && decimals > 0 && csv.showsMajorUnits(column, code)) {
+            throw csv.problem(csv.quote(column)
+                    + " looks like major units. Write minor units (1250 for 12.50) with no currency sign, or give --major-units");
+        }
         long amount = Objects.requireNonNullElse(csv.units(column, code, majorUnits ? decimals : 0), 0L);
-        if ((minor || decimals == 0) && amount > 0 && THREE_DIGITS_LAST.matcher(cell).matches()
-                && !cell.replaceAll("^[^1-9]*|\\D", "").equals("" + amount)) {
-            // The last three digits were read as decimals, which a whole number has no use for.
-            if (minor) throw looksMajor(cell);
-            throw csv.problem("\"" + cell + "\" could have a decimal mark or a thousands separator; write neither");
-        }
-        if (amount < 0 || amount > MAX_AMOUNT) {
-            throw csv.problem("\"" + cell + "\" is not between 0 and " + MAX_AMOUNT + " minor units");
-        }
+        if (amount < 0 || amount > MAX_AMOUNT)
+            throw csv.problem(csv.quote(column) + " is not between 0 and " + MAX_AMOUNT + " minor units");
         return amount;
-    }
-
-    private CommandFailure looksMajor(String cell) {
-        return csv.problem(
-                "\"" + cell + "\" looks like major units. Write minor units (1250 for 12.50), or give --major-units");
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.Outcome;
@@ -26,6 +27,7 @@ import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Money;
 import org.payledger.tools.cli.Output;
 import org.payledger.tools.cli.Progress;
+import org.payledger.tools.csv.Conventions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,12 +35,11 @@ import picocli.CommandLine.Parameters;
 
 /** {@code payledger account import}. */
 @Command(name = "import", description = {"Create the accounts in a CSV file. Running it again finishes what is left.",
-        "Columns: id, kind, currency, and optionally opening_balance and credit_limit."})
+        "Columns: id, kind, currency, and optionally opening_balance, credit_limit and allow_negative."})
 final class ImportCommand implements Callable<Integer> {
     private static final int IN_FLIGHT_FOR_NODE = 8_000;
     /** Fewer than a client takes. */
     private static final int MOST_IN_FLIGHT = 96_000;
-    private static final int ROWS_IN_TASK = 500;
 
     private record Row(NewAccount account, long line) {}
 
@@ -49,6 +50,9 @@ final class ImportCommand implements Callable<Integer> {
 
     @Option(names = "--major-units", description = "Amounts are like 12.50, and not in minor units like 1250.")
     private boolean majorUnits;
+
+    @Option(names = "--ignore-column", paramLabel = "NAME", description = "Pass over this column. Repeat it for each other one.")
+    private List<String> ignoredColumns = new ArrayList<>();
 
     @Option(names = "--dry-run", description = "Only check the file, and show its totals.")
     private boolean dryRun;
@@ -69,7 +73,9 @@ final class ImportCommand implements Callable<Integer> {
         if (Files.exists(file) && !Files.isRegularFile(file)) {
             throw new CommandFailure(file + " is not a regular file; it is read twice, to check it before sending");
         }
-        FileCheck.Contents contents = new FileCheck(file, majorUnits, output.err()).run();
+        var source = new AccountFile.Source(file, majorUnits, ignoredColumns);
+        var check = new FileCheck(source, output.err());
+        FileCheck.Contents contents = check.run();
         if (dryRun) {
             output.print(contents, () -> {
                 var fields = new LinkedHashMap<String, Object>(Map.of("accounts", contents.accounts()));
@@ -79,7 +85,7 @@ final class ImportCommand implements Callable<Integer> {
             });
             return 0;
         }
-        send(cluster.client(), contents.accounts());
+        send(cluster.client(), source, check, contents.accounts());
         output.fields(new Summary(contents.accounts(), created.get(), existing.get(), refused.get(),
                 contents.accounts() - created.get() - existing.get() - refused.get()));
         CommandFailure failure = stop.get();
@@ -87,28 +93,45 @@ final class ImportCommand implements Callable<Integer> {
         return refused.get() == 0 ? 0 : 1;
     }
 
-    private void send(LedgerClient client, long total) throws IOException, InterruptedException {
+    private void send(LedgerClient client, AccountFile.Source source, FileCheck check, long total)
+            throws IOException, InterruptedException {
         Instant start = client.snapshot().asOf();
         int inFlight = Math.clamp((long) IN_FLIGHT_FOR_NODE * cluster.urls().size(), 3 * IN_FLIGHT_FOR_NODE,
                 MOST_IN_FLIGHT);
         var room = new Semaphore(inFlight);
-        try (var accounts = new AccountFile(file, majorUnits);
-                var progress = new Progress(output.err(), String.format(Locale.ROOT, "of %,d accounts", total));
+        try (var progress = new Progress(output.err(), String.format(Locale.ROOT, "of %,d accounts", total));
                 ExecutorService senders = Executors.newWorkStealingPool()) {
             // Making a call takes longer than reading its row, so this thread only reads.
-            for (boolean more = true; more && stop.get() == null;) {
-                List<Row> rows = new ArrayList<>();
-                while (rows.size() < ROWS_IN_TASK && (more = accounts.next())) {
-                    rows.add(new Row(accounts.account(), accounts.line()));
-                }
-                room.acquire(rows.size());
+            reread(source, check, rows -> {
+                room.acquireUninterruptibly(rows.size());
                 senders.execute(() -> rows.forEach(row -> open(client, row.account(), start)
                         .thenAccept(outcome -> count(outcome, row.line(), progress)).whenComplete((_, failure) -> {
                             if (failure != null) stop.compareAndSet(null, stopped(failure.getMessage()));
                             room.release();
                         })));
-            }
+            });
             room.acquire(inFlight);
+        }
+    }
+
+    /** Hands on one batch after another, for as long as they are the ones that were checked. */
+    private void reread(AccountFile.Source source, FileCheck check, Consumer<List<Row>> sender) throws IOException {
+        var read = new Checksums();
+        try (var accounts = new AccountFile(source, new Conventions())) {
+            for (boolean more = true; more && stop.get() == null;) {
+                List<Row> rows = new ArrayList<>();
+                while (rows.size() < Checksums.BATCH_ROWS && (more = accounts.next())) {
+                    rows.add(new Row(accounts.account(), accounts.line()));
+                    read.add(rows.getLast().account());
+                }
+                if (more ? read.isStartOf(check.checked()) : read.isAllOf(check.checked())) {
+                    sender.accept(rows);
+                } else {
+                    stop.set(check.changed());
+                }
+            }
+        } catch (CommandFailure e) {
+            stop.set(stopped("the file passed its check, but has changed or cannot be read: " + e.getMessage()));
         }
     }
 

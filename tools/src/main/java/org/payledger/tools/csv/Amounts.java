@@ -14,7 +14,9 @@ final class Amounts {
     private static final Pattern PARTS = Pattern.compile("([^\\d.,]*)(.*?)([^\\d.,]*)", Pattern.DOTALL);
     private static final String BLANK_GROUP = "[\\p{Zs}'\u2019]";
     private static final Pattern BLANK_GROUPS = number("[.,]", BLANK_GROUP);
-    private static final Pattern EITHER_MARK = Pattern.compile("[-+]?[1-9]\\d{0,2}[.,]\\d{3}");
+    private static final Pattern EITHER_MARK = Pattern.compile("[-+]?0*([1-9]\\d*)[.,]\\d{3}");
+    /** Two numbers with no sign and no needless zero. */
+    private static final Pattern TWO_PLAIN = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?,[1-9]\\d*(\\.\\d*[1-9])?");
     private static final Pattern WITH_POINT = number("\\.", ",");
     private static final Pattern WITH_COMMA = number(",", "\\.");
     private static final Pattern SCIENTIFIC = Pattern.compile("[-+]?\\d+([.,]\\d+)?[eE][-+]?\\d{1,2}");
@@ -40,7 +42,7 @@ final class Amounts {
 
     /** The decimal mark that this number proves its writer to use, or {@link #UNKNOWN}. */
     static char decimalMarkOf(String cell) {
-        if (cell.length() > MAX_LENGTH) return UNKNOWN;
+        if (!hasMark(cell)) return UNKNOWN;
         String text = bare(WORD.matcher(cell).replaceFirst("$1"));
         boolean point = WITH_POINT.matcher(text).matches();
         return point == WITH_COMMA.matcher(text).matches() ? UNKNOWN : point ? '.' : ',';
@@ -49,10 +51,10 @@ final class Amounts {
     /**
      * Returns the number times ten to the power of {@code decimals}.
      *
-     * @param usualMark decides a number such as 1.234, which could be read either way
+     * @param standard whether a number that {@link #hasTwoReadings} may be read as {@link #isStandard} says
      * @throws NumberFormatException whose message continues a sentence that begins with the cell
      */
-    static long parse(String cell, int decimals, char usualMark) {
+    static long parse(String cell, int decimals, boolean standard) {
         if (cell.length() > MAX_LENGTH) throw new NumberFormatException("is too long for a number");
         if (SIGN_AND_MARK.matcher(cell).find()) {
             throw new NumberFormatException(
@@ -60,14 +62,8 @@ final class Amounts {
         }
         String text = bare(cell);
         if (text.length() == 1 && DASH.matcher(plain(cell)).matches()) return 0;
-        if (EITHER_MARK.matcher(text).matches()) {
-            if (usualMark == UNKNOWN) {
-                throw new NumberFormatException(
-                        "could have a decimal mark or a thousands separator, so it is ambiguous; write no thousands"
-                                + " separators, and no more decimals than the currency has");
-            }
-            return scaled(text, usualMark, decimals);
-        }
+        if (hasTwoReadings(text, decimals) && !(standard && isStandard(text, decimals)))
+            throw new NumberFormatException(twoReadings(cell));
         if (WITH_POINT.matcher(text).matches()) return scaled(text, '.', decimals);
         if (WITH_COMMA.matcher(text).matches()) return scaled(text, ',', decimals);
         if (!SCIENTIFIC.matcher(text).matches()) throw new NumberFormatException("is not a number");
@@ -95,12 +91,52 @@ final class Amounts {
                 && (fraction.group(1).charAt(0) == usualMark || !FIRST_GROUPS.matcher(text).matches());
     }
 
-    /**
-     * The decimal mark to assume in a comma-separated file whose numbers do not show it. A point may be taken for one
-     * only where amounts have three decimals, and a comma for a thousands separator only where they have none.
-     */
-    static char assumedMark(String cell, int decimals) {
-        return decimals == (cell.contains(".") ? 3 : 0) ? '.' : UNKNOWN;
+    private static boolean hasTwoReadings(String text, int decimals) {
+        Matcher number = EITHER_MARK.matcher(text);
+        return number.matches() && (decimals != 3 || number.group(1).length() <= 3);
+    }
+
+    /** Whether it has a point where amounts have three decimals, or a comma where they have none. */
+    private static boolean isStandard(String text, int decimals) {
+        return decimals == (text.contains(".") ? 3 : 0);
+    }
+
+    /** Whether its only mark may be a decimal mark or a thousands separator. */
+    static boolean isAmbiguous(String cell, int decimals) {
+        return hasMark(cell) && hasTwoReadings(bare(cell), decimals);
+    }
+
+    /** Continues a sentence that begins with an ambiguous cell. */
+    static String twoReadings(String cell) {
+        String text = bare(cell);
+        return "could have a decimal mark or a thousands separator, so it is ambiguous; write "
+                + text.replaceAll("[.,]", "") + " or "
+                + (text.endsWith("0") ? text.substring(0, text.length() - 1) : text + "0");
+    }
+
+    /** Whether it surely has a decimal mark. */
+    static boolean hasDecimals(String cell) {
+        char mark = decimalMarkOf(cell);
+        return mark != UNKNOWN && cell.indexOf(mark) >= 0;
+    }
+
+    private static boolean hasMark(String cell) {
+        return cell.length() <= MAX_LENGTH && (cell.indexOf('.') >= 0 || cell.indexOf(',') >= 0);
+    }
+
+    /** Whether two cells and the comma between them make one amount. Nobody types one that ends in ",0". */
+    static boolean isOneAmount(String cells, int decimals) {
+        if (cells.length() > MAX_LENGTH || cells.endsWith(",0")) return false;
+        String text = bare(cells);
+        int after = text.length() - text.indexOf(',') - 1;
+        return WITH_POINT.matcher(text).matches() || (after > 0 && after <= decimals
+                && text.indexOf(',') > 0 && Character.isDigit(text.charAt(text.indexOf(',') - 1))
+                && WITH_COMMA.matcher(text).matches());
+    }
+
+    /** Whether the same text is also two numbers as a program writes them, which 5,000 and $1,250 are not. */
+    static boolean isTwoPlainNumbers(String cells) {
+        return TWO_PLAIN.matcher(cells).matches();
     }
 
     private static String bare(String cell) {

@@ -4,15 +4,16 @@ import de.siegmar.fastcsv.reader.FieldModifier;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.BitSet;
 
-/** Notes how what has been read ends, which the parser's rows do not tell. The file may be a pipe, and is read once. */
+/** Notes how what has been read ends, and which of its last row's cells had quotes, which the parser's rows do not tell. The file may be a pipe, and is read once. */
 final class FileEnd extends FilterInputStream implements FieldModifier {
     private int last;
     private long length;
     /** In UTF-16, half of a line's end is a zero, and an odd length cuts a character. */
     private boolean wide;
     private boolean reached;
-    private boolean lastCellQuoted;
+    private final BitSet quotedCells = new BitSet();
 
     FileEnd(InputStream in) {
         super(in);
@@ -23,13 +24,13 @@ final class FileEnd extends FilterInputStream implements FieldModifier {
         return reached && ((last != '\n' && last != '\r') || (wide && length % 2 == 1));
     }
 
-    boolean lastCellIsQuoted() {
-        return lastCellQuoted;
+    BitSet quotedCells() {
+        return (BitSet) quotedCells.clone();
     }
 
     @Override
     public String modify(long line, int index, boolean quoted, String cell) {
-        lastCellQuoted = quoted;
+        quotedCells.set(index, quoted);
         return cell;
     }
 

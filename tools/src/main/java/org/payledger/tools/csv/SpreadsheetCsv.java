@@ -16,11 +16,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.Normalizer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -29,6 +32,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.files.FileFailures;
 import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.cli.Money;
 
 /**
  * A table read one row at a time, with its columns found by name. The separator may be a comma, semicolon, tab or bar.
@@ -54,17 +58,20 @@ public final class SpreadsheetCsv implements AutoCloseable {
     public static final class Column {
         private final String name;
         private final int index;
-        private final char decimalMark;
 
-        private Column(String name, int index, char decimalMark) {
+        private Column(String name, int index) {
             this.name = name;
             this.index = index;
-            this.decimalMark = decimalMark;
         }
 
         /** Its name as the header has it, or its number if it has none. */
         public String name() {
-            return name.isEmpty() ? "number " + (index + 1) : name;
+            return name.isEmpty() ? String.valueOf(index + 1) : name;
+        }
+
+        /** Case and punctuation do not matter, unless a name has nothing else. */
+        public boolean isNamed(String other) {
+            return canonical(other).isEmpty() ? name.equals(other) : canonical(name()).equals(canonical(other));
         }
 
         public boolean present() {
@@ -79,7 +86,9 @@ public final class SpreadsheetCsv implements AutoCloseable {
     private final CsvReader<CsvRecord> reader;
     private final Iterator<CsvRecord> records;
     private final FileEnd end;
+    private final Conventions conventions;
     private CsvRecord row;
+    private BitSet quoted = new BitSet();
     private boolean unreadable;
     /** The file ends in the current row, with no line end. */
     private boolean unended;
@@ -90,10 +99,15 @@ public final class SpreadsheetCsv implements AutoCloseable {
      * @param required the columns that the header must have; in each, {@code |} separates names that mean the same
      */
     public static SpreadsheetCsv open(Path file, String... required) {
+        return open(file, new Conventions(), required);
+    }
+
+    /** The same, for one of several readings of a file. */
+    public static SpreadsheetCsv open(Path file, Conventions conventions, String... required) {
         try {
             var in = new BufferedInputStream(Files.newInputStream(file));
             try {
-                return new SpreadsheetCsv(file, in, required);
+                return new SpreadsheetCsv(file, in, conventions, required);
             } catch (IOException | RuntimeException e) {
                 in.close();
                 throw e;
@@ -107,7 +121,8 @@ public final class SpreadsheetCsv implements AutoCloseable {
         return new CommandFailure(FileFailures.describe(FileFailures.of(file, cause)));
     }
 
-    private SpreadsheetCsv(Path file, InputStream in, String[] required) throws IOException {
+    private SpreadsheetCsv(Path file, InputStream in, Conventions conventions, String[] required) throws IOException {
+        this.conventions = conventions;
         this.file = file;
         in.mark(SAMPLE_BYTES);
         byte[] start = in.readNBytes(SAMPLE_BYTES);
@@ -188,12 +203,12 @@ public final class SpreadsheetCsv implements AutoCloseable {
     /** The column with the first of these names, separated by {@code |}, that the header has. It may be absent. */
     public Column column(String alternatives) {
         int index = find(header.names, alternatives);
-        if (index < 0) return new Column(alternatives, index, Amounts.UNKNOWN);
+        if (index < 0) return new Column(alternatives, index);
         String name = header.sample.get(header.row).getField(index).strip();
         if (header.names.lastIndexOf(header.names.get(index)) != index) {
             throw new CommandFailure(file + " has two columns named " + name);
         }
-        return new Column(name, index, decimalMark(sampled(index, Long.MAX_VALUE)));
+        return new Column(name, index);
     }
 
     private Stream<String> sampled(int index, long beforeLine) {
@@ -220,7 +235,7 @@ public final class SpreadsheetCsv implements AutoCloseable {
     public List<Column> columnsExcept(Column... used) {
         return IntStream.range(0, header.names.size())
                 .filter(i -> Stream.of(used).noneMatch(column -> column.index == i))
-                .mapToObj(i -> new Column(header.sample.get(header.row).getField(i).strip(), i, Amounts.UNKNOWN))
+                .mapToObj(i -> new Column(header.sample.get(header.row).getField(i).strip(), i))
                 .toList();
     }
 
@@ -232,6 +247,7 @@ public final class SpreadsheetCsv implements AutoCloseable {
         try {
             while (!unreadable && records.hasNext()) {
                 row = records.next();
+                quoted = end.quotedCells();
                 for (int i = row.getFieldCount() - 1; i >= 0; i--) {
                     if (row.getField(i).isBlank()) continue;
                     unended = end.isWithinLine() && !records.hasNext();
@@ -245,7 +261,7 @@ public final class SpreadsheetCsv implements AutoCloseable {
             Matcher line = LINE.matcher(String.valueOf(e.getMessage()));
             throw new CommandFailure(file + ", line " + (line.find() ? line.group(1) : line() + 1)
                     + ": the row is not valid CSV; look for a quote that is not closed, or a stray one"
-                    + (end.isWithinLine() ? MAY_BE_CUT : ""));
+                    + (end.isWithinLine() ? MAY_BE_CUT : ". No later row can be checked until then"));
         } catch (UncheckedIOException e) {
             unreadable = true;
             throw failure(file, Objects.requireNonNull(e.getCause()));
@@ -265,6 +281,10 @@ public final class SpreadsheetCsv implements AutoCloseable {
         }
         if (row.getFieldCount() < header.names.size() && unended)
             throw atLine("the file ends in the middle of this row; if it was not cut off, end the line");
+        if (row.getFieldCount() < header.sample.get(header.row).getFieldCount()) {
+            conventions.fullRows.breakWith(() -> ". Or give every row as many cells as the header, which line "
+                    + line() + " lacks");
+        }
     }
 
     /** An unquoted 1,250 may have pushed only an empty cell past the header's end. */
@@ -301,7 +321,7 @@ public final class SpreadsheetCsv implements AutoCloseable {
 
     /** Whether the file ends in this cell of the current row, with no closing quote or line end. */
     public boolean mayBeCut(Column column) {
-        return unended && column.index == row.getFieldCount() - 1 && !end.lastCellIsQuoted();
+        return unended && column.index == row.getFieldCount() - 1 && !quoted.get(column.index);
     }
 
     /** Like {@link #text}, for a caller that can tell a whole value from its start, as with a currency's code. */
@@ -312,9 +332,16 @@ public final class SpreadsheetCsv implements AutoCloseable {
         return guarded ? cell.substring(1) : cell;
     }
 
-    /** The {@link #textSoFar}, with a currency sign in place of any letters that name the currency. */
-    public String amountText(Column column, String currency) {
-        return CurrencyNames.toSign(textSoFar(column), currency);
+    /** Whether the current row's amount has decimals, or names its currency, in its cell or in its column's name. */
+    public boolean showsMajorUnits(Column column, String currency) {
+        String cell = CurrencyNames.toSign(textSoFar(column), currency);
+        return !cell.isEmpty() && otherUnit(column, currency).isEmpty()
+                && (Amounts.hasDecimals(cell) || CurrencyNames.hasSign(cell) || CurrencyNames.hasSign(column.name));
+    }
+
+    private Optional<String> otherUnit(Column column, String currency) {
+        return CurrencyNames.otherUnitIn(textSoFar(column), currency)
+                .or(() -> CurrencyNames.otherUnitIn(column.name, currency));
     }
 
     /**
@@ -334,24 +361,59 @@ public final class SpreadsheetCsv implements AutoCloseable {
 
     /** Like {@link #units}, for a number that only checks others. */
     public @Nullable Long unitsSoFar(Column column, String currency, int decimals) {
-        String cell = amountText(column, currency);
-        char mark = column.decimalMark == Amounts.UNKNOWN && header.separator == ','
-                ? Amounts.assumedMark(cell, decimals)
-                : column.decimalMark;
+        String cell = CurrencyNames.toSign(textSoFar(column), currency);
+        if (cell.isEmpty()) return null;
+        if (Amounts.decimalMarkOf(cell) == ',')
+            conventions.decimalPoints.breakWith(() -> ", since line " + line() + " has " + quote(column));
+        otherUnit(column, currency).ifPresent(sign -> {
+            throw problem(quote(column) + " is not a number of " + currency + ", which is not written with " + sign
+                    + "; correct the currency, or write the amount in " + currency + " without that sign");
+        });
+        requireUnsplit(column, currency);
+        long units;
         try {
-            return cell.isEmpty() ? null : Amounts.parse(cell, decimals, mark);
+            units = Amounts.parse(cell, decimals, header.separator == ',');
         } catch (NumberFormatException e) {
-            throw problem(column.name + " \"" + textSoFar(column) + "\" " + e.getMessage());
+            throw problem(quote(column) + " " + e.getMessage());
         }
+        if (Amounts.isAmbiguous(cell, decimals))
+            conventions.decimalPoints.relyOn(() -> aboutRow(quote(column) + " " + Amounts.twoReadings(cell)));
+        return units;
+    }
+
+    /** An amount that was typed with a comma and no quotes has left its end in the next cell. */
+    private void requireUnsplit(Column column, String currency) {
+        int next = column.index + 1;
+        if (header.separator != ',' || next >= row.getFieldCount() || quoted.get(column.index) || quoted.get(next))
+            return;
+        String cells = (row.getField(column.index) + "," + row.getField(next)).strip();
+        if (!Amounts.isOneAmount(CurrencyNames.toSign(cells, currency), Money.decimals(currency))) return;
+        Supplier<String> doubt = () -> aboutRow(cells + " could be one number or two cells; put all of "
+                + column.name + " in quotes, or save the file with tabs");
+        if (!Amounts.isTwoPlainNumbers(cells)) throw new CommandFailure(doubt.get());
+        conventions.fullRows.relyOn(doubt);
+    }
+
+    /** The current row's cell with its column's name, for a message. */
+    public String quote(Column column) {
+        return column.name + " \"" + textSoFar(column) + "\"";
     }
 
     /** An error about the current row, for the caller to throw. */
     public CommandFailure problem(String message) {
-        return atLine(unended ? message + MAY_BE_CUT : message);
+        return new CommandFailure(aboutRow(message));
+    }
+
+    private String aboutRow(String message) {
+        return place() + message + (unended ? MAY_BE_CUT : "");
     }
 
     private CommandFailure atLine(String message) {
-        return new CommandFailure(file + ", line " + line() + ": " + message);
+        return new CommandFailure(place() + message);
+    }
+
+    private String place() {
+        return file + ", line " + line() + ": ";
     }
 
     /** Guards text that is to be written to a CSV file, so that a spreadsheet does not run it as a formula. */

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.client.model.NewAccount;
 import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.csv.Conventions;
 
 /** Files of accounts that have no final line end. A slash ends a line. */
 class CutFileTest {
@@ -25,7 +26,8 @@ class CutFileTest {
 
     private List<NewAccount> read(byte[] bytes, boolean majorUnits) throws IOException {
         var accounts = new ArrayList<NewAccount>();
-        try (var file = new AccountFile(Files.write(dir.resolve("accounts.csv"), bytes), majorUnits)) {
+        var source = new AccountFile.Source(Files.write(dir.resolve("accounts.csv"), bytes), majorUnits, List.of());
+        try (var file = new AccountFile(source, new Conventions())) {
             while (file.next()) {
                 accounts.add(file.account());
             }

@@ -21,13 +21,14 @@ class SpreadsheetCsvTest {
     Path dir;
 
     private List<String> read(String text, Charset charset) throws IOException {
+        String currency = text.contains("€") ? "EUR" : text.contains("₹") ? "INR" : "USD";
         var rows = new ArrayList<String>();
         try (var csv = SpreadsheetCsv.open(Files.writeString(dir.resolve("in.csv"), text, charset), "row_id",
                 "amount|gross")) {
             var id = csv.column("row_id");
             var amount = csv.column("amount|gross");
             while (csv.next()) {
-                rows.add(csv.text(id) + " " + csv.units(amount, "USD", 2));
+                rows.add(csv.text(id) + " " + csv.units(amount, currency, 2));
             }
         }
         return rows;
@@ -35,9 +36,9 @@ class SpreadsheetCsvTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"row_id,amount\na,1.23400E+03\nb,0.50-", "row_id,amount\na,1234.00\nb,-0.5\n",
-            "\ufeffGross;Row ID\r\n1.234;a\r\n;\r\n-0,50;b\r\n",
+            "\ufeffGross;Row ID\r\n1.234,00;a\r\n;\r\n-0,50;b\r\n",
             "Report, May\n\nrow_id\tamount\t\na\t1 234\t\nb\t(0.50)\t\n", "sep=|\nrow_id|amount\na|$1,234.00\nb|-.5\n",
-            "\"row_id\", \"amount\"\r a , \"1,234\"\rb,'-0.500\r"})
+            "\"row_id\", \"amount\"\r a , \"1,234.00\"\rb,'-0.500\r"})
     void readsTheSameTableHoweverItWasSaved(String text) throws IOException {
         assertThat(read(text, UTF_8)).containsExactly("a 123400", "b -50");
     }
@@ -124,5 +125,10 @@ class SpreadsheetCsvTest {
 
     private void refuses(String text, String message) {
         assertThatThrownBy(() -> read(text, UTF_8)).hasMessageContaining(message);
+    }
+
+    @Test
+    void oneReadingOfAFileRefusesARowBecauseOfALaterOne() {
+        refuses("row_id,amount,note\na,1,250\nb,7\n", "line 2: 1,250 could be one number");
     }
 }

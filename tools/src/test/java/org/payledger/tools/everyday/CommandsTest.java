@@ -259,15 +259,15 @@ record CommandsTest(TestCluster cluster) {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            opening_balance | b,customer,USD,100.00 | line 3: "100.00" looks like major units
+            opening_balance | b,customer,USD,100.00 | line 3: opening_balance "100.00" looks like major units
             opening_balance | b,customer,KWD,5.000  | "5.000" could have a decimal mark
-            opening_balance | b,customer,USD,9.0000 | line 3: "9.0000" looks like major units
+            opening_balance | b,customer,USD,9.0000 | line 3: opening_balance "9.0000" looks like major units
             opening_balance | b,customer,CLP,12.000 | "12.000" could have a decimal mark
-            opening_balance | b,customer,USD,-1     | line 3: "-1" is not between 0 and
+            opening_balance | b,customer,USD,-1     | line 3: opening_balance "-1" is not between 0 and
             opening_balance | b,buyer,USD,1         | line 3: the kind "buyer"
             opening_balance | b,customer,US,1       | line 3: "US" is not an ISO 4217
             opening_balance | b c,customer,USD,1    | line 3: the id "b c"
-            opening_balanse | b,customer,USD,1      | rename the column "opening_balanse"
+            opening_balanse | b,customer,USD,1      | the column "opening_balanse" would not be read
             """)
     void aBadFileCreatesNothing(String column, String row, String error, @TempDir Path dir) throws IOException {
         Path file = Files.writeString(dir.resolve("bad.csv"),
