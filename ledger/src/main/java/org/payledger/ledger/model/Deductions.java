@@ -46,9 +46,10 @@ public record Deductions(Exact refunded, Exact lost, Exact open, @Since(6) @Null
         return bySplit == null || split >= bySplit.size() ? Exact.ZERO : bySplit.get(split);
     }
 
-    /** The same, where all that is refunded names one split. */
-    public Deductions allNaming(int split) {
-        return new Deductions(refunded, lost, open, bySplit(split + 1, i -> i == split ? refunded : Exact.ZERO));
+    /** The same, where an amount names one split. */
+    public Deductions naming(int split, long amount) {
+        return new Deductions(refunded, lost, open,
+                bySplit(split + 1, i -> i == split ? Exact.valueOf(amount) : Exact.ZERO));
     }
 
     private int named() {

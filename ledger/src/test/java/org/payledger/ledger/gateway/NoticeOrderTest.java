@@ -11,7 +11,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -57,7 +56,7 @@ final class NoticeOrderTest {
         List<RuleVersion> versions = story.contains(UNNAMED) && !story.endsWith(REVIVING)
                 ? List.of(RuleVersion.V0_4, RuleVersion.LATEST)
                 : List.of(RuleVersion.LATEST);
-        versions.forEach(version -> permutations(Story.steps(story)).forEach(steps -> {
+        versions.forEach(version -> Story.permutations(Story.steps(story)).forEach(steps -> {
             OneShard ledger = new OneShard();
             ledger.version = version;
             Recorded payment = ledger.pay("order", Story.AMOUNT);
@@ -89,23 +88,22 @@ final class NoticeOrderTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"refund id=a amount=400", "refund charge=c amount=400 for=a"})
-    void aFailedRefundThatStandsInForARequestWithNoIdCannotBeAskedFor(String notice) {
+    void aRequestTakesBackItsNoticeFromARequestWithNoId(String notice) {
         OneShard ledger = new OneShard();
         Recorded payment = ledger.pay("order", Story.AMOUNT);
         Story.playAll(ledger, payment, "ask amount=400;" + notice);
-        assertThat(LedgerScript.reason(ledger.refund(payment, "a", 400))).isEqualTo(Refusal.Reason.REFUND_EXISTS);
         assertThat(ledger.balance("shop")).isEqualTo(600);
+        assertThat(ledger.refund(payment, "a", 400)).isInstanceOf(Outcome.Applied.class);
+        assertThat(ledger.balance("shop")).isEqualTo(200);
 
         Story.play(ledger, payment, "refund id=second amount=400");
-        assertThat(ledger.refund(payment, "a", 400)).isInstanceOf(Outcome.Applied.class);
         assertThat(ledger.balance("shop")).isEqualTo(200);
     }
 
-    /** In the one other order, the notice has stood in already, and the request with its id is refused. */
     @Test
     void theNoticeOfARequestWithAnIdStandsInForNoOther() {
-        List<String> refused = Story.steps("ask amount=300; refund amount=300; ask id=x amount=300");
-        permutations(refused).filter(steps -> !steps.equals(refused)).forEach(steps -> {
+        List<String> story = Story.steps("ask amount=300; refund amount=300; ask id=x amount=300");
+        Story.permutations(story).forEach(steps -> {
             OneShard ledger = new OneShard();
             Recorded payment = ledger.pay("order", Story.AMOUNT);
             playAsACaller(ledger, payment, steps);
@@ -120,12 +118,12 @@ final class NoticeOrderTest {
     @ValueSource(booleans = {true, false})
     void aRefundThatBoreAnothersLabelForAWhileCountsOnce(boolean askedFirst) {
         String requests = "ask id=a amount=300; ask id=b amount=500";
-        permutations(Story.steps("refund charge=c amount=300 for=a; refund charge=c id=y amount=500 for=a;"
+        Story.permutations(Story.steps("refund charge=c amount=300 for=a; refund charge=c id=y amount=500 for=a;"
                 + " refund charge=c id=y amount=500 for=b")).map(steps -> String.join(";", steps)).forEach(notices -> {
                     OneShard ledger = after(RuleVersion.LATEST,
                             askedFirst ? requests + ";" + notices : notices + ";" + requests);
                     assertThat(ledger.balance("shop")).as(notices).isEqualTo(200);
-                    assertThat(ledger.openKinds()).containsExactly(Case.Kind.CONTRADICTION);
+                    assertThat(ledger.open()).as(notices).isEmpty();
                 });
     }
 
@@ -149,7 +147,7 @@ final class NoticeOrderTest {
 
     @Test
     void aSecondTryThatWasPaidOutOfAFailedChargeIsListedAsSucceeded() {
-        permutations(Story.steps("unrefund charge=c amount=300 for=a; refund charge=c id=y amount=300 for=a;"
+        Story.permutations(Story.steps("unrefund charge=c amount=300 for=a; refund charge=c id=y amount=300 for=a;"
                 + " fail charge=c; succeed charge=d")).forEach(steps -> {
                     OneShard ledger = new OneShard();
                     Recorded payment = ledger.pay("order", Story.AMOUNT);
@@ -451,14 +449,5 @@ final class NoticeOrderTest {
 
     private static String pick(Random random, String... choices) {
         return choices[random.nextInt(choices.length)];
-    }
-
-    private static Stream<List<String>> permutations(List<String> steps) {
-        if (steps.isEmpty()) return Stream.of(List.of());
-        return IntStream.range(0, steps.size()).boxed().flatMap(first -> {
-            List<String> rest = new ArrayList<>(steps);
-            String step = rest.remove(first.intValue());
-            return permutations(rest).map(tail -> Stream.concat(Stream.of(step), tail.stream()).toList());
-        });
     }
 }

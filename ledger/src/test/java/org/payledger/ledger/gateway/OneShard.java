@@ -61,7 +61,12 @@ final class OneShard extends LonePort {
 
     /** With an empty id, the ledger makes one up. */
     Outcome<Recorded> refund(Recorded payment, String id, long amount) {
-        return await(gateway.submit("refund-" + keys++, new Order.Refund(payment.id(), id, amount, Metadata.NONE)));
+        return submit(new Order.Refund(payment.id(), id, amount, Metadata.NONE));
+    }
+
+    /** Under a new key. */
+    Outcome<Recorded> submit(Order order) {
+        return await(gateway.submit("refund-" + keys++, order));
     }
 
     Delivery notify(Recorded payment, Notice notice) {

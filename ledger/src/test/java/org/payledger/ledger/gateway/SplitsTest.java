@@ -7,9 +7,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Split;
@@ -61,14 +63,25 @@ final class SplitsTest extends CardScript {
     }
 
     @Test
-    void aRequestTakesOverItsEarlierNoticeIfItsMerchantHasTheFunds() {
+    void aRequestTakesOverItsEarlierNoticeThoughItsMerchantHasBeenPaidOut() {
         notify(payment, Fact.Type.REFUND_SUCCEEDED, "one", 4000);
         applied(transfer(other, BANK, 2280));
-        assertThat(reason(submit(refund(payment, "one", 4000, null, other))))
-                .isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
-        applied(transfer(BANK, other, 2280));
         applied(refund(payment, "one", 4000, null, other));
         assertThat(kept()).containsExactly(5400L, 0L, 600L, 0L, -6000L);
+        assertThat(account(other).owed()).isEqualTo(2280);
+    }
+
+    @Test
+    void aRefundThatTheCallerStartsOverdrawsTheFeeAccountOnlyIfItMayOwe() {
+        confirm(payment);
+        applied(transfer(FEES, BANK, 800));
+        assertThat(submit(refund(payment, "one", 1000, null, shop)))
+                .isEqualTo(new Outcome.Refused<>(new Refusal(Refusal.Reason.INSUFFICIENT_FUNDS, FEES), false));
+        applied(transfer(BANK, FEES, 100));
+        applied(refund(payment, "one", 1000, null, shop));
+        assertThat(figures(FEES)).containsOnly(0L);
+        applied(refund(payment, "two", 1000, IfShort.OWE, shop));
+        assertThat(account(FEES).owed()).isEqualTo(100);
     }
 
     @Test

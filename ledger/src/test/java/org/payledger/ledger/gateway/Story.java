@@ -6,9 +6,11 @@ import static org.payledger.ledger.model.Fact.Type.DISPUTE_WON;
 import static org.payledger.ledger.model.Fact.Type.REFUND_FAILED;
 import static org.payledger.ledger.model.Fact.Type.REFUND_SUCCEEDED;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
@@ -31,11 +33,21 @@ final class Story {
         return Stream.of(story.split(";", -1)).map(String::strip).toList();
     }
 
+    static Stream<List<String>> permutations(List<String> steps) {
+        if (steps.isEmpty()) return Stream.of(List.of());
+        return IntStream.range(0, steps.size()).boxed().flatMap(first -> {
+            List<String> rest = new ArrayList<>(steps);
+            String step = rest.remove(first.intValue());
+            return permutations(rest).map(tail -> Stream.concat(Stream.of(step), tail.stream()).toList());
+        });
+    }
+
     /** Returns the refund's outcome or the notice's delivery. */
     static Object play(OneShard ledger, Recorded payment, String step) {
         Map<String, String> words = words(step);
         return step.startsWith("ask")
-                ? ledger.refund(payment, words.getOrDefault("id", ""), number(words, "amount", 0))
+                ? ledger.submit(CardScript.refund(payment, words.getOrDefault("id", ""), amount(step), null,
+                        words.get("merchant")))
                 : ledger.notify(payment, notice(step));
     }
 

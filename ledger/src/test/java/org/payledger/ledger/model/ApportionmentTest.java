@@ -19,7 +19,7 @@ final class ApportionmentTest {
             long[] named = splits.stream()
                     .mapToLong(split -> random.nextInt(3) == 0 ? random.nextLong(split.amount() + 1) : 0).toArray();
             Deductions deductions = IntStream.range(0, named.length)
-                    .mapToObj(i -> Deductions.of(named[i], 0, 0).allNaming(i))
+                    .mapToObj(i -> Deductions.of(named[i], 0, 0).naming(i, named[i]))
                     .reduce(Deductions.NONE, Deductions::plus);
             long total = random.nextLong(LongStream.of(named).sum(), Split.amountOf(splits) + 1);
             assertThat(Apportionment.of(total, splits, deductions)).as("%s of %s", total, splits)

@@ -137,11 +137,15 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
         return id;
     }
 
-    /** A label that this event replaces comes first, since the ledger may know the refund only by that. */
+    /**
+     * A label that this event replaces comes first, since the ledger may know the refund only by that. The latest label
+     * counts, and Stripe's times are whole seconds, so the new one is dated a microsecond later.
+     */
     Stream<Adjustment> underEachLabel(Envelope event) {
         String former = event.before().path("metadata").path(OWN_REFUND).stringValue("");
         return Syntax.isKey(former) && !former.equals(request)
-                ? Stream.of(new Adjustment(id, type, amount, currency, 0, former, time, origin), this)
+                ? Stream.of(new Adjustment(id, type, amount, currency, 0, former, time, origin),
+                        new Adjustment(id, type, amount, currency, 0, request, time + 1, origin))
                 : Stream.of(this);
     }
 
@@ -186,11 +190,12 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
         return new Adjustment(id, type, givenBack, currency, givenBack, request, time, origin);
     }
 
-    /** What this and another event of the same state tell together. A dispute's states are ordered by their latest times. */
+    /** What this and another event of the same state tell together. A dispute's states and a refund's labels are ordered by their latest times. */
     Adjustment join(Adjustment same) {
         boolean hasMore = booked == null || (same.booked != null && same.booked.movements > booked.movements);
         return new Adjustment(id, type, amount, currency, reinstated, request,
-                isRefund() ? time : Math.max(time, same.time), origin, hasMore ? same.booked : booked)
+                isRefund() && request.isEmpty() ? time : Math.max(time, same.time), origin,
+                hasMore ? same.booked : booked)
                 .learning(same.origin);
     }
 

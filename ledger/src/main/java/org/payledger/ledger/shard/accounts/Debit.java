@@ -6,6 +6,8 @@ public enum Debit {
     VOLUNTARY,
     /** Only a lack of funds. */
     REFUND,
+    /** The same, but a part that has the funds asks no home about debts. Nearly every refund gives back a fee. */
+    FEE,
     /** Nothing, so the account borrows what it lacks. */
     FORCED
 }

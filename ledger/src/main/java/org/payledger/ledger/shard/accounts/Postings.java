@@ -122,7 +122,7 @@ public final class Postings {
                 lacks = account.lacks(debit, repays);
                 if (lacks && !swept) return Reply.LATER;
             }
-            if (!lacks && (account.isHome() || isForced || isSolvent(evidence, account, debit))) {
+            if (!lacks && (account.isHome() || isForced || why == Debit.FEE || isSolvent(evidence, account, debit))) {
                 if (repays) indebting = with(indebting, leg);
                 continue;
             }

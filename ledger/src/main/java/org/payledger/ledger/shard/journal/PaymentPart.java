@@ -3,7 +3,9 @@ package org.payledger.ledger.shard.journal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,8 @@ import org.payledger.ledger.model.Fact;
 public sealed interface PaymentPart {
     /** Stands where the index of an attempt would, for whatever names no charge. */
     static final int NO_CHARGE = -1;
+
+    String id();
 
     /** The index of the attempt that the processor reported it under. */
     int attempt();
@@ -43,7 +47,7 @@ public sealed interface PaymentPart {
         }
     }
 
-    /** The ledger's id that a notice gave its refund. The latest stands, and is only for show. */
+    /** The ledger's id that a notice gave its refund. It is also called a label. */
     record Alias(String id, long time) {
         public static final Alias NONE = new Alias("", 0);
 
@@ -73,12 +77,48 @@ public sealed interface PaymentPart {
      * Whose refund it is.
      *
      * @param split the one that its request named, or {@link #ALL}
-     * @param carriers the processor's ids of the refunds that name it as their request, and have not failed
+     * @param carriers the processor's ids of the refunds that name it as their request, and have not failed.
+     *        From cluster version 7, {@link Labels} tell instead
      */
     record Share(int split, List<String> carriers) {
         public static final int ALL = -1;
         public static final Share NONE = new Share(ALL, List.of());
         private static final int MOST_CARRIERS = 16;
+    }
+
+    /**
+     * How labels link a row to others.
+     *
+     * @param borne each label that the notices under its id gave, with the latest time, in order of id
+     * @param bearers the refunds that have borne its id as a label, in order
+     * @param own the attempts of the notices under its id
+     * @param standing the attempts under which it, or the refund that carries it out, has not failed
+     * @param refused whether a request with its id was refused because the refund had failed
+     */
+    record Labels(List<Alias> borne, List<String> bearers, List<Integer> own, List<Integer> standing, boolean refused) {
+        public Labels bearing(Alias label) {
+            Map<String, Alias> latest = new TreeMap<>();
+            Stream.concat(borne.stream(), Stream.of(label)).filter(one -> !one.id.isEmpty())
+                    .forEach(one -> latest.merge(one.id, one, Alias::later));
+            return new Labels(List.copyOf(latest.values()), bearers, own, standing, refused);
+        }
+
+        public Labels borneBy(String refund) {
+            return new Labels(borne, Stream.concat(bearers.stream(), Stream.of(refund)).distinct().sorted().toList(),
+                    own, standing, refused);
+        }
+
+        public Labels noticedUnder(List<Integer> attempts) {
+            return new Labels(borne, bearers, attempts, standing, refused);
+        }
+
+        public Labels standingUnder(List<Integer> attempts) {
+            return new Labels(borne, bearers, own, attempts, refused);
+        }
+
+        public Labels asRefused() {
+            return new Labels(borne, bearers, own, standing, true);
+        }
     }
 
     /**
@@ -92,32 +132,34 @@ public sealed interface PaymentPart {
      * @param separate whether that release counted it beside a later request, which it then never pairs with
      * @param storedTries null in place of {@link Tries#NONE}
      * @param share null unless its payment has several splits
+     * @param storedLabels null if no label links it, or an earlier version than 7 stored it
      */
     @Tag(1)
     record Refund(String id, int attempt, Request request, long asked, long noticed, long cited, boolean failed,
             boolean varied, Alias alias, boolean inherited, boolean separate, @Since(5) @Nullable Tries storedTries,
-            @Since(6) @Nullable Share share)
+            @Since(6) @Nullable Share share, @Since(7) @Nullable Labels storedLabels)
             implements
                 PaymentPart {
         public static Refund unknown(String id) {
-            return new Refund(id, NO_CHARGE, Request.NONE, 0, 0, 0, false, false, Alias.NONE, false, false, null, null);
+            return new Refund(id, NO_CHARGE, Request.NONE, 0, 0, 0, false, false, Alias.NONE, false, false, null, null,
+                    null);
         }
 
         public Refund ask(Request kind, long amount) {
             return new Refund(id, attempt, kind, amount, noticed, cited, failed, varied, alias, inherited, separate,
-                    storedTries, share);
+                    storedTries, share, storedLabels);
         }
 
         public Refund notice(Fact fact, Alias named) {
             return new Refund(id, attempt, request, asked, Math.max(noticed, fact.amount()), cited,
                     failed || fact.type() == Fact.Type.REFUND_FAILED,
                     varied || (noticed > 0 && noticed != fact.amount()), alias.later(named), inherited,
-                    separate && named.id.isEmpty(), storedTries, share);
+                    separate && named.id.isEmpty(), storedTries, share, storedLabels);
         }
 
         public Refund cite(long amount) {
             return new Refund(id, attempt, request, asked, noticed, Math.max(cited, amount), failed, varied, alias,
-                    inherited, separate, storedTries, share);
+                    inherited, separate, storedTries, share, storedLabels);
         }
 
         /** Call it before {@link #cite}, which keeps only the largest amount. */
@@ -145,7 +187,7 @@ public sealed interface PaymentPart {
 
         private Refund with(int first, Tries tries) {
             return new Refund(id, first, request, asked, noticed, cited, failed, varied, alias, inherited, separate,
-                    tries.equals(Tries.NONE) ? null : tries, share);
+                    tries.equals(Tries.NONE) ? null : tries, share, storedLabels);
         }
 
         public Refund naming(int split) {
@@ -161,17 +203,56 @@ public sealed interface PaymentPart {
 
         private Refund with(Share next) {
             return new Refund(id, attempt, request, asked, noticed, cited, failed, varied, alias, inherited, separate,
-                    storedTries, next);
+                    storedTries, next, storedLabels);
+        }
+
+        public Refund with(Labels next) {
+            return new Refund(id, attempt, request, asked, noticed, cited, failed, varied, alias, inherited, separate,
+                    storedTries, share, next);
+        }
+
+        public Refund carrying(Alias label) {
+            return new Refund(id, attempt, request, asked, noticed, cited, failed, varied, label, inherited, separate,
+                    storedTries, share, storedLabels);
+        }
+
+        /** Without its attempts, and the amounts that other refunds gave it. */
+        public Refund uncited() {
+            return new Refund(id, NO_CHARGE, request, asked, noticed, 0, failed, varied, alias, inherited, separate,
+                    null, share, storedLabels);
+        }
+
+        public Labels labels() {
+            return storedLabels != null
+                    ? storedLabels
+                    : new Labels(List.of(), List.of(), ownAttempts(), failed ? List.of() : attempts(), false);
+        }
+
+        /** Whether a caller has sent a request with its id. */
+        public boolean isWanted() {
+            return asked > 0 || (storedLabels != null && storedLabels.refused);
+        }
+
+        /** Those of the notices under its own id. */
+        public List<Integer> ownAttempts() {
+            if (storedLabels != null) return storedLabels.own;
+            return noticed > 0 ? attempts() : List.of();
+        }
+
+        /** False if it has failed under one of its attempts, or the notice that it is paired with has. */
+        public boolean standsUnder(int tried) {
+            if (storedLabels != null) return storedLabels.standing.contains(tried);
+            return !failed && (cited == 0 || !shareOrNone().carriers.isEmpty());
         }
 
         private Share shareOrNone() {
             return share == null ? Share.NONE : share;
         }
 
-        /** @param stands false if it is paired with a notice that has failed, which takes the amount off again */
-        private Deductions refunding(long amount, boolean stands) {
+        /** @param standing what it comes to together with the notice that it is paired with */
+        private Deductions refunding(long amount, long standing) {
             Deductions sums = Deductions.of(amount, 0, 0);
-            return stands && shareOrNone().split != Share.ALL ? sums.allNaming(shareOrNone().split) : sums;
+            return shareOrNone().split == Share.ALL ? sums : sums.naming(shareOrNone().split, standing);
         }
 
         public Tries tries() {
@@ -192,7 +273,7 @@ public sealed interface PaymentPart {
 
         /** Whether a request for an amount would be the refund that has been reported under its id. */
         public boolean admits(long amount) {
-            return !failed && (fact().amount() == amount || tries().lesser.contains(amount));
+            return fact().amount() == amount || tries().lesser.contains(amount);
         }
 
         /** False for an id that was only named by a notice under another. */
@@ -200,11 +281,17 @@ public sealed interface PaymentPart {
             return asked > 0 || noticed > 0;
         }
 
-        /** Of the notices that name a request, one of its own amount is the one that carries it out. */
+        /**
+         * Of the notices that name a request, one of its own amount is the one that carries it out. It is 0 for a label that
+         * no refund has any more, which has no {@link #fact}.
+         */
+        public long amount() {
+            return cited == 0 ? Math.max(asked, noticed) : tries().lesser.contains(asked) ? asked : cited;
+        }
+
         @Override
         public Fact fact() {
-            return new Fact(failed ? Fact.Type.REFUND_FAILED : Fact.Type.REFUND_SUCCEEDED, id,
-                    cited == 0 ? Math.max(asked, noticed) : tries().lesser.contains(asked) ? asked : cited);
+            return new Fact(failed ? Fact.Type.REFUND_FAILED : Fact.Type.REFUND_SUCCEEDED, id, amount());
         }
 
         /** While none of its attempts counts. */
@@ -215,14 +302,14 @@ public sealed interface PaymentPart {
                 long free = isFree() && alias.id.isEmpty() ? noticed : exists() ? 0 : cited;
                 return new Effect(NO_CHARGE, Deductions.NONE, free > 0 ? free : asked, 0, free > 0 ? 1 : 0);
             }
-            return new Effect(NO_CHARGE, refunding(asked, true), asked, request == Request.MADE_UP ? 1 : 0, 0);
+            return new Effect(NO_CHARGE, refunding(asked, asked), asked, request == Request.MADE_UP ? 1 : 0, 0);
         }
 
-        /** By the processor's word too. */
-        public Effect asReported() {
+        /** By the processor's word too, under one of its attempts. */
+        public Effect asReported(int tried) {
             long amount = exists() ? fact().amount() : 0;
             boolean waiting = cited > 0 && exists() && !failed;
-            return new Effect(attempt, refunding(failed ? 0 : amount, cited == 0 || !shareOrNone().carriers.isEmpty()),
+            return new Effect(tried, refunding(failed ? 0 : amount, standsUnder(tried) ? amount : 0),
                     amount, waiting ? 1 : 0,
                     isFree() ? 1 : 0);
         }
@@ -267,10 +354,12 @@ public sealed interface PaymentPart {
      * @param lostAt the latest time at which the processor said so, 0 if it gave none, or {@link #NEVER}
      * @param wonAt the same, or {@link #AMONG_MOVEMENTS}
      * @param inquiry null in place of {@link Inquiry#OVER}
+     * @param others the further attempts that it was reported under, or null. No two of its attempts count together
      */
     @Tag(2)
     record Dispute(int attempt, Fact furthest, boolean varied, long mostReinstated, long lostAt, long wonAt,
-            @Since(6) @Nullable DisputeReport latest, @Since(6) @Nullable Inquiry inquiry) implements PaymentPart {
+            @Since(6) @Nullable DisputeReport latest, @Since(6) @Nullable Inquiry inquiry,
+            @Since(7) @Nullable List<Integer> others) implements PaymentPart {
         public static final long NEVER = -1;
         /** A win was reported with its movements, which place it among the other reports better than any time. */
         private static final long AMONG_MOVEMENTS = Long.MAX_VALUE;
@@ -280,12 +369,27 @@ public sealed interface PaymentPart {
             if (report != null && report.isDismissal()) {
                 return new Dispute(attempt, new Fact(Fact.Type.DISPUTE_OPENED, fact.id(), fact.amount()), false, 0,
                         NEVER,
-                        NEVER, report, Inquiry.of(report));
+                        NEVER, report, Inquiry.of(report), null);
             }
             long wonAt = report != null && report.movements() > 0 ? AMONG_MOVEMENTS : at;
             return new Dispute(attempt, fact, false, reinstated, fact.type() == Fact.Type.DISPUTE_LOST ? at : NEVER,
                     fact.type() == Fact.Type.DISPUTE_WON ? wonAt : NEVER, report,
-                    report == null || fact.type() != Fact.Type.DISPUTE_OPENED ? null : Inquiry.of(report));
+                    report == null || fact.type() != Fact.Type.DISPUTE_OPENED ? null : Inquiry.of(report), null);
+        }
+
+        @Override
+        public String id() {
+            return furthest.id();
+        }
+
+        /** All that it was reported under. */
+        public List<Integer> attempts() {
+            return others == null ? List.of(attempt) : Stream.concat(Stream.of(attempt), others.stream()).toList();
+        }
+
+        public Dispute under(List<Integer> attempts) {
+            return new Dispute(attempts.getFirst(), furthest, varied, mostReinstated, lostAt, wonAt, latest, inquiry,
+                    attempts.size() == 1 ? null : List.copyOf(attempts.subList(1, attempts.size())));
         }
 
         /** @param mayGrow whether the other's amount is a running total, so that two amounts are no contradiction */
@@ -300,7 +404,7 @@ public sealed interface PaymentPart {
                     Math.max(mostReinstated, other.mostReinstated), Math.max(lostAt, other.lostAt),
                     Math.max(wonAt, other.wonAt),
                     BinaryOperator.maxBy(Comparator.nullsFirst(DisputeReport.ORDER)).apply(latest, other.latest),
-                    type != Fact.Type.DISPUTE_OPENED || both.equals(Inquiry.OVER) ? null : both);
+                    type != Fact.Type.DISPUTE_OPENED || both.equals(Inquiry.OVER) ? null : both, null);
         }
 
         /** False if only dismissals have told of it, as of an inquiry that came to nothing. No caller sees it then. */
@@ -341,14 +445,14 @@ public sealed interface PaymentPart {
                 List<Effect> effects = new ArrayList<>(List.of(refund.asAsked()));
                 for (int attempt : refund.attempts()) {
                     effects.add(refund.asAsked().negate().under(attempt));
-                    effects.add(refund.asReported().under(attempt));
+                    effects.add(refund.asReported(attempt));
                 }
                 yield effects;
             }
             case Dispute dispute -> {
                 boolean open = dispute.fact().type() == Fact.Type.DISPUTE_OPENED;
-                yield List.of(new Effect(dispute.attempt,
-                        Deductions.of(0, open ? 0 : dispute.net(), open ? dispute.net() : 0), 0, 0, 0));
+                Deductions taken = Deductions.of(0, open ? 0 : dispute.net(), open ? dispute.net() : 0);
+                yield dispute.attempts().stream().map(attempt -> new Effect(attempt, taken, 0, 0, 0)).toList();
             }
         };
     }

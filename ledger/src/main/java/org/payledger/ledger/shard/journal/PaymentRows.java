@@ -64,7 +64,7 @@ public final class PaymentRows {
     }
 
     public void put(long payment, PaymentPart part) {
-        parts.put(partKey(payment, part instanceof PaymentPart.Refund, part.fact().id()), part);
+        parts.put(partKey(payment, part instanceof PaymentPart.Refund, part.id()), part);
     }
 
     /** The refunds, then the disputes. */

@@ -102,16 +102,17 @@ public final class OldPayments {
             if (part.type().isDispute()) {
                 PaymentPart.Dispute dispute = PaymentPart.Dispute.of(NO_CHARGE, part, 0, 0, null);
                 parts.add(new PaymentPart.Dispute(NO_CHARGE, part, varied, 0, dispute.lostAt(), dispute.wonAt(), null,
-                        null));
+                        null, null));
             } else if (!madeUp.contains(id)) {
                 boolean asked = requested.contains(id);
                 parts.add(new PaymentPart.Refund(id, NO_CHARGE, asked ? Request.NAMED : Request.NONE,
                         asked ? amount : 0, amount, 0, part.type() == Fact.Type.REFUND_FAILED, varied,
-                        PaymentPart.Alias.NONE, true, awaited.contains(amount) && !standIns.contains(id), null, null));
+                        PaymentPart.Alias.NONE, true, awaited.contains(amount) && !standIns.contains(id), null, null,
+                        null));
             } else if (!requested.contains(noticeOf.get(id))) {
                 // A stand-in that a caller has since asked for by its id is no longer free, so its pair is left out.
                 parts.add(new PaymentPart.Refund(id, NO_CHARGE, Request.MADE_UP, amount, 0, 0, false, false,
-                        PaymentPart.Alias.NONE, true, false, null, null));
+                        PaymentPart.Alias.NONE, true, false, null, null, null));
             }
         }
         return parts;

@@ -27,6 +27,7 @@ import org.payledger.ledger.shard.journal.PaymentPart.Effect;
 import org.payledger.ledger.shard.journal.PaymentPart.Refund;
 import org.payledger.ledger.shard.journal.PaymentRows;
 import org.payledger.ledger.shard.journal.PaymentRows.Pairs;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /**
  * A change to what is known of one payment. Nothing is stored before {@link #save}, since the money that it moves may
@@ -35,7 +36,7 @@ import org.payledger.ledger.shard.journal.PaymentRows.Pairs;
 final class PaymentDraft {
     private record PartId(boolean refund, String id) {
         static PartId of(PaymentPart part) {
-            return new PartId(part instanceof Refund, part.fact().id());
+            return new PartId(part instanceof Refund, part.id());
         }
     }
 
@@ -50,6 +51,8 @@ final class PaymentDraft {
     private final PaymentRows rows;
     private final long payment;
     private final boolean version5;
+    private final boolean version7;
+    private final RefundLabels labels = new RefundLabels(this);
     private final boolean hasSplits;
     private final int storedParts;
     private final List<Attempt> attempts;
@@ -63,10 +66,10 @@ final class PaymentDraft {
     private int disputes;
     private int failedRefunds;
 
-    /** @param version5 whether the entry follows {@code RuleVersion.V0_5} */
-    PaymentDraft(PaymentRows rows, long payment, PaymentState state, boolean version5, boolean hasSplits) {
+    PaymentDraft(PaymentRows rows, long payment, PaymentState state, RuleVersion version, boolean hasSplits) {
         this.hasSplits = hasSplits;
-        this.version5 = version5;
+        version5 = version.atLeast(RuleVersion.V0_5);
+        version7 = version.atLeast(RuleVersion.V0_7);
         this.rows = rows;
         this.payment = payment;
         confirmed = state.confirmed();
@@ -92,6 +95,26 @@ final class PaymentDraft {
 
     Refund refund(String id) {
         return part(true, id) instanceof Refund refund ? refund : Refund.unknown(id);
+    }
+
+    Stream<Refund> storedRefunds() {
+        return rows.parts(payment).stream().filter(Refund.class::isInstance).map(Refund.class::cast);
+    }
+
+    /** Adds a caller's request, and returns its refund. */
+    Refund ask(String id, PaymentPart.Request kind, long amount, int split) {
+        Refund asked = refund(id).ask(kind, amount);
+        put(split == PaymentPart.Share.ALL ? asked : asked.naming(split));
+        visible = true;
+        if (version7) labels.settle(id);
+        return refund(id);
+    }
+
+    /** Notes that the id of a failed refund is a request's, so that the refund is taken for no other. */
+    void refuse(String id) {
+        Refund known = labels.row(id);
+        put(known.with(known.labels().asRefused()));
+        labels.settle(id);
     }
 
     void join(Notice notice) {
@@ -150,7 +173,10 @@ final class PaymentDraft {
         if (known != null) {
             count(known, -1);
             PaymentPart.effects(known).forEach(effect -> apply(effect.negate()));
-            mattersBefore.addAll(matters(known));
+            // What held only between two steps of this draft was never listed.
+            if (version7 && changedParts.containsKey(id)) matters(known).forEach(mattersAfter::remove);
+            else
+                mattersBefore.addAll(matters(known));
         }
         count(next, 1);
         PaymentPart.effects(next).forEach(this::apply);
@@ -159,7 +185,10 @@ final class PaymentDraft {
     }
 
     private static boolean isShown(PaymentPart part) {
-        return !(part instanceof Dispute dispute) || dispute.exists();
+        return switch (part) {
+            case Refund refund -> refund.amount() > 0;
+            case Dispute dispute -> dispute.exists();
+        };
     }
 
     private void joinAttempt(Charge charge, boolean processing, boolean collected, boolean ended) {
@@ -202,18 +231,34 @@ final class PaymentDraft {
         return Binding.hasEnded(attempt) && attempt.charge().trusted();
     }
 
-    private void joinRefund(Fact fact, Alias alias) {
+    private void joinRefund(Fact fact, Alias given) {
+        Alias alias = version7 ? labels.bear(fact.id(), given) : given;
         Refund known = refund(fact.id());
+        // Release 0.3.0 moved a refund to its alias by storing the processor's id as failed.
+        if (known.inherited() && known.failed() && !alias.id().isEmpty() && refund(alias.id()).inherited()
+                && !refund(alias.id()).failed()) {
+            known = Refund.unknown(fact.id());
+        }
+        if (version5 && fact.type() == Fact.Type.REFUND_FAILED && !known.failed()) failedRefunds++;
+        if (!version7) {
+            joinRefundAsBefore(known, fact, alias);
+            return;
+        }
+        List<Integer> own = andThisAttempt(known.ownAttempts());
+        Refund next = known.notice(fact, alias).under(andThisAttempt(known.attempts()));
+        if (known.storedLabels() != null || !alias.id().isEmpty())
+            next = next.with(known.labels().bearing(alias).noticedUnder(own));
+        put(withFailure(next, fact));
+        labels.settle(fact.id());
+    }
+
+    /** Before version 7, a request kept what each notice that ever named it had said. */
+    private void joinRefundAsBefore(Refund known, Fact fact, Alias alias) {
         if (!alias.id().isEmpty()) {
             Refund request = refund(alias.id());
-            // Release 0.3.0 moved a refund to its alias by storing the processor's id as failed.
-            if (known.inherited() && known.failed() && request.inherited() && !request.failed()) {
-                known = Refund.unknown(fact.id());
-            }
             if (version5) request = request.keepLesser(fact.amount());
             put(withFailure(request.cite(fact.amount()).under(withThisAttempt(request)), fact));
         }
-        if (version5 && fact.type() == Fact.Type.REFUND_FAILED && !known.failed()) failedRefunds++;
         put(withFailure(known.notice(fact, alias).under(withThisAttempt(known)), fact));
         Refund joined = refund(fact.id());
         if (hasSplits && !joined.alias().id().isEmpty()) {
@@ -238,11 +283,46 @@ final class PaymentDraft {
         return Stream.concat(joined.stream(), Stream.of(attempt)).toList();
     }
 
+    private List<Integer> andThisAttempt(List<Integer> earlier) {
+        return joined(Stream.concat(earlier.stream(), Stream.of(attempt)));
+    }
+
+    /**
+     * The attempts of a part that was reported under several, of which no two count together. Without a charge it always
+     * counts, and a charge with no id is the one that another notice names.
+     */
+    List<Integer> joined(Stream<Integer> reported) {
+        List<Integer> all = reported.distinct().sorted().toList();
+        if (all.contains(NO_CHARGE)) return List.of(NO_CHARGE);
+        return all.stream().filter(one -> !attempts.get(one).charge().id().isEmpty()
+                || all.stream().noneMatch(other -> !other.equals(one) && Binding.counts(attempts, one, other)))
+                .toList();
+    }
+
+    /** Whether two refunds were made on one charge. */
+    boolean meet(Refund one, Refund other) {
+        return other.ownAttempts().stream().anyMatch(tried -> meets(one, tried));
+    }
+
+    boolean meets(Refund refund, int tried) {
+        return refund.ownAttempts().stream()
+                .anyMatch(own -> Binding.counts(attempts, own, tried) || Binding.counts(attempts, tried, own));
+    }
+
+    /** Whether a refund has ended with a charge that it was made on. */
+    boolean hasEnded(Refund refund) {
+        return refund.tries().cancelled()
+                && refund.ownAttempts().stream().anyMatch(own -> own != NO_CHARGE && cancels(attempts.get(own)));
+    }
+
     private void joinDispute(Fact fact, long reinstated, long time, @Nullable DisputeReport report) {
-        put(part(false, fact.id()) instanceof Dispute known
-                ? known.join(Dispute.of(shared(known.attempt()), fact, reinstated, time, report),
-                        version5 && shared(known.attempt()) != NO_CHARGE)
-                : Dispute.of(attempt, fact, reinstated, time, report));
+        if (!(part(false, fact.id()) instanceof Dispute known)) {
+            put(Dispute.of(attempt, fact, reinstated, time, report));
+            return;
+        }
+        int first = shared(known.attempt());
+        Dispute next = known.join(Dispute.of(first, fact, reinstated, time, report), version5 && first != NO_CHARGE);
+        put(version7 ? next.under(andThisAttempt(known.attempts())) : next);
     }
 
     /** The attempt of a part that was reported under another before. Without a charge it always counts. */

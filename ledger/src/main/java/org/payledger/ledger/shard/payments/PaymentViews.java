@@ -30,12 +30,13 @@ final class PaymentViews {
         List<Line> lines = new ArrayList<>();
         List<Counted> refunds = new ArrayList<>();
         for (PaymentPart part : parts) {
-            if (part instanceof Dispute dispute && dispute.exists() && binding.counts(dispute.attempt())) {
+            if (part instanceof Dispute dispute && dispute.exists()
+                    && dispute.attempts().stream().anyMatch(binding::counts)) {
                 lines.add(new Line(dispute.fact(), "", true, dispute.reinstated())
                         .withdrawing(dispute.withdrawnSinceWin()));
             } else if (part instanceof Refund refund) {
                 boolean reported = refund.attempts().stream().anyMatch(binding::counts);
-                Effect effect = reported ? refund.asReported() : refund.asAsked();
+                Effect effect = reported ? refund.asReported(refund.attempt()) : refund.asAsked();
                 boolean failedTwice = reported && refund.failed() && refund.cited() > 0;
                 if (effect.amount() > 0 && !failedTwice) refunds.add(new Counted(refund, reported, effect));
             }
@@ -105,7 +106,7 @@ final class PaymentViews {
     private static Line line(Counted counted, Set<String> ids, Set<String> paidOut) {
         Refund refund = counted.refund;
         String alias = refund.alias().id();
-        boolean renamed = counted.reported && refund.asked() == 0 && !alias.isEmpty() && ids.add(alias);
+        boolean renamed = counted.reported && !refund.isWanted() && !alias.isEmpty() && ids.add(alias);
         if (!counted.reported && refund.tries().cancelled()) {
             // What a failed charge has paid out counts for nothing, but a caller must not take it for undone.
             boolean failed = (refund.failed() || refund.noticed() == 0)

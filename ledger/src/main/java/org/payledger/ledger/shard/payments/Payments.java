@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
+import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
@@ -177,9 +178,10 @@ public final class Payments {
         PaymentDraft draft = draft(payment);
         PaymentPart.Refund known = draft.refund(id);
         Binding before = payment.binding();
+        boolean version7 = header.follows(RuleVersion.V0_7);
         // The processor's notice of a refund may come before the request for it.
-        if (known.asked() > 0 || known.tries().cancelled() || known.tries().failures().stream().anyMatch(before::counts)
-                || (known.isReported() && !known.admits(order.amount()))) {
+        if (known.asked() > 0 || (known.isReported() && !known.admits(order.amount())) || (!version7 && (known.failed()
+                || known.tries().cancelled() || known.tries().failures().stream().anyMatch(before::counts)))) {
             return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
         }
         if (!known.isReported() && payment.state.requests() >= Order.Refund.MAX_PER_PAYMENT) {
@@ -189,10 +191,15 @@ public final class Payments {
         int split = order.merchant() == null ? PaymentPart.Share.ALL : terms.splitOf(order.merchant());
         if (order.merchant() != null && split < 0) return Reply.Refused.of(Refusal.Reason.REFUND_EXCEEDS_PAYMENT);
         boolean ofOneAmongMany = order.merchant() != null && terms.splits().size() > 1;
-        PaymentPart.Refund asked = known.ask(named ? PaymentPart.Request.NAMED : PaymentPart.Request.MADE_UP,
-                order.amount());
-        draft.put(ofOneAmongMany ? asked.naming(split) : asked);
-        draft.visible = true;
+        PaymentPart.Refund asked = draft.ask(id, named ? PaymentPart.Request.NAMED : PaymentPart.Request.MADE_UP,
+                order.amount(), ofOneAmongMany ? split : PaymentPart.Share.ALL);
+        List<Integer> tried = asked.attempts().stream().filter(before::counts).toList();
+        // The processor has paid such a refund, so the request only says whose it is.
+        boolean paid = version7 && tried.stream().anyMatch(asked::standsUnder);
+        if (version7 && !paid && (!tried.isEmpty() || asked.failed() || asked.tries().cancelled())
+                && noteRefusal(payment, id)) {
+            return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
+        }
         Binding after = new Binding(draft.state(), payment.terms);
         if (before.status() == Facts.Status.FAILED
                 || (after.excess().signum() > 0 && after.excess().compareTo(before.excess()) > 0)) {
@@ -201,7 +208,7 @@ public final class Payments {
         boolean moves = !after.totals().deductions().refunded().equals(before.totals().deductions().refunded());
         if (ofOneAmongMany) {
             // A notice that came first has been taken from all the splits already.
-            Exact needed = moves
+            Exact needed = moves && !paid
                     ? Exact.valueOf(terms.undone(before.totals())[split] + order.amount())
                     : after.totals().deductions().naming(split);
             if (needed.compareTo(Exact.valueOf(terms.splits().get(split).amount())) > 0) {
@@ -210,23 +217,38 @@ public final class Payments {
         }
         if (header.follows(RuleVersion.V0_5)) {
             // Nothing tells whether a request with no id is the refund that a free notice reported, or one more like it.
-            if (!known.isReported() && !moves) return new Reply.Refused(Refusal.MAY_BE_REPORTED, false);
-            // Nor whether a notice that stands in for such a request is that one's, or this one's.
-            if (moves && known.attempts().stream().anyMatch(before::counts)) {
-                return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
-            }
+            if (!asked.isReported() && !moves) return new Reply.Refused(Refusal.MAY_BE_REPORTED, false);
+            // Earlier versions left a notice with such a request, once it stood in for one.
+            if (moves && !tried.isEmpty() && !version7) return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
         }
-        boolean mayOwe = order.ifShort() == IfShort.OWE;
-        Reply reply = advance(payment, draft, after,
-                account -> mayOwe || terms.splitOf(account.id()) < 0 ? Debit.FORCED : Debit.REFUND,
+        boolean mayOwe = order.ifShort() == IfShort.OWE || (version7 && !tried.isEmpty());
+        Function<String, Debit> debits = account -> {
+            if (mayOwe) return Debit.FORCED;
+            if (terms.splitOf(account) >= 0) return Debit.REFUND;
+            return version7 && account.equals(Accounts.fees(terms.currency())) ? Debit.FEE : Debit.FORCED;
+        };
+        Reply reply = advance(payment, draft, after, debits.compose(Account::id),
                 (earlier, pending) -> new Cause.Refund(earlier, id, order.amount(), order.metadata(), pending,
                         order.ifShort(), order.merchant()),
                 evidence);
-        if (mayOwe || terms.splits().size() == 1) return reply;
+        if (mayOwe || (terms.splits().size() == 1 && !version7)) return reply;
         return postings.turns.tried(new Rank(claimTime, key.digest().low()),
-                terms.change(before.totals(), after.totals()).stream().filter(leg -> terms.splitOf(leg.account()) >= 0)
-                        .toList(),
+                terms.change(before.totals(), after.totals()).stream()
+                        .filter(leg -> debits.apply(leg.account()) != Debit.FORCED).toList(),
                 evidence, reply);
+    }
+
+    /**
+     * For a request whose refund has failed. Returns false if that refund was taken for another request's until now. The
+     * request is then accepted, since only a transaction can put the other right.
+     */
+    private boolean noteRefusal(Stored payment, String id) {
+        PaymentDraft draft = draft(payment);
+        draft.refuse(id);
+        if (!draft.state().equals(payment.state)) return false;
+        draft.save();
+        cases.restate(payment.recorded, draft.mattersBefore, draft.mattersAfter);
+        return true;
     }
 
     /** Makes a payment that a query has found fit to be sent. Any other reply passes through. */
@@ -362,7 +384,7 @@ public final class Payments {
     }
 
     private PaymentDraft draft(Recorded payment, PaymentState state) {
-        return new PaymentDraft(rows, payment.position(), state, header.follows(RuleVersion.V0_5),
+        return new PaymentDraft(rows, payment.position(), state, header.ruleVersion,
                 ((Cause.Payment) payment.cause()).feesEntry() > Cause.Payment.MERCHANT + 1);
     }
 

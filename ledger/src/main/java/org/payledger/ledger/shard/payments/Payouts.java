@@ -19,7 +19,7 @@ record Payouts(List<Attempt> attempts, String currency) {
             case Refund refund ->
                 of("refund " + refund.id(), refund.failed() ? 0 : refund.noticed(), refund.attempts());
             case Dispute dispute ->
-                of("dispute " + dispute.fact().id(), withdrawn(dispute), List.of(dispute.attempt()));
+                of("dispute " + dispute.fact().id(), withdrawn(dispute), dispute.attempts());
         }).toList();
     }
 

@@ -40,7 +40,7 @@ record AffordabilityCheck(Books books, Outcomes outcomes, Findings findings) {
                 long change = step.free() - free;
                 free = step.free();
                 Outcome request = outcomes.byTransaction().get(step.commit().transaction().id());
-                if (change < 0 && request != null && Books.isVoluntary(account, step)) {
+                if (change < 0 && request != null && books.isVoluntary(account, step)) {
                     debits.add(new Debit(-change, request.window(), step));
                 } else if (change != 0) {
                     Window window = step.commit().window();

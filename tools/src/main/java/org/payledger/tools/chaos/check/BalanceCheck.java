@@ -62,7 +62,7 @@ record BalanceCheck(Books books, Lapses lapses, Outcomes outcomes, Findings find
         long left = creditLimit + books.asOf(account, time, totals -> totals.balance() - totals.held());
         findings.expect(NO_OVERDRAFT, left >= 0, () -> account + " is short by " + -left + " after " + step);
         Outcome outcome = outcomes.byTransaction().get(step.commit().transaction().id());
-        if (outcome != null && Books.isVoluntary(account, step)) {
+        if (outcome != null && books.isVoluntary(account, step)) {
             // Away from the account's home, the most that can be asked is that the debt was paid at some instant.
             findings.expect(NO_OVERDRAFT,
                     books.owedAtHome(account, steps, step) == 0

@@ -68,8 +68,10 @@ final class Books {
 
     private final Map<String, Map<Integer, List<Step>>> accounts = new HashMap<>();
     private final Map<String, Stay> stays = new HashMap<>();
+    private final Payments payments;
 
-    Books(Journal journal, Outcomes outcomes) {
+    Books(Journal journal, Outcomes outcomes, Payments payments) {
+        this.payments = payments;
         Set<String> endedHolds = new HashSet<>();
         for (int number = 0; number < journal.partitions().size(); number++) {
             int partition = number;
@@ -111,11 +113,21 @@ final class Books {
     }
 
     /** Whether the ledger had to refuse this keyed request's debit if the account could not pay. */
-    static boolean isVoluntary(String account, Step step) {
+    boolean isVoluntary(String account, Step step) {
         Operation cause = step.commit().cause();
         if (cause instanceof Operation.Keyed keyed && keyed.funds() == Operation.Funds.OWE) return false;
-        // Of a keyed refund, only the merchant's share is voluntary; the fee account's is taken whatever it holds.
-        return cause instanceof Refund ? !account.startsWith("fees:") : !(cause instanceof Capture);
+        if (!(cause instanceof Refund refund)) return !(cause instanceof Capture);
+        // A fee may go back before the fee account's debt is repaid, and before cluster version 7 whatever that held.
+        return !account.startsWith("fees:") && !mayBeReported(refund, step.commit().window());
+    }
+
+    /** Whether a request may have told only whose a refund is that the processor had paid. */
+    private boolean mayBeReported(Refund refund, Window window) {
+        Payments.Known payment = payments.withId(refund.payment());
+        String id = refund.refund();
+        return payment != null && id != null && payment.facts().entrySet().stream()
+                .anyMatch(fact -> fact.getKey().type().equals("refund.succeeded") && id.equals(fact.getKey().refund())
+                        && !window.before(fact.getValue()));
     }
 
     static @Nullable String endedHold(Commit commit) {

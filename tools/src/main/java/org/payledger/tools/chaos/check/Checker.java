@@ -21,7 +21,7 @@ public final class Checker {
         var listed = new Listed(exceptions.map(Listing.Exceptions::rows).orElse(List.of()));
         var payments = new Payments(history, outcomes, listed);
         var journal = new Journal(history.feed(), outcomes, payments, findings);
-        var books = new Books(journal, outcomes);
+        var books = new Books(journal, outcomes, payments);
         var lapses = new Lapses(journal, outcomes, history.exchanges());
         var endings = new EndingCheck(journal, lapses, outcomes, findings);
         var balances = new BalanceCheck(books, lapses, outcomes, findings);

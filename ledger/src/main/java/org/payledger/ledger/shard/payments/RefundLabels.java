@@ -1,0 +1,120 @@
+package org.payledger.ledger.shard.payments;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.payledger.ledger.shard.journal.PaymentPart.Alias;
+import org.payledger.ledger.shard.journal.PaymentPart.Labels;
+import org.payledger.ledger.shard.journal.PaymentPart.Refund;
+
+/**
+ * Decides which request each of a processor's refunds <b>carries</b> out, from all the labels that it has <b>borne</b>. The
+ * row of a label is worked out afresh from its carriers, so a label that was corrected leaves nothing behind, and no order
+ * matters. Only the rows that labels link are read.
+ */
+final class RefundLabels {
+    /** How many labels a refund can bear, and how many refunds one label. A further label is passed over. */
+    private static final int MOST = 16;
+
+    private final PaymentDraft draft;
+
+    RefundLabels(PaymentDraft draft) {
+        this.draft = draft;
+    }
+
+    /** A row with its labels, which are looked for if an earlier version stored it. */
+    Refund row(String id) {
+        Refund row = draft.refund(id);
+        if (row.storedLabels() != null || (row.alias().id().isEmpty() && row.cited() == 0)) return row;
+        List<String> bearers = row.cited() == 0
+                ? List.of()
+                : draft.storedRefunds().filter(other -> other.alias().id().equals(id)).map(Refund::id).limit(MOST)
+                        .toList();
+        draft.put(row.with(new Labels(row.alias().id().isEmpty() ? List.of() : List.of(row.alias()), bearers,
+                row.ownAttempts(), row.attempts().stream().filter(row::standsUnder).toList(), false)));
+        return draft.refund(id);
+    }
+
+    /** Notes a label of a refund, and returns it, or none if it is passed over. */
+    Alias bear(String id, Alias label) {
+        Labels own = row(id).labels();
+        if (label.id().isEmpty()) return label;
+        Refund request = row(label.id());
+        Labels ofRefund = own.bearing(label);
+        Labels ofRequest = request.labels().borneBy(id);
+        if (ofRefund.borne().size() > MOST || ofRequest.bearers().size() > MOST) return Alias.NONE;
+        draft.put(request.with(ofRequest));
+        return label;
+    }
+
+    /** Matches refunds and requests again, after a notice or a request under an id. */
+    void settle(String id) {
+        if (row(id).storedLabels() == null) return;
+        Map<String, Alias> carried = new TreeMap<>();
+        Set<String> linked = new TreeSet<>(List.of(id));
+        for (Deque<String> next = new ArrayDeque<>(linked); !next.isEmpty();) {
+            Refund row = row(next.remove());
+            row.labels().borne().stream().max(preferenceOf(row)).ifPresent(label -> carried.put(row.id(), label));
+            // Refunds affect each other only through a request.
+            Stream.concat(row.labels().borne().stream().map(Alias::id),
+                    row.isWanted() ? row.labels().bearers().stream() : Stream.empty()).filter(linked::add)
+                    .forEach(next::add);
+        }
+        for (String request : linked) {
+            if (row(request).asked() > 0) takeBack(row(request), carried);
+        }
+        carried.forEach((refund, label) -> draft.put(row(refund).carrying(label)));
+        linked.forEach(label -> recount(row(label)));
+    }
+
+    /** The latest label that a request has. A processor's times may tie, and then the amounts decide. */
+    private Comparator<Alias> preferenceOf(Refund refund) {
+        return Comparator.comparing((Alias label) -> row(label.id()).isWanted()).thenComparingLong(Alias::time)
+                .thenComparing(label -> row(label.id()).asked() == refund.noticed()).thenComparing(Alias::id);
+    }
+
+    /** A request that has lost all its refunds gets one back from a request that has another, or both would count. */
+    private void takeBack(Refund request, Map<String, Alias> carried) {
+        if (request.noticed() > 0 || carriers(request, carried).findAny().isPresent()) return;
+        for (String id : request.labels().bearers()) {
+            Refund refund = row(id);
+            Alias own = refund.labels().borne().stream().filter(label -> label.id().equals(request.id())).findAny()
+                    .orElse(null);
+            if (own == null || refund.isWanted() || refund.noticed() != request.asked()) continue;
+            Alias rival = carried.getOrDefault(id, own);
+            // A failed try and the next are one request's, unless the times leave that open.
+            if (carriers(row(rival.id()), carried).anyMatch(other -> !other.id().equals(id)
+                    && (own.time() == rival.time()
+                            || !(other.failed() || refund.failed() || !draft.meet(other, refund))))) {
+                carried.put(id, own);
+                return;
+            }
+        }
+    }
+
+    private Stream<Refund> carriers(Refund request, Map<String, Alias> carried) {
+        return request.labels().bearers().stream().map(this::row).filter(refund -> !refund.isWanted()
+                && carried.getOrDefault(refund.id(), refund.alias()).id().equals(request.id()));
+    }
+
+    private void recount(Refund label) {
+        List<Refund> carriers = carriers(label, Map.of()).toList();
+        List<Refund> all = Stream.concat(Stream.of(label), carriers.stream()).toList();
+        Refund next = label.uncited();
+        for (Refund carrier : carriers)
+            next = next.keepLesser(carrier.noticed()).cite(carrier.noticed());
+        List<Integer> attempts = draft.joined(all.stream().flatMap(refund -> refund.ownAttempts().stream()));
+        if (!attempts.isEmpty()) next = next.under(attempts);
+        if (all.stream().anyMatch(draft::hasEnded)) next = next.cancel();
+        long amount = next.amount();
+        draft.put(next.with(label.labels().standingUnder(attempts.stream().filter(attempt -> carriers.stream()
+                .filter(carrier -> carrier.noticed() == amount && draft.meets(carrier, attempt))
+                .map(carrier -> !carrier.failed()).reduce(Boolean::logicalOr).orElse(!label.failed())).toList())));
+    }
+}
