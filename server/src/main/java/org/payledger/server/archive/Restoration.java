@@ -46,18 +46,9 @@ public record Restoration(String location, RestorePoint point, List<String> revo
         this(location, point, revoked, null);
     }
 
-    /** The volumes that the source has. Those that it lacks do not stop a restore. */
-    public List<VolumeFiles.Name> volumesIn(ObjectStore store, Consumer<String> warn) throws IOException {
-        try {
-            point.requireHistoryIn(store);
-        } catch (BadObject e) {
-            warn.accept("Some old history may not be readable: " + e.getMessage());
-        }
-        return point.volumesIn(store);
-    }
-
     /**
-     * Makes the new cluster's archive hold the history that had left the nodes. What is damaged does not stop a restore.
+     * Makes the new cluster's archive hold the history that had left the nodes, and reads all of it. It warns of each object that
+     * is missing or damaged.
      *
      * @param archive its store, or null if that is the one which is restored from
      * @param scratch a file that it may write and delete
@@ -65,16 +56,17 @@ public record Restoration(String location, RestorePoint point, List<String> revo
     public Restoration withHistory(ObjectStore store, History wanted, @Nullable ObjectStore archive, Path scratch,
             Consumer<String> warn) throws IOException {
         long ledgerId = point.rules().ledgerId();
-        for (int i = 0; archive != null && i < wanted.volumes.size(); i++) {
-            VolumeFiles.Name name = wanted.volumes.get(i);
+        for (VolumeFiles.Name name : wanted.volumes) {
+            var source = new VolumeFiles(store, ledgerId, name.shard());
             List<BadObject> faults;
             try {
-                faults = new VolumeFiles(archive, ledgerId, name.shard()).copy(name,
-                        new VolumeFiles(store, ledgerId, name.shard()), scratch);
+                faults = archive == null
+                        ? source.faultsOf(name)
+                        : new VolumeFiles(archive, ledgerId, name.shard()).copy(name, source, scratch);
             } catch (BadObject e) {
                 faults = List.of(e);
             }
-            faults.forEach(fault -> warn.accept("Some old history will not be readable: " + fault.getMessage()));
+            faults.forEach(fault -> warn.accept(fault.getMessage()));
         }
         return new Restoration(location, point, revoked, wanted);
     }

@@ -114,6 +114,14 @@ public final class RestorePlanner {
                 .flatMap(Optional::stream).toList());
     }
 
+    /** The damage that keeps some shard's log from reaching beyond a time, if there is any. */
+    public Optional<String> damageAfter(long timeMicros) {
+        Comparator<Stretch> latest = Stretch.BY_RANK.thenComparingLong(Stretch::firstIndex);
+        return extents.stream().flatMap(all -> all.stream().max(Comparator.comparing(Extent::stretch, latest)).stream())
+                .filter(extent -> extent.untilMicros() <= timeMicros).map(Extent::damage).filter(Objects::nonNull)
+                .findFirst();
+    }
+
     /** What can be restored, as part of a sentence. */
     public String describe() {
         String place = archive.store().describe(archive.folder());

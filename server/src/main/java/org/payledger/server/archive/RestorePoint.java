@@ -2,6 +2,8 @@ package org.payledger.server.archive;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Since;
@@ -20,9 +22,10 @@ import org.payledger.storage.lsm.CheckpointFiles;
  *
  * @param slots as they were shortly before the time; the restored cluster repeats any move that they lack
  * @param cuts by shard
+ * @param source of a copied backup. Null if 0.6.0 or an earlier release made it, or its cluster was at an earlier version
  */
 public record RestorePoint(long timeMicros, LedgerRules rules, SlotMap genesis, SlotMap slots, List<Cut> cuts,
-        @Since(6) @Nullable Replays replays) {
+        @Since(6) @Nullable Replays replays, @Since(value = 7, ignorable = true) @Nullable Source source) {
     private static final String SUFFIX = ".backup";
     private static final Sealed<RestorePoint> FORMAT = new Sealed<>(0x504c424b, RestorePoint.class);
 
@@ -54,6 +57,41 @@ public record RestorePoint(long timeMicros, LedgerRules rules, SlotMap genesis, 
      */
     public record Route(Stretch stretch, Checkpoint.Name checkpoint, long lastChunk, long floor) {}
 
+    /**
+     * The cluster that a backup was copied from.
+     *
+     * @param archive the location of that cluster's archive, if it had one
+     * @param lacking the names of the objects of old history that it could not give
+     */
+    public record Source(String cluster, @Nullable String archive, List<String> lacking) {
+        /** A backup of a cluster at an earlier version leaves it out, since that version's release may have to restore it. */
+        public static final int FIRST_VERSION = 6;
+    }
+
+    public RestorePoint(long timeMicros, LedgerRules rules, SlotMap genesis, SlotMap slots, List<Cut> cuts,
+            @Nullable Replays replays) {
+        this(timeMicros, rules, genesis, slots, cuts, replays, null);
+    }
+
+    /** Its cluster's id. The backups of a ledger that name no cluster cannot be told apart, and so count as one history. */
+    public String history() {
+        if (replays != null) return replays.cluster;
+        return source != null ? source.cluster : "unknown, of ledger " + HexFormat.of().toHexDigits(rules.ledgerId());
+    }
+
+    /** The names of the objects of old history that could not be copied when this backup was made. */
+    public List<String> neverCopied() {
+        return source == null ? List.of() : source.lacking;
+    }
+
+    /** This copied backup, with a note of the objects that it lacks. */
+    public RestorePoint without(List<BadObject> objects) {
+        if (source == null) return this;
+        List<String> names = objects.stream().map(each -> each.object().replaceFirst(".*/", "")).toList();
+        return new RestorePoint(timeMicros, rules, genesis, slots, cuts, replays,
+                new Source(source.cluster, source.archive, names));
+    }
+
     public static boolean isBackup(String name) {
         return name.endsWith(SUFFIX);
     }
@@ -66,9 +104,10 @@ public record RestorePoint(long timeMicros, LedgerRules rules, SlotMap genesis, 
         return FORMAT.read(store, name);
     }
 
-    /** Makes it a backup, once all that it needs is in the store. */
-    public void write(ObjectStore store, String name) throws IOException {
-        store.create(name, FORMAT.seal(this));
+    /** Makes it a backup, once all that it needs is in the store. Returns false if something else has the name. */
+    public boolean write(ObjectStore store, String name) throws IOException {
+        byte[] bytes = FORMAT.seal(this);
+        return store.create(name, bytes) || Arrays.equals(store.read(name), bytes);
     }
 
     /** The volumes in a store that it may need. Only replaying a shard would tell exactly. */
@@ -80,10 +119,17 @@ public record RestorePoint(long timeMicros, LedgerRules rules, SlotMap genesis, 
         return all;
     }
 
-    /** Throws {@link BadObject} if {@link #volumesIn} leaves out some history, since the store lacks its volume. */
-    public void requireHistoryIn(ObjectStore store) throws IOException {
-        for (int shard = 0; replays != null && shard < shards(); shard++)
-            new VolumeFiles(store, rules.ledgerId(), shard).requireUpTo(replays.shards.get(shard).floor);
+    /** For each shard of which {@link #volumesIn} leaves out some history, the first volume that the store lacks. */
+    public List<BadObject> gapsIn(ObjectStore store) throws IOException {
+        List<BadObject> gaps = new ArrayList<>();
+        for (int shard = 0; replays != null && shard < shards(); shard++) {
+            try {
+                new VolumeFiles(store, rules.ledgerId(), shard).requireUpTo(replays.shards.get(shard).floor);
+            } catch (BadObject e) {
+                gaps.add(e);
+            }
+        }
+        return gaps;
     }
 
     /** How many shards held anything. */

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -14,7 +13,6 @@ import org.payledger.server.archive.RestorePlanner;
 import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.objects.BadObject;
-import org.payledger.server.objects.Location;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.MapAnswers;
 
@@ -25,18 +23,32 @@ final class ArchivedPoint {
 
     private ArchivedPoint() {}
 
-    /** Empty unless the vault is where the cluster keeps its archive. */
-    static Optional<RestorePoint> take(LedgerClient ledger, Vault vault, Consumer<String> warn)
+    /** Reads all that the shards would start from, since planning reads only the objects' heads. */
+    static RestorePoint take(LedgerClient ledger, Vault vault, Consumer<String> warn)
+            throws IOException, InterruptedException {
+        RestorePoint point = plan(ledger, vault, warn);
+        try {
+            vault.verifyShards(point);
+        } catch (BadObject e) {
+            throw new CommandFailure(
+                    e.getMessage() + ". A backup in the archive could not be restored, so back up to another place");
+        }
+        return point;
+    }
+
+    private static RestorePoint plan(LedgerClient ledger, Vault vault, Consumer<String> warn)
             throws IOException, InterruptedException {
         ClusterMap map = MapAnswers.parse(ledger.get("/v1/cluster", "placements"));
         var archive = new ClusterArchive(vault.store, map.cluster());
-        if (map.archive() == null || !isAt(ledger, vault.location)) return Optional.empty();
         long timeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, ledger.snapshot().asOf());
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (;; Thread.sleep(POLL)) {
                 try {
-                    return Optional.of(new RestorePlanner(archive, threads, warn).at(timeMicros).point());
+                    // The time itself may never be restorable, if it lies before a shard's first checkpoint.
+                    var planner = new RestorePlanner(archive, threads, warn);
+                    RestorePoint newest = planner.newest().point();
+                    return newest.timeMicros() >= timeMicros ? newest : planner.at(timeMicros).point();
                 } catch (RestorePlanner.NotRestorable | BadObject e) {
                     if (System.nanoTime() - deadline > 0) {
                         throw new CommandFailure(
@@ -47,9 +59,5 @@ final class ArchivedPoint {
                 }
             }
         }
-    }
-
-    private static boolean isAt(LedgerClient ledger, Location place) {
-        return ledger.get("/v1/status", "nodes").path("archive").path("location").asString("").equals(place.text());
     }
 }

@@ -3,6 +3,7 @@ package org.payledger.tools.backup;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
@@ -25,12 +26,15 @@ import picocli.CommandLine.Option;
 /** {@code payledger backup}. */
 @Command(name = "backup", description = "Copy one consistent snapshot of a running ledger. Later backups copy only new files.")
 public final class BackupCommand implements Callable<Integer> {
+    /** The exit code of a backup or a restore that is done, but lacks some old history. */
+    static final int INCOMPLETE = 4;
+
     private record Report(String backup, String asOf, int shards, long bytes, long copiedBytes) {}
 
     @Option(names = "--to", required = true, paramLabel = "LOCATION", description = "Where this ledger's backups are kept: a directory, or s3://bucket/prefix. In the cluster's own archive, a backup copies nothing.")
     private Location to;
 
-    @Option(names = "--keep", paramLabel = "N", description = "Afterwards, delete all but the newest N. Default: keep all")
+    @Option(names = "--keep", paramLabel = "N", description = "Afterwards, delete all but the newest N of this cluster's backups. Default: keep all")
     private @Nullable Integer keep;
 
     @Option(names = "--verify", description = "Also check the earlier backups that are kept, and fail if one is damaged.")
@@ -47,11 +51,14 @@ public final class BackupCommand implements Callable<Integer> {
         if (keep != null && keep < 1) throw new CommandFailure("--keep must be at least 1");
         LedgerClient ledger = cluster.client();
         try (Vault vault = Vault.at(to); Closeable _ = vault.lock()) {
-            RestorePoint backup = ArchivedPoint.take(ledger, vault, output.err()::println).orElse(null);
+            String archive = ledger.get("/v1/status", "nodes").at("/archive/location").stringValue(null);
+            RestorePoint backup;
             long copiedBytes = 0;
-            if (backup == null) {
+            if (to.text().equals(archive)) {
+                backup = ArchivedPoint.take(ledger, vault, output.err()::println);
+            } else {
                 try (Progress progress = new Progress(output.err(), "bytes")) {
-                    backup = copy(ledger, vault, progress);
+                    backup = copy(ledger, vault, archive, progress);
                     copiedBytes = progress.count();
                 }
             }
@@ -61,18 +68,24 @@ public final class BackupCommand implements Callable<Integer> {
             if (keep != null) {
                 int newest = keep;
                 Housekeeping.attempt("delete the old backups", output.err()::println,
-                        () -> vault.prune(newest, output.err()::println));
+                        () -> new Pruning(vault, output.err()::println).after(backup, newest));
             }
             if (verify) vault.verifyAll();
+            Set<String> lacking = vault.lackingIn(backup);
+            if (!lacking.isEmpty()) {
+                throw new CommandFailure("the backup holds everything but some old history. Put a sound copy of each of"
+                        + " these into the cluster's archive, and back up again:\n  " + String.join("\n  ", lacking),
+                        INCOMPLETE);
+            }
         }
         return 0;
     }
 
-    private RestorePoint copy(LedgerClient ledger, Vault vault, Progress progress)
+    private RestorePoint copy(LedgerClient ledger, Vault vault, @Nullable String archive, Progress progress)
             throws IOException, InterruptedException {
         try (CutClient client = new CutClient(HttpClients.direct(cluster.ca().orElse(null)), cluster.apiKey())) {
             return new BackupRun(ledger, new ShardCopier(client, vault, ShardCopier.REMIND_EVERY, progress::add),
-                    vault.newestReadable(output.err()::println), output.err()::println).take();
+                    vault.readable(output.err()::println), archive, output.err()::println).take();
         }
     }
 

@@ -9,7 +9,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -39,16 +41,23 @@ final class BackupRun {
 
     private final LedgerClient ledger;
     private final ShardCopier copier;
-    private final @Nullable RestorePoint previous;
+    private final List<RestorePoint> earlier;
+    private final @Nullable String archive;
     private final Consumer<String> warn;
     private final Map<String, Integer> failures = new HashMap<>();
     /** How far ahead the time is, which is how long there is to tell every shard. */
     private Duration lead = Duration.ofSeconds(1);
 
-    BackupRun(LedgerClient ledger, ShardCopier copier, @Nullable RestorePoint previous, Consumer<String> warn) {
+    /**
+     * @param earlier the vault's backups, oldest first
+     * @param archive the location of the cluster's archive
+     */
+    BackupRun(LedgerClient ledger, ShardCopier copier, List<RestorePoint> earlier, @Nullable String archive,
+            Consumer<String> warn) {
         this.ledger = ledger;
         this.copier = copier;
-        this.previous = previous;
+        this.earlier = earlier;
+        this.archive = archive;
         this.warn = warn;
     }
 
@@ -64,18 +73,26 @@ final class BackupRun {
         }
     }
 
-    /** @param onlyWithSlots whether to leave out the added shards that have never been handed a slot, since they may be lost */
-    private RestorePoint attempt(boolean onlyWithSlots) throws IOException, NodeFailure, InterruptedException {
+    /**
+     * @param makesDo whether to leave out what may be lost for good: the added shards that have never been handed a slot, and the
+     *        old history that a node cannot read
+     */
+    private RestorePoint attempt(boolean makesDo) throws IOException, NodeFailure, InterruptedException {
         ClusterMap map = map();
-        if (previous != null && previous.rules().ledgerId() != map.rules().ledgerId()) {
+        if (!earlier.isEmpty() && earlier.getLast().rules().ledgerId() != map.rules().ledgerId()) {
             throw new CommandFailure(copier.vault().location + " holds the backups of another ledger");
         }
+        RestorePoint.Source source = map.clusterVersion() < RestorePoint.Source.FIRST_VERSION
+                ? null
+                : new RestorePoint.Source(map.cluster(), archive, List.of());
+        RestorePoint previous = earlier.reversed().stream()
+                .filter(each -> source == null || each.history().equals(map.cluster())).findFirst().orElse(null);
         // A shard that has yet to be founded holds nothing, and may wait long for a node that is down.
         int founded = map.slotsAmongFounded().shards();
         Snapshot now = ledger.snapshot();
         if (now.partitions() > founded) throw shardsAreBeingAdded();
-        int shards = onlyWithSlots ? Math.max(now.partitions(), map.slots().shards()) : founded;
-        List<String> nodes = IntStream.range(0, shards).mapToObj(shard -> sourceOf(map, shard)).toList();
+        int shards = makesDo ? Math.max(now.partitions(), map.slots().shards()) : founded;
+        List<String> nodes = IntStream.range(0, shards).mapToObj(shard -> sourceOf(map, shard, previous)).toList();
         long timeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, now.asOf().plus(lead));
         if (previous != null && previous.timeMicros() > timeMicros) {
             // Restoring would take that one for the newest, and pruning would delete this one.
@@ -84,6 +101,7 @@ final class BackupRun {
                             + " use another directory");
         }
         Map<Integer, String> cuts = new ConcurrentHashMap<>();
+        Set<String> omitted = new ConcurrentSkipListSet<>();
         try {
             everyShard(shards, shard -> {
                 cuts.put(shard, copier.client().request(nodes.get(shard), shard, timeMicros).id());
@@ -91,12 +109,14 @@ final class BackupRun {
             });
             List<RestorePoint.Cut> parts = everyShard(shards,
                     shard -> copier.copy(nodes.get(shard), map.rules().ledgerId(), shard, timeMicros,
-                            PATIENCE.plus(lead)));
+                            PATIENCE.plus(lead), new ShardCopier.Omissions(makesDo, omitted::add)));
             if (map().slotsAfterMove().shards() > founded) throw shardsAreBeingAdded();
             // A shard records where its slots go before they arrive, and a snapshot counts every shard that is so named.
             if (shards < founded && ledger.snapshot().partitions() > shards) throw shardsAreBeingAdded();
             SlotMap slots = new SlotMap(map.slots().version(), founded, map.slots().ranges());
-            return new RestorePoint(timeMicros, map.rules(), map.genesis(), slots, parts, null);
+            var backup = new RestorePoint(timeMicros, map.rules(), map.genesis(), slots, parts, null, source);
+            omitted.forEach(reason -> warn.accept("Some old history cannot be copied: " + reason));
+            return omitted.isEmpty() ? backup : backup.without(copier.vault().faultsOfHistory(backup));
         } finally {
             for (Map.Entry<Integer, String> cut : cuts.entrySet()) {
                 copier.client().release(nodes.get(cut.getKey()), cut.getValue());
@@ -108,7 +128,7 @@ final class BackupRun {
         return MapAnswers.parse(ledger.get("/v1/cluster", "placements"));
     }
 
-    private String sourceOf(ClusterMap map, int shard) {
+    private String sourceOf(ClusterMap map, int shard, @Nullable RestorePoint previous) {
         String usual = previous != null && shard < previous.cuts().size()
                 ? previous.cuts().get(shard).nodeUrl()
                 : "";
@@ -121,7 +141,7 @@ final class BackupRun {
     }
 
     private static CommandFailure shardsAreBeingAdded() {
-        return new CommandFailure("shards are being added; run the backup again", CommandFailure.UNKNOWN);
+        return Vault.runAgain("shards are being added");
     }
 
     /** Runs a task for all shards at once and to their ends, so that one attempt learns of every node that fails. */

@@ -10,6 +10,7 @@ import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.Location;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.storage.lsm.CheckpointFiles;
@@ -20,8 +21,10 @@ import org.payledger.tools.cli.Housekeeping;
 final class BucketVault extends Vault {
     private static final String LOCKS = "payledger-locks/";
     private static final Duration RENEW_EVERY = Duration.ofSeconds(20);
-    /** By the bucket's dates. After this, a lock is that of a command that has died. */
+    /** By the bucket's dates. After this, a lock is that of a command that has died or is paused. */
     private static final Duration LEASE = Duration.ofMinutes(2);
+
+    private final String own = UUID.randomUUID().toString();
 
     BucketVault(Location location) {
         super(location);
@@ -30,7 +33,6 @@ final class BucketVault extends Vault {
     /** Each writer adds its lock before it looks for others, so of two that start together at least one gives way. */
     @Override
     Closeable lock() throws IOException {
-        String own = UUID.randomUUID().toString();
         Path note = Files.writeString(scratch().resolve("lock"), "a backup is writing here\n");
         store.upload(LOCKS + own, note);
         List<ObjectStore.Listed> locks = store.list(LOCKS);
@@ -46,12 +48,25 @@ final class BucketVault extends Vault {
         }
         ScheduledExecutorService renewer = Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
         renewer.scheduleWithFixedDelay(
-                () -> Housekeeping.attempt("renew the lock", _ -> {}, () -> store.upload(LOCKS + own, note)),
+                () -> Housekeeping.attempt("renew the lock", _ -> {}, () -> {
+                    requireLock();
+                    store.upload(LOCKS + own, note);
+                }),
                 RENEW_EVERY.toSeconds(), RENEW_EVERY.toSeconds(), TimeUnit.SECONDS);
         return () -> {
             renewer.close();
             store.delete(LOCKS + own);
         };
+    }
+
+    @Override
+    void requireLock() throws IOException {
+        try {
+            store.read(LOCKS + own);
+        } catch (BadObject _) {
+            throw runAgain("this command was silent for over " + LEASE.toMinutes()
+                    + " minutes, so another backup has taken its lock on " + location);
+        }
     }
 
     @Override

@@ -7,8 +7,11 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.api.Times;
 import org.payledger.server.archive.ArchiveSettings;
@@ -52,6 +55,9 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--fetch-on-nodes", negatable = true, description = "Have each node fetch its own part when it first starts. Default: on, unless the nodes are on loopback or the source is a copied backup in a directory.")
     private @Nullable Boolean fetchOnNodes;
 
+    @Option(names = "--accept-missing-history", description = "Restore even if some history that had left the nodes is missing or damaged. Balances do not depend on it.")
+    private boolean acceptsMissingHistory;
+
     @Option(names = "--dir", paramLabel = "D", description = "Where to write the cluster. Default: .payledger")
     private Path dir = Path.of(".payledger");
 
@@ -64,17 +70,25 @@ public final class RestoreCommand implements Callable<Integer> {
     @Mixin
     private ArchiveOptions archive;
 
-    private boolean lacksHistory;
-
     @Override
     public Integer call() throws IOException {
         List<Site> sites = nodes.sites();
         PrintWriter out = spec.commandLine().getOut();
         PrintWriter err = spec.commandLine().getErr();
-        RestoreSource.Found found = RestoreSource.find(from, asOf == null ? null : microsOf(asOf), err::println);
         ArchiveSettings settings = archive.settings(null);
-        Restoration restoration = withHistory(found.restoration(), settings);
-        RestorePoint point = restoration.point();
+        RestoreSource.Found found = RestoreSource.find(from, asOf == null ? null : microsOf(asOf), err::println);
+        RestorePoint point = found.point();
+        Set<String> lacking = new TreeSet<>();
+        Restoration restoration = withHistory(new Restoration(found.places().getFirst().text(), point,
+                Revocations.inReachOf(found, settings, err::println)), settings, lacking::add);
+        lacking.forEach(err::println);
+        // What a backup never had was reported when it was made, and is no sign of a wrong or damaged source.
+        boolean isNews = lacking.stream().anyMatch(fault -> point.neverCopied().stream().noneMatch(fault::contains));
+        if (isNews && !acceptsMissingHistory) {
+            throw new CommandFailure(
+                    "the old history is incomplete, so no cluster was written. Put back the objects that"
+                            + " are named above, or give --accept-missing-history");
+        }
         var directory = new ClusterDirectory(dir);
         ClusterMap empty = ClusterMap
                 .empty(LedgerOptions.replicas(replicas, sites.size()), point.rules(), point.genesis(),
@@ -92,19 +106,20 @@ public final class RestoreCommand implements Callable<Integer> {
             out.println("Each node fetches its shards from " + restoration.location() + " when it first starts.");
         out.println("The restored API keys are off, since any may have been revoked meanwhile."
                 + " Review them with `payledger keys list`, and turn each on with `payledger keys enable ID`.");
-        if (lacksHistory)
-            err.println("The old history is incomplete. Copy the objects that are named above into the new archive.");
-        return 0;
+        if (point.timeMicros() < microsOf(Instant.now().minus(1, ChronoUnit.DAYS))) {
+            out.println("If the cluster first starts over seven days after the restored time, bring ledger time to the"
+                    + " present with `payledger cluster advance-time`.");
+        }
+        if (lacking.isEmpty()) return 0;
+        err.println("The old history is incomplete. Copy the objects that are named above into the new archive.");
+        return acceptsMissingHistory ? 0 : BackupCommand.INCOMPLETE;
     }
 
-    private void warnOfHistory(String warning) {
-        lacksHistory = true;
-        spec.commandLine().getErr().println(warning);
-    }
-
-    private Restoration withHistory(Restoration found, @Nullable ArchiveSettings settings) throws IOException {
+    private Restoration withHistory(Restoration found, @Nullable ArchiveSettings settings, Consumer<String> lacking)
+            throws IOException {
         try (Vault source = Vault.at(new Location(found.location()))) {
-            List<VolumeFiles.Name> volumes = found.volumesIn(source.store, this::warnOfHistory);
+            found.point().gapsIn(source.store).forEach(gap -> lacking.accept(gap.getMessage()));
+            List<VolumeFiles.Name> volumes = found.point().volumesIn(source.store);
             if (volumes.isEmpty()) return found;
             if (settings == null) {
                 throw new CommandFailure("old history had left this ledger's nodes, so give --archive LOCATION for it."
@@ -114,7 +129,7 @@ public final class RestoreCommand implements Callable<Integer> {
                     ? null
                     : new Location(settings.location()).open()) {
                 return found.withHistory(source.store, new Restoration.History(settings.location(), volumes), target,
-                        source.scratch().resolve("volume"), this::warnOfHistory);
+                        source.scratch().resolve("volume"), lacking);
             }
         }
     }

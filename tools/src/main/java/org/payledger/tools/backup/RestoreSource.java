@@ -5,19 +5,19 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.api.Times;
 import org.payledger.server.archive.ClusterArchive;
-import org.payledger.server.archive.Restoration;
 import org.payledger.server.archive.RestorePlanner;
 import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.objects.BadObject;
@@ -25,10 +25,16 @@ import org.payledger.server.objects.Location;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.tools.cli.CommandFailure;
 
-/** Finds what {@code restore --from} means: a backup, one cluster's archive, or a place that holds any number of either. */
+/**
+ * Finds what {@code restore --from} means: a backup, one cluster's archive, or a place that holds only one cluster's. It never
+ * chooses between histories, since no count or date tells the ledger from a drill or from a cluster that was given up.
+ */
 final class RestoreSource {
-    /** @param notes sentences for the operator */
-    record Found(Restoration restoration, List<String> notes) {}
+    /**
+     * @param places first the one with the point's objects, and then that of a link which led there
+     * @param notes sentences for the operator
+     */
+    record Found(List<Location> places, RestorePoint point, List<String> notes) {}
 
     private final Vault vault;
     private final @Nullable Long asOf;
@@ -54,7 +60,7 @@ final class RestoreSource {
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             var source = new RestoreSource(vault, asOf, threads, warn);
             if (isBackup) return source.backup(from.name());
-            return cluster == null ? source.anywhere() : source.planned(source.planner(cluster), List.of());
+            return cluster == null ? source.anywhere() : source.planned(source.planner(cluster));
         }
     }
 
@@ -73,67 +79,82 @@ final class RestoreSource {
             throw new CommandFailure("only an archive can restore any time, and " + vault.store.describe(name)
                     + " is a backup as of " + Times.format(point.timeMicros()));
         }
-        return found(vault.holding(name, point), point, List.of());
+        return new Found(Stream.of(vault.holding(name, point), vault.location).distinct().toList(), point,
+                List.of("That is the time of the backup " + vault.store.describe(name) + "."));
     }
 
     private Found anywhere() throws IOException {
-        List<RestorePlanner> clusters = new ArrayList<>();
-        for (ClusterArchive archive : ClusterArchive.in(vault.store))
-            clusters.add(planner(archive.cluster()));
-        // A restored cluster carries the ledger on, even if the one that it came from has run for longer.
-        clusters.sort(Comparator.comparingInt(RestorePlanner::restores)
-                .thenComparingLong(each -> each.origin().begunMicros()).reversed());
-        if (clusters.stream().map(each -> each.origin().rules().ledgerId()).distinct().count() > 1) {
-            throw new CommandFailure(
-                    vault.location + " holds the archives of several ledgers. Give one of these to --from:"
-                            + clusters.stream().map(each -> "\n  " + each.describe()).collect(Collectors.joining()));
+        List<Vault.Listed> backups = vault.listed();
+        List<ClusterArchive> archives = ClusterArchive.in(vault.store);
+        Set<String> histories = new HashSet<>();
+        archives.forEach(archive -> histories.add(archive.cluster()));
+        for (Vault.Listed backup : backups) {
+            if (backup.point() != null) histories.add(backup.point().history());
+            else if (backup.failure() instanceof BadObject e)
+                warn.accept("A backup cannot be restored: " + e.getMessage());
+            else
+                throw undecided(CommandFailure.describe(Objects.requireNonNull(backup.failure())), archives, backups);
         }
-        RestorePlanner chosen = clusters.stream().filter(each -> !each.spans().isEmpty()
-                && (asOf == null || each.spans().getFirst().fromMicros() <= asOf)).findFirst().orElse(null);
-        String backup = backupInsteadOf(chosen, clusters.isEmpty());
-        if (backup != null) return backup(backup);
-        if (clusters.isEmpty()) throw new CommandFailure(vault.location + " holds no archive and no finished backup");
-        RestorePlanner used = chosen == null ? clusters.getFirst() : chosen;
-        return planned(used, clusters.stream().filter(other -> !other.equals(used))
-                .map(other -> "Another cluster has kept this ledger, and can be given to --from: " + other.describe()
-                        + ".")
-                .toList());
+        if (histories.size() > 1) {
+            throw undecided(vault.location + " holds the histories of several clusters, and only you know which is the"
+                    + " ledger. A cluster's id is in its cluster-map.json, and in each node's map.json", archives,
+                    backups);
+        }
+        for (Vault.Listed backup : backups) {
+            if (asOf != null && backup.point() != null && backup.timeMicros() == asOf) return backup(backup.name());
+        }
+        Vault.Listed newest = backups.isEmpty() ? null : backups.getLast();
+        if (archives.isEmpty()) {
+            if (newest == null) throw new CommandFailure(vault.location + " holds no archive and no finished backup");
+            if (newest.point() == null) throw undecided(newest.name() + " may be the newest backup", archives, backups);
+            return backup(newest.name());
+        }
+        RestorePlanner planner = planner(archives.getFirst().cluster());
+        // Either the archive has stopped, or a forced quorum has given that backup's history up.
+        if (asOf == null && newest != null
+                && planner.spans().stream().noneMatch(span -> span.untilMicros() >= newest.timeMicros()))
+            throw undecided(newest.name() + " may hold what the archive beside it lacks", archives, backups);
+        return planned(planner);
     }
 
-    /** One that is of the very time that was asked for, or is later than the archive's. */
-    private @Nullable String backupInsteadOf(@Nullable RestorePlanner archive, boolean isAlone) throws IOException {
-        List<String> backups = vault.backups();
-        if (backups.isEmpty()) return null;
-        if (isAlone && asOf == null) return backups.getLast();
-        long archived = archive == null ? -1 : archive.spans().getLast().untilMicros();
-        for (String name : backups.reversed()) {
-            try {
-                long time = vault.read(name).timeMicros();
-                if (asOf == null ? time > archived : time == asOf) return name;
-            } catch (BadObject e) {
-                warn.accept("A backup cannot be restored: " + e.getMessage());
+    /** Lists each archive, and the newest backup of each history. */
+    private CommandFailure undecided(String why, List<ClusterArchive> archives, List<Vault.Listed> backups) {
+        List<String> choices = new ArrayList<>(archives.stream().map(this::describe).toList());
+        Set<String> seen = new HashSet<>();
+        for (Vault.Listed backup : backups.reversed()) {
+            RestorePoint point = backup.point();
+            if (point != null && seen.add(point.history())) {
+                choices.add(vault.store.describe(backup.name()) + " is as of " + Times.format(point.timeMicros())
+                        + ", and is the newest backup whose cluster is " + point.history());
             }
         }
-        return isAlone ? backups.getLast() : null;
+        return new CommandFailure(choices.isEmpty()
+                ? why + ", and there is nothing else to restore"
+                : why + ". Give one of these to --from:\n  " + String.join("\n  ", choices));
+    }
+
+    private String describe(ClusterArchive archive) {
+        try {
+            RestorePlanner planner = planner(archive.cluster());
+            return planner.describe() + " (begun on " + Times.format(planner.origin().begunMicros())
+                    + "; earlier restores: " + planner.restores() + ")";
+        } catch (IOException e) {
+            return vault.store.describe(archive.folder()) + " cannot be read: " + CommandFailure.describe(e);
+        }
     }
 
     private RestorePlanner planner(String cluster) throws IOException {
         return new RestorePlanner(new ClusterArchive(vault.store, cluster), threads, warn);
     }
 
-    private Found planned(RestorePlanner planner, List<String> notes) throws IOException {
-        notes.forEach(warn);
+    private Found planned(RestorePlanner planner) throws IOException {
         RestorePlanner.Plan plan = asOf == null ? planner.newest() : planner.at(asOf);
-        return found(vault.location, plan.point(), plan.later());
-    }
-
-    /** A key that any cluster of the ledger has revoked stays so. */
-    private static Found found(Location holder, RestorePoint point, List<String> notes) throws IOException {
-        Set<String> revoked = new TreeSet<>();
-        try (ObjectStore store = holder.open()) {
-            for (ClusterArchive archive : ClusterArchive.in(store))
-                revoked.addAll(archive.revoked());
+        long timeMicros = plan.point().timeMicros();
+        Optional<String> damage = planner.damageAfter(timeMicros);
+        if (asOf == null && damage.isPresent()) {
+            throw new CommandFailure(
+                    damage.get() + ". To do without what it held, give --as-of " + Times.format(timeMicros));
         }
-        return new Found(new Restoration(holder.text(), point, List.copyOf(revoked)), notes);
+        return new Found(List.of(vault.location), plan.point(), plan.later());
     }
 }

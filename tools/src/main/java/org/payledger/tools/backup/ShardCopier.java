@@ -9,10 +9,13 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.backup.CutRoutes;
@@ -36,8 +39,17 @@ record ShardCopier(CutClient client, Vault vault, Duration remindEvery, LongCons
     private static final int PARTS_AHEAD = 4;
     private static final Duration POLL = Duration.ofMillis(100);
 
+    /**
+     * Which objects of old history a copy may do without. It always does without those that arrive damaged.
+     *
+     * @param unreadable whether it also does without those that the node cannot read
+     * @param reasons told of each, on any thread
+     */
+    record Omissions(boolean unreadable, Consumer<String> reasons) {}
+
     /** Waits for a cut that has been asked for, and copies the files of which the vault has no sound copy. */
-    RestorePoint.Cut copy(String node, long ledgerId, int shard, long timeMicros, Duration patience)
+    RestorePoint.Cut copy(String node, long ledgerId, int shard, long timeMicros, Duration patience,
+            Omissions omissions)
             throws IOException, NodeFailure, InterruptedException {
         long deadline = System.nanoTime() + patience.toNanos();
         CutState cut = client.request(node, shard, timeMicros);
@@ -52,16 +64,19 @@ record ShardCopier(CutClient client, Vault vault, Duration remindEvery, LongCons
                 Objects.requireNonNullElse(cut.volumes(), List.of()));
         Thread reminder = Thread.startVirtualThread(() -> remind(node, shard, timeMicros));
         try {
+            // These come first, so that little has been copied in vain if the node cannot read them.
+            for (VolumeFiles.Name volume : part.volumes())
+                copyVolume(node, cut.id(), new VolumeFiles(vault.store, ledgerId, shard), volume, omissions);
             Path manifest = download(node, cut.id(), part.manifest(), 0);
             CheckpointFiles files = new CheckpointFiles(manifest);
+            Optional<String> threat = vault.deletions.threatTo(Set.copyOf(files.names()));
+            if (threat.isPresent()) throw new NodeFailure(node, threat.get(), false);
             for (String name : files.names()) {
                 if (isHeld(files, name)) continue;
                 Path copy = download(node, cut.id(), name, files.bytesOf(name));
                 files.verify(name, copy);
                 vault.keep(copy, name);
             }
-            for (VolumeFiles.Name volume : part.volumes())
-                copyVolume(node, cut.id(), new VolumeFiles(vault.store, ledgerId, shard), volume);
             vault.keep(manifest, part.manifest());
         } catch (DamagedStore e) {
             throw new NodeFailure(node, "shard " + shard + " sent a bad file: " + e.getMessage(), false);
@@ -73,23 +88,37 @@ record ShardCopier(CutClient client, Vault vault, Duration remindEvery, LongCons
     }
 
     /** It goes through the node, which can reach the archive even if this machine cannot. */
-    private void copyVolume(String node, String cut, VolumeFiles files, VolumeFiles.Name volume)
+    private void copyVolume(String node, String cut, VolumeFiles files, VolumeFiles.Name volume, Omissions omissions)
             throws IOException, NodeFailure {
+        List<BadObject> faults;
         try {
-            List<BadObject> faults = files.copy(volume, (name, bytes) -> {
+            faults = files.copy(volume, (name, bytes) -> {
                 try {
-                    return Files.readAllBytes(download(node, cut, name, bytes));
+                    return readHistory(node, cut, name, bytes, omissions);
                 } catch (NodeFailure | InterruptedException e) {
                     throw new IOException(e);
-                } finally {
-                    Files.deleteIfExists(vault.draftOf(name));
                 }
             }, name -> "the archive's " + name + " of shard " + volume.shard(),
                     vault.draftOf("volume-" + volume.shard()));
-            if (!faults.isEmpty()) throw faults.getFirst();
+        } catch (BadObject e) {
+            faults = List.of(e);
         } catch (IOException e) {
             if (e.getCause() instanceof NodeFailure failure) throw failure;
             throw e;
+        }
+        faults.stream().filter(fault -> !fault.isMissing()).map(BadObject::getMessage).forEach(omissions.reasons);
+    }
+
+    private byte[] readHistory(String node, String cut, String name, long bytes, Omissions omissions)
+            throws IOException, NodeFailure, InterruptedException {
+        try {
+            return Files.readAllBytes(download(node, cut, name, bytes));
+        } catch (NodeFailure e) {
+            if (!omissions.unreadable) throw e;
+            omissions.reasons.accept(e.getMessage());
+            throw BadObject.missing(vault.store, name);
+        } finally {
+            Files.deleteIfExists(vault.draftOf(name));
         }
     }
 

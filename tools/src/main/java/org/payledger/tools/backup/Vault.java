@@ -11,16 +11,20 @@ import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.archive.SharedFiles;
 import org.payledger.server.objects.BadObject;
-import org.payledger.server.objects.DirectoryStore;
 import org.payledger.server.objects.Location;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.server.volumes.VolumeFiles;
@@ -34,18 +38,36 @@ abstract sealed class Vault implements AutoCloseable permits DirectoryVault, Buc
     private static final DateTimeFormatter NAME = DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSSSSS'Z'")
             .withZone(ZoneOffset.UTC);
 
-    /** @param own whether it has the name that it was given here, and so is no copy that someone wants kept */
-    private record Listed(String name, long timeMicros, boolean own) {}
+    /**
+     * A {@code .backup} object, with what it holds or why that cannot be read.
+     *
+     * @param timeMicros for one that cannot be read, that of its name or its target's, and the greatest if that is no time
+     */
+    record Listed(String name, long timeMicros, @Nullable RestorePoint point, @Nullable IOException failure) {
+        /** One with another name is a copy that someone wants kept. */
+        boolean hasItsFirstName() {
+            return timeMicros != UNKNOWN_TIME && name.equals(nameAt(timeMicros));
+        }
+
+        boolean isOf(String history) {
+            return point != null && point.history().equals(history);
+        }
+    }
 
     final Location location;
     final ObjectStore store;
     final SharedFiles shared;
+    final Deletions deletions;
+    /** What has been read, so that nothing is checked twice. */
+    private final Set<String> soundFiles = new HashSet<>();
+    private final Map<VolumeFiles.Name, List<BadObject>> faultsByVolume = new HashMap<>();
     private @Nullable Path scratch;
 
     Vault(Location location) {
         this.location = location;
         store = location.open();
         shared = SharedFiles.ofBackups(store);
+        deletions = new Deletions(store);
     }
 
     static Vault at(Location location) {
@@ -55,6 +77,9 @@ abstract sealed class Vault implements AutoCloseable permits DirectoryVault, Buc
 
     /** Creates the vault if need be, and keeps other writers out until the result is closed. */
     abstract Closeable lock() throws IOException;
+
+    /** Fails if the lock has passed to another command. */
+    void requireLock() throws IOException {}
 
     /** Where a shared file is written until it has been checked. */
     abstract Path draftOf(String name) throws IOException;
@@ -84,76 +109,115 @@ abstract sealed class Vault implements AutoCloseable permits DirectoryVault, Buc
         return RestorePoint.read(store, name);
     }
 
-    /** Oldest first, whatever they are named. One that is damaged goes by its name or its target's, and is last if that is no time. */
+    /** Oldest first, whatever they are named. */
+    final List<Listed> listed() throws IOException {
+        List<Listed> all = new ArrayList<>();
+        for (ObjectStore.Listed object : store.list("")) {
+            String name = object.name();
+            if (!RestorePoint.isBackup(name)) continue;
+            try {
+                RestorePoint point = read(name);
+                all.add(new Listed(name, point.timeMicros(), point, null));
+            } catch (IOException e) {
+                long time = timeInName(name);
+                all.add(new Listed(name, time == UNKNOWN_TIME ? timeInName(targetOf(name)) : time, null, e));
+            }
+        }
+        all.sort(Comparator.comparingLong(Listed::timeMicros));
+        return all;
+    }
+
     final List<String> backups() throws IOException {
         return listed().stream().map(Listed::name).toList();
     }
 
-    /** A damaged backup must not prevent a sound one. */
-    final @Nullable RestorePoint newestReadable(Consumer<String> warn) throws IOException {
-        for (String name : backups().reversed()) {
-            try {
-                return read(name);
-            } catch (IOException e) {
-                warn.accept("An earlier backup cannot be restored: " + CommandFailure.describe(e));
-            }
-        }
-        return null;
+    /** Oldest first. A damaged backup must not prevent a sound one. */
+    final List<RestorePoint> readable(Consumer<String> warn) throws IOException {
+        List<Listed> all = listed();
+        all.stream().map(Listed::failure).filter(Objects::nonNull)
+                .forEach(e -> warn.accept("An earlier backup cannot be restored: " + CommandFailure.describe(e)));
+        return all.stream().map(Listed::point).filter(Objects::nonNull).toList();
     }
 
-    /** Reads every object of every backup, each once. */
+    /** Reads every object of every backup. */
     final void verifyAll() throws IOException {
-        Set<String> sound = new HashSet<>();
         for (String name : backups()) {
             try {
                 RestorePoint backup = read(name);
-                try (Vault holder = at(holding(name, backup))) {
-                    holder.verify(backup, sound);
+                Location holder = holding(name, backup);
+                try (Vault other = holder.equals(location) ? null : at(holder)) {
+                    Objects.requireNonNullElse(other, this).verify(backup);
                 }
             } catch (BadObject e) {
-                throw new CommandFailure(store.describe(name) + " cannot be restored: " + e.getMessage());
+                throw new CommandFailure(store.describe(name) + " cannot be restored whole: " + e.getMessage());
             }
         }
+    }
+
+    /** Reads every object that a backup's shards start from, and throws {@link BadObject} for the first that is bad. */
+    final void verifyShards(RestorePoint backup) throws IOException {
+        for (RestorePoint.Cut cut : backup.cuts()) {
+            CheckpointFiles files = filesOf(cut);
+            for (String name : files.names()) {
+                if (soundFiles.add(store.describe(shared.folder() + name))) check(files, name);
+            }
+        }
+        RestorePoint.Replays replays = backup.replays();
+        for (int shard = 0; replays != null && shard < replays.shards().size(); shard++)
+            new ClusterArchive(store, replays.cluster()).shard(shard).verify(replays.shards().get(shard), scratch(),
+                    soundFiles);
+    }
+
+    /** A sentence for each part of a backup's old history that is missing or damaged. One that was copied whole is not read again. */
+    final Set<String> lackingIn(RestorePoint backup) throws IOException {
+        Set<String> lacking = new TreeSet<>();
+        if (backup.replays() != null || !backup.neverCopied().isEmpty())
+            faultsOfHistory(backup).forEach(fault -> lacking.add(fault.getMessage()));
+        return lacking;
+    }
+
+    /** Reads all of a backup's old history. */
+    final List<BadObject> faultsOfHistory(RestorePoint backup) throws IOException {
+        List<BadObject> all = new ArrayList<>(backup.gapsIn(store));
+        for (VolumeFiles.Name volume : backup.volumesIn(store)) {
+            List<BadObject> faults = faultsByVolume.get(volume);
+            if (faults == null)
+                faults = new VolumeFiles(store, backup.rules().ledgerId(), volume.shard()).faultsOf(volume);
+            faultsByVolume.put(volume, faults);
+            all.addAll(faults);
+        }
+        return all;
     }
 
     final CheckpointFiles filesOf(RestorePoint.Cut cut) throws IOException {
         return shared.manifest(cut.manifest(), scratch().resolve(cut.manifest()));
     }
 
-    /** Completes a backup whose objects are all here and durable, and returns its name. */
+    final Set<String> sharedFilesOf(RestorePoint backup) throws IOException {
+        Set<String> names = new HashSet<>();
+        for (RestorePoint.Cut cut : backup.cuts()) {
+            names.add(cut.manifest());
+            names.addAll(filesOf(cut).names());
+        }
+        return names;
+    }
+
+    /** Completes a backup whose objects have all been made durable here, and returns its name. It fails if they may not stay. */
     String add(RestorePoint backup) throws IOException {
         String name = nameAt(backup.timeMicros());
-        backup.write(store, name);
+        requireLock();
+        if (!backup.write(store, name)) throw runAgain(store.describe(name) + " exists already");
+        try {
+            requireFilesToStay(backup);
+        } catch (CommandFailure e) {
+            store.delete(name);
+            throw e;
+        }
         return name;
     }
 
-    /**
-     * Deletes all but the newest backups and those that have been renamed or linked to, and then every shared file that no backup
-     * needs. The cluster prunes its archive itself.
-     */
-    final void prune(int keep, Consumer<String> warn) throws IOException {
-        List<Listed> all = listed();
-        List<String> own = all.stream().filter(Listed::own).map(Listed::name).toList();
-        Set<String> linked = linkedAmong(own);
-        List<String> dropped = own.subList(0, Math.max(0, own.size() - keep)).stream()
-                .filter(name -> !linked.contains(name)).toList();
-        Set<String> needed = new HashSet<>();
-        boolean known = true;
-        for (Listed kept : all) {
-            try {
-                if (!dropped.contains(kept.name)) needed.addAll(sharedFilesOf(kept.name));
-            } catch (BadObject e) {
-                warn.accept(store.describe(kept.name) + " is damaged, so no shared file is deleted while it is kept: "
-                        + e.getMessage());
-                known = false;
-            }
-        }
-        for (String name : dropped)
-            store.delete(name);
-        for (String name : shared.sizes().keySet()) {
-            if (known && CheckpointFiles.couldHave(DirectoryStore.withoutDraft(name)) && !needed.contains(name))
-                store.delete(shared.folder() + name);
-        }
+    static CommandFailure runAgain(String why) {
+        return new CommandFailure(why + "; run the backup again", CommandFailure.UNKNOWN);
     }
 
     @Override
@@ -168,54 +232,23 @@ abstract sealed class Vault implements AutoCloseable permits DirectoryVault, Buc
         return scratch;
     }
 
-    private void verify(RestorePoint backup, Set<String> sound) throws IOException {
-        for (RestorePoint.Cut cut : backup.cuts()) {
-            CheckpointFiles files = filesOf(cut);
-            for (String name : files.names()) {
-                if (sound.add(store.describe(shared.folder() + name))) check(files, name);
-            }
-        }
-        backup.requireHistoryIn(store);
-        for (VolumeFiles.Name volume : backup.volumesIn(store)) {
-            if (sound.add(location + " " + volume))
-                new VolumeFiles(store, backup.rules().ledgerId(), volume.shard()).verify(volume);
-        }
-        RestorePoint.Replays replays = backup.replays();
-        for (int shard = 0; replays != null && shard < replays.shards().size(); shard++)
-            new ClusterArchive(store, replays.cluster()).shard(shard).verify(replays.shards().get(shard), scratch(),
-                    sound);
-    }
-
-    private List<String> sharedFilesOf(String name) throws IOException {
-        RestorePoint backup = read(name);
-        List<String> names = new ArrayList<>();
-        try (Vault holder = at(holding(name, backup))) {
-            for (RestorePoint.Cut cut : backup.cuts()) {
-                names.add(cut.manifest());
-                names.addAll(holder.filesOf(cut).names());
-            }
-        }
-        return names;
-    }
-
-    private List<Listed> listed() throws IOException {
-        List<Listed> all = new ArrayList<>();
-        for (ObjectStore.Listed object : store.list("")) {
-            if (!RestorePoint.isBackup(object.name())) continue;
-            long time = timeOf(object.name());
-            all.add(new Listed(object.name(), time, time != UNKNOWN_TIME && object.name().equals(nameAt(time))));
-        }
-        all.sort(Comparator.comparingLong(Listed::timeMicros));
-        return all;
-    }
-
-    private long timeOf(String name) throws IOException {
+    /** The notices are read first, since one that has been withdrawn has had its effect. */
+    private void requireFilesToStay(RestorePoint backup) throws IOException {
         try {
-            return RestorePoint.read(store, name).timeMicros();
-        } catch (IOException _) {
-            long time = timeInName(name);
-            return time == UNKNOWN_TIME ? timeInName(targetOf(name)) : time;
+            Set<String> files = sharedFilesOf(backup);
+            Optional<String> threat = deletions.threatTo(files);
+            if (threat.isPresent()) throw new CommandFailure(threat.get(), CommandFailure.UNKNOWN);
+            files.removeAll(shared.sizes().keySet());
+            if (!files.isEmpty()) throw BadObject.missing(store, shared.folder() + files.iterator().next());
+        } catch (BadObject e) {
+            throw runAgain(e.getMessage() + ", though it had been copied");
         }
+    }
+
+    private void verify(RestorePoint backup) throws IOException {
+        verifyShards(backup);
+        List<BadObject> faults = faultsOfHistory(backup);
+        if (!faults.isEmpty()) throw faults.getFirst();
     }
 
     private static long timeInName(String name) {

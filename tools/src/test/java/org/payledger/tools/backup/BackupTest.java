@@ -261,9 +261,11 @@ class BackupTest {
     }
 
     private void aBackupFromAfterAJumpOfTheClocksIsNotTakenForTheNewest(TestCluster cluster) throws IOException {
+        backUp(cluster);
         RestorePoint last = vault().read(vault().backups().getLast());
         vault().add(
-                new RestorePoint(2 * last.timeMicros(), last.rules(), last.genesis(), last.slots(), last.cuts(), null));
+                new RestorePoint(2 * last.timeMicros(), last.rules(), last.genesis(), last.slots(), last.cuts(), null,
+                        last.source()));
         TestCluster.Run refused = TestCluster.command("backup", "--keep", "1", "--to", vault().root.toString(),
                 "--dir", cluster.nodes().root().toString());
         assertThat(refused.status()).isEqualTo(1);
@@ -301,7 +303,9 @@ class BackupTest {
                 vault().root.toString(), "--dir", cluster.nodes().root().toString());
         assertThat(checked.status()).isEqualTo(1);
         assertThat(checked.err()).contains(newest + " cannot be restored");
-        assertThat(backups()).as("the new backup is made all the same").hasSize(2).startsWith(newest);
+        assertThat(backups()).as("the new backup is made all the same, and two sound ones are kept").hasSize(3)
+                .element(1).isEqualTo(newest);
+        Files.delete(newest);
     }
 
     @ParameterizedTest

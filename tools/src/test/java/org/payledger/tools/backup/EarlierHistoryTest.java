@@ -64,20 +64,15 @@ class EarlierHistoryTest {
             Payment last = ledger.pay("last", new NewPayment("old-0", "old-shop", 100, 0, "USD")).join().orThrow();
             ledger.report(Notification.succeeded("evt", last.id())).join().orThrow();
             cluster.run("cluster", "archive", "--hot-days", "0");
-            awaitArchive(cluster, "evicted_until", last.created());
+            SmallLedgers.await(cluster, "evicted_until", last.created());
             recital.finish(ledger);
             var release = new ReleaseArchive(ledger.balances(ledger.snapshot().asOf()).stream().toList(), List.of(last),
                     recital, List.of(), "", "");
-            awaitArchive(cluster, "restorable_until", Instant.now());
+            SmallLedgers.await(cluster, "restorable_until", Instant.now());
             cluster.nodes().close();
             release.pack(cluster.nodes(), root,
                     Files.createDirectories(DIRECTORY).resolve(System.getProperty("release") + ".zip"));
         }
-    }
-
-    private static void awaitArchive(TestCluster cluster, String bound, Instant time) throws InterruptedException {
-        cluster.awaitStatus(status -> !Instant
-                .parse(status.path("archive").path(bound).stringValue(Instant.EPOCH.toString())).isBefore(time));
     }
 
     private static void assertServes(LocalCluster cluster, ReleaseArchive release) throws Exception {

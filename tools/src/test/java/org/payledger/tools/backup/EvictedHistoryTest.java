@@ -51,7 +51,7 @@ class EvictedHistoryTest {
                     .as("a directory keeps history on the nodes").isTrue();
 
             cluster.run("cluster", "archive", "--hot-days", "0");
-            awaitEvictionOf(cluster, paid.getLast().created());
+            SmallLedgers.await(cluster, "evicted_until", paid.getLast().created());
             assertServesHistory(cluster);
             assertThat(recordsVerified(cluster, "--history")).isGreaterThanOrEqualTo(PAYMENTS);
             assertThat(recordsVerified(cluster)).isLessThan(PAYMENTS);
@@ -81,11 +81,6 @@ class EvictedHistoryTest {
                 restored.run("verify", "--history");
             }
         }
-    }
-
-    private static void awaitEvictionOf(TestCluster cluster, Instant time) throws InterruptedException {
-        cluster.awaitStatus(status -> !Instant
-                .parse(status.at("/archive/evicted_until").stringValue(Instant.EPOCH.toString())).isBefore(time));
     }
 
     private void assertServesHistory(TestCluster cluster) {
@@ -126,7 +121,7 @@ class EvictedHistoryTest {
     private void assertEveryBadPieceIsNamed(TestCluster cluster, Path folder) throws Exception {
         // The refund leaves in a later volume than the payments.
         Instant refund = cluster.client().build().timeline(paid.getFirst().id()).getLast().time();
-        awaitEvictionOf(cluster, refund);
+        SmallLedgers.await(cluster, "evicted_until", refund);
         List<Path> pieces = Disk.list(folder).stream().filter(file -> file.toString().endsWith(".piece")).toList();
         assertThat(pieces).hasSizeGreaterThan(1);
         for (Path piece : pieces)

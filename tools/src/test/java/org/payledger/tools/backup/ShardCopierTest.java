@@ -46,7 +46,8 @@ final class ShardCopierTest {
         try (var _ = vault.lock(); CutClient client = new CutClient(HttpClients.direct(null), "key")) {
             new ShardCopier(client, vault, Duration.ofMillis(10),
                     _ -> reminded.completeOnTimeout(false, 30, TimeUnit.SECONDS).join())
-                    .copy("http://localhost:" + node.getAddress().getPort(), 1, 0, 1, Duration.ofMinutes(1));
+                    .copy("http://localhost:" + node.getAddress().getPort(), 1, 0, 1, Duration.ofMinutes(1),
+                            new ShardCopier.Omissions(false, _ -> {}));
         } finally {
             node.stop(0);
         }

@@ -29,7 +29,7 @@ class VaultTest {
         Path copy = Files.copy(first, vault.root.resolve("before-upgrade.backup"));
         Path misdated = Files.move(add(2), vault.root.resolve("20990101T000000.000000Z.backup"));
         Path newest = add(3);
-        vault.prune(1, warnings::add);
+        keepOne();
         assertThat(vault.backups()).map(vault.root::resolve).containsExactly(copy, misdated, newest);
         assertThat(warnings).isEmpty();
     }
@@ -38,7 +38,7 @@ class VaultTest {
     void aFileThatCannotBeDatedIsNeitherDeletedNorPassedOver() throws IOException {
         Path foreign = Files.writeString(vault.root.resolve("1969.backup"), "another program's");
         Path newest = add(1);
-        vault.prune(1, warnings::add);
+        keepOne();
         assertThat(List.of(foreign, newest)).allMatch(Files::exists);
         assertThat(warnings).singleElement().asString().contains("1969.backup");
         assertThat(TestCluster.command("restore", "--from", vault.root.toString(), "--dir",
@@ -53,7 +53,7 @@ class VaultTest {
         Files.createSymbolicLink(vault.root.resolve("year-end"), second);
         add(3);
         Path newest = add(4);
-        vault.prune(1, warnings::add);
+        keepOne();
         assertThat(vault.backups()).map(vault.root::resolve).containsExactly(first, link, second, newest);
         assertThat(warnings).isEmpty();
     }
@@ -82,10 +82,14 @@ class VaultTest {
                 Files.writeString(vault.files().resolve("1f.manifest.draft"), ""));
 
         assertThat(restore(vault.root, other.resolve("new")).out()).contains("Restored the ledger");
-        vault.prune(1, warnings::add);
+        keepOne();
         assertThat(strays).allMatch(Files::exists);
         assertThat(unneeded).noneMatch(Files::exists);
         assertThat(warnings).isEmpty();
+    }
+
+    private void keepOne() throws IOException {
+        new Pruning(vault, warnings::add).after(vault.readable(_ -> {}).getLast(), 1);
     }
 
     private static TestCluster.Run restore(Path from, Path into) {

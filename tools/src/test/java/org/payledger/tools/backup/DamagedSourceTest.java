@@ -1,0 +1,171 @@
+package org.payledger.tools.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.payledger.tools.backup.SmallLedgers.await;
+import static org.payledger.tools.backup.SmallLedgers.backUp;
+import static org.payledger.tools.backup.SmallLedgers.backupOf;
+import static org.payledger.tools.backup.SmallLedgers.fileOf;
+import static org.payledger.tools.backup.SmallLedgers.find;
+import static org.payledger.tools.backup.SmallLedgers.flipLastBit;
+import static org.payledger.tools.backup.SmallLedgers.has;
+import static org.payledger.tools.backup.SmallLedgers.open;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.client.model.NewTransfer;
+import org.payledger.storage.files.Disk;
+import org.payledger.tools.cluster.LocalCluster;
+import org.payledger.tools.cluster.TestCluster;
+
+/** Neither command exits with 0 when an object that it needs is bad, and bad old history costs only that history. */
+@Timeout(300)
+class DamagedSourceTest {
+    private final SmallLedgers ledgers;
+    private final Path root;
+    private final Path archive;
+    private final Path vault;
+
+    DamagedSourceTest(@TempDir Path root) {
+        this.root = root;
+        ledgers = new SmallLedgers(root);
+        archive = ledgers.archive();
+        vault = root.resolve("vault");
+    }
+
+    @Test
+    void aBackupDoesWithoutDamagedHistoryAndKeepsTheBackupThatStillHoldsIt() throws Exception {
+        Path incomplete;
+        try (TestCluster old = startWithShortKeys()) {
+            Instant made = makeHistory(old);
+            Path whole = backupOf(old, vault);
+            Path piece = evict(old, made, "piece");
+            flipLastBit(piece);
+            open(old, "late");
+            assertIncomplete(backUp(old, vault), piece);
+            incomplete = assertIncomplete(backUp(old, vault, "--keep", 1), piece);
+            assertThat(find(vault, "backup")).containsExactly(whole, incomplete);
+
+            Path mended = root.resolve("mended");
+            assertIncomplete(backUp(old, mended), piece);
+            assertIncomplete(backUp(old, archive), piece);
+            flipLastBit(piece);
+            backupOf(old, mended, "--verify");
+        }
+        Path next = root.resolve("next");
+        TestCluster.Run unaccepted = ledgers.restore("unaccepted", "--from", incomplete, "--archive", next);
+        assertThat(unaccepted.status()).as("%s", unaccepted).isEqualTo(4);
+        try (TestCluster restored = ledgers.start("unaccepted")) {
+            assertThat(has(restored, "late")).isTrue();
+        }
+        assertThat(ledgers.restore("accepted", "--from", incomplete, "--archive", next, "--accept-missing-history")
+                .status()).isZero();
+    }
+
+    @Test
+    void aBackupDoesWithoutAVolumeThatNoNodeCanRead() throws Exception {
+        try (TestCluster old = startWithShortKeys()) {
+            Path volume = evict(old, makeHistory(old), "volume");
+            Files.delete(volume);
+            assertIncomplete(backUp(old, vault), volume);
+        }
+        try (TestCluster restored = ledgers.startRestored("new", "--from", vault, "--archive", root.resolve("next"),
+                "--accept-missing-history")) {
+            assertThat(has(restored, "ann")).isTrue();
+        }
+    }
+
+    @Test
+    void aRestoreWritesNoClusterWithoutItsOldHistoryUnlessItIsToldTo() throws Exception {
+        Path piece;
+        try (TestCluster old = startWithShortKeys()) {
+            piece = evict(old, makeHistory(old), "piece");
+            await(old, "restorable_until");
+        }
+        flipLastBit(piece);
+        for (Path next : List.of(root.resolve("next"), archive)) {
+            TestCluster.Run refused = ledgers.restore("new", "--from", archive, "--archive", next);
+            assertThat(refused.status()).as("%s", refused).isOne();
+            assertThat(refused.err()).contains(piece + " is damaged", "--accept-missing-history");
+            assertThat(root.resolve("new")).doesNotExist();
+        }
+        try (TestCluster restored = ledgers.startRestored("new", "--from", archive, "--archive", root.resolve("next"),
+                "--accept-missing-history")) {
+            assertThat(has(restored, "ann")).isTrue();
+            Files.copy(piece, root.resolve("next").resolve(archive.relativize(piece)));
+            flipLastBit(root.resolve("next").resolve(archive.relativize(piece)));
+            restored.run("verify", "--history");
+        }
+    }
+
+    @Test
+    void aBackupInTheArchiveIsRefusedIfTheLogThatItNeedsIsDamaged() throws Exception {
+        try (TestCluster old = ledgers.startNew("old")) {
+            open(old, "ann");
+            await(old, "restorable_until");
+            flipLastBit(chunksIn(ledgers.folderOf(old)).getFirst());
+            TestCluster.Run refused = backUp(old, archive);
+            assertThat(refused.status()).as("%s", refused).isOne();
+            assertThat(refused.err()).contains("is damaged", "back up to another place");
+            assertThat(archive).isDirectoryNotContaining("glob:**.backup");
+            backupOf(old, vault, "--verify");
+        }
+    }
+
+    @Test
+    void aRestoreDoesNotTakeTheTimeBeforeADamagedEndOfTheLogForTheLatest() throws Exception {
+        Path folder;
+        try (TestCluster old = ledgers.startNew("old")) {
+            folder = ledgers.folderOf(old);
+            await(old, "restorable_until");
+            open(old, "ann");
+            await(old, "restorable_until");
+        }
+        Path last = Files.writeString(chunksIn(folder).getLast(), "rot");
+        TestCluster.Run refused = ledgers.restore("new", "--from", archive);
+        assertThat(refused.status()).as("%s", refused).isOne();
+        assertThat(refused.err()).contains(last + " is damaged");
+        String time = refused.err().strip().replaceFirst("(?s).*--as-of ", "");
+        assertThat(ledgers.restore("new", "--from", archive, "--as-of", time).status()).isZero();
+    }
+
+    private TestCluster startWithShortKeys() throws IOException, InterruptedException {
+        try (LocalCluster made = ledgers.init("old")) {
+            EvictedHistoryTest.shortenKeys(made);
+        }
+        return ledgers.start("old");
+    }
+
+    private static Instant makeHistory(TestCluster cluster) {
+        open(cluster, "ann");
+        open(cluster, "bob");
+        return cluster.client().build().transfer("key", new NewTransfer("ann", "bob", 1, "USD")).join().orThrow()
+                .created();
+    }
+
+    /** Returns the first object of a kind. */
+    private Path evict(TestCluster cluster, Instant upTo, String kind) throws IOException, InterruptedException {
+        cluster.run("cluster", "archive", "--hot-days", "0");
+        await(cluster, "evicted_until", upTo);
+        return find(Disk.list(archive).stream().filter(each -> each.getFileName().toString().startsWith("ledger-"))
+                .findAny().orElseThrow(), kind).getFirst();
+    }
+
+    private static List<Path> chunksIn(Path folder) throws IOException {
+        return Disk.list(Disk.list(folder.resolve("shard-0")).getFirst().resolve("log")).stream()
+                .filter(file -> !file.toString().endsWith(".draft")).toList();
+    }
+
+    /** Returns the backup's file. */
+    private static Path assertIncomplete(TestCluster.Run backup, Path object) {
+        assertThat(backup.status()).as("%s", backup).isEqualTo(4);
+        assertThat(backup.err()).contains(object.getFileName().toString());
+        assertThat(fileOf(backup)).exists();
+        return fileOf(backup);
+    }
+}

@@ -1,0 +1,47 @@
+package org.payledger.tools.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.objects.DirectoryStore;
+import org.payledger.tools.cluster.TestCluster;
+
+@Timeout(240)
+class RevocationsTest {
+    @Test
+    void aKeyThatWasRevokedAfterABackupElsewhereStaysRevoked(@TempDir Path root) throws Exception {
+        var ledgers = new SmallLedgers(root);
+        Path backup;
+        String leaked;
+        String kept;
+        try (TestCluster old = ledgers.startNew("old")) {
+            leaked = old.client().build().createApiKey("leaked", "read-write").id();
+            kept = old.client().build().createApiKey("kept", "read-write").id();
+            backup = SmallLedgers.backupOf(old, root.resolve("vault"));
+            old.run("keys", "revoke", leaked);
+            SmallLedgers.await(old, "restorable_until");
+            while (ClusterArchive.in(new DirectoryStore(ledgers.archive())).getFirst().revoked().isEmpty())
+                Thread.sleep(50);
+        }
+        try (TestCluster restored = ledgers.startRestored("by-the-backups-archive", "--from", backup)) {
+            assertThat(restored.run("keys", "list")).contains(kept).doesNotContain(leaked);
+        }
+
+        Path moved = Files.move(ledgers.archive(), root.resolve("moved"));
+        try (TestCluster restored = ledgers.startRestored("by-the-new-archive", "--from", backup, "--archive", moved)) {
+            assertThat(restored.run("keys", "list")).contains(kept).doesNotContain(leaked);
+        }
+
+        TestCluster.Run unreadable = ledgers.restore("warned", "--from", backup, "--archive", backup.resolve("below"));
+        assertThat(unreadable.status()).isOne();
+        assertThat(unreadable.err()).contains("cannot read which API keys were revoked");
+        TestCluster.Run lost = ledgers.restore("warned", "--from", backup, "--archive", root.resolve("empty"));
+        assertThat(lost.status()).isZero();
+        assertThat(lost.err()).contains("may be merely off", ledgers.archive().toString());
+    }
+}
