@@ -73,11 +73,6 @@ enum Orders {
         };
     }
 
-    /** Whether its answer repeats what an earlier request stored. */
-    boolean isEcho() {
-        return this == VOID || this == REVERSAL;
-    }
-
     /** The text by which a valid request names an earlier transaction, if it does. */
     String subjectOf(Fields body, String id) {
         return switch (this) {

@@ -116,11 +116,8 @@ final class WriteRoutes {
             return;
         }
         List<Order> forms = ForeignIds.formsOf(order, kind.subjectOf(body, id), kind.subjectOf(body, spelt));
-        if (kind.isEcho()) {
-            answers.startEcho(item, () -> submitAny(gateway, key, forms, attempt));
-        } else {
-            submitAny(gateway, key, forms, attempt);
-        }
+        // Whatever names an earlier transaction may bring its metadata or its entries back.
+        answers.startEcho(item, () -> submitAny(gateway, key, forms, attempt));
     }
 
     /** Goes on to the next form of an order for as long as the key turns out to be bound to another. */

@@ -98,6 +98,19 @@ class LongAnswersTest {
     }
 
     @Test
+    void aBatchOfCapturesIsAnsweredWholeThoughEachInheritsItsHoldsMetadata() {
+        String batch = json(IntStream.range(0, COUNT)
+                .mapToObj(i -> write("/v1/holds", "h" + i,
+                        "{'processor':'acme','merchant':'m','amount':1,'currency':'USD'," + METADATA + "}", "id"))
+                .map(id -> "{'path':'/v1/holds/" + id + "/capture','key':'c" + id + "','body':{'amount':1,'fee':0}}")
+                .collect(Collectors.joining(",", "{'requests':[", "]}")));
+        ledger.takeLargestReply();
+        assertThat(wire.call("POST", "/v1/batch", batch, bearer(ROOT_KEY)).json().required("results")).hasSize(COUNT)
+                .allMatch(result -> result.at("/body/metadata").size() == 20);
+        assertThat(ledger.takeLargestReply()).isLessThan(PAGE_AND_RECORD_BYTES);
+    }
+
+    @Test
     void aTimelineIsWholeForACallerWhoAsksForNoPagesThoughItsShardGivesPages() {
         List<String> ids = payAndRefund(METADATA);
         assertThat(idsIn(get(timelineOf(ids)).json())).isEqualTo(ids);
