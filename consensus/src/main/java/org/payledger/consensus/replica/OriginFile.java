@@ -7,6 +7,7 @@ import org.payledger.codec.Codec;
 import org.payledger.consensus.Origin;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.files.SealedFile;
+import org.payledger.storage.files.UnreadableFile;
 
 /** Keeps the {@link Origin} of a replica that is a copy. Any worker may call it, and it blocks. */
 final class OriginFile {
@@ -23,7 +24,7 @@ final class OriginFile {
         if (Files.notExists(file)) return Origin.own(self);
         try {
             return CODEC.decode(FORMAT.read(file));
-        } catch (DamagedStore _) {
+        } catch (DamagedStore | UnreadableFile _) {
             // It is a copy of somebody's, and so is soon compared.
             return new Origin(self, 1);
         }

@@ -19,6 +19,7 @@ import org.payledger.storage.DamagedStore;
 import org.payledger.storage.UnknownFormat;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.SealedFile;
+import org.payledger.storage.files.UnreadableFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,7 +65,7 @@ public final class Maps {
             } catch (UnknownFormat later) {
                 throw new IOException("the cluster was finalized at a later version, and this release supports "
                         + ClusterVersions.THIS_RELEASE + ": run a later release on this node", later);
-            } catch (DamagedStore e) {
+            } catch (DamagedStore | UnreadableFile e) {
                 LOG.warn("The saved cluster map is damaged, and will be fetched from a peer: {}", e.getMessage());
             }
         }
