@@ -166,7 +166,7 @@ paths:
     get:
       operationId: findPayments
       summary: Find payments by their key, account, reference or charge
-      description: Give exactly one of `key`, `merchant`, `customer`, `reference` and `charge`. The last two take only `cursor` and `limit`. A key that was refused returns that refusal.
+      description: Give exactly one of `key`, `merchant`, `customer`, `reference` and `charge`. The last two take only `cursor` and `limit`. A key that was refused returns that refusal, marked as recorded.
       parameters:
         - {name: key, in: query, schema: {$ref: '#/components/schemas/Key'}}
         - {name: merchant, in: query, schema: {type: string}}
@@ -461,7 +461,7 @@ paths:
               type: object
               additionalProperties: false
               title: Capture
-              description: It has either `fee` or `splits`.
+              description: It has either `fee` or `splits`. If the hold is a card's or has a `reference`, the payment inherits its `metadata` and `reference` where the capture gives none.
               required: [amount]
               properties:
                 splits: {$ref: '#/components/schemas/Splits'}
@@ -657,6 +657,7 @@ paths:
     get:
       operationId: getTrialBalance
       summary: Sum the debits and credits of each kind of account and currency
+      description: A `from` or `to` in the future gets 400.
       parameters:
         - $ref: '#/components/parameters/from'
         - $ref: '#/components/parameters/to'
@@ -1760,7 +1761,7 @@ components:
         payment: {type: string, description: The id of a payment or of a card's hold.}
         payment_key: {$ref: '#/components/schemas/Key'}
         charge: {$ref: '#/components/schemas/Key', description: 'The processor''s id of the charge. With it, every type but `payment.failed` needs `amount_captured`.'}
-        amount_captured: {$ref: '#/components/schemas/AmountOrZero', description: The charge's running total.}
+        amount_captured: {$ref: '#/components/schemas/AmountOrZero', description: The charge's running total. Only `payment.failed` may have 0.}
         amount_reinstated: {$ref: '#/components/schemas/AmountOrZero', description: The dispute's running total. It needs `charge`.}
         refund: {$ref: '#/components/schemas/Key'}
         dispute: {$ref: '#/components/schemas/Key'}

@@ -12,6 +12,11 @@ public sealed interface Cause {
         return Metadata.NONE;
     }
 
+    /** What it shows, and is found by. A hold's end has that of its hold. */
+    default @Nullable String reference() {
+        return (this instanceof HoldEnd end ? end.terms : this).metadata().reference();
+    }
+
     /** By how much a record about an earlier card payment changes each account's pending money. Null if it changes none. */
     default @Nullable List<Leg> pending() {
         return null;

@@ -304,6 +304,15 @@ public sealed interface Command {
     @Since(6)
     record NoteForcings(List<Forcing> forcings) implements Command {}
 
+    /** Indexes what {@link Query.UnindexedRecords} has shown up to a position. */
+    @Tag(240)
+    @Since(7)
+    record IndexHoldEnds(List<End> ends, long upTo) implements Command, Relayed {
+        public static final int MOST = 400;
+
+        public record End(String reference, long time, long position) {}
+    }
+
     /** Keeps a page of {@link Reply.Summed}, unless its last record has been lost. */
     @Tag(230)
     @Since(6)

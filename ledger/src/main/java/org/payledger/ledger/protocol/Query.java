@@ -264,6 +264,11 @@ public sealed interface Query {
         public static final int MOST_CHARGES = 1000;
     }
 
+    /** The next page of the walk that indexes the ends of holds from before cluster version 7, unless that is done. */
+    @Tag(240)
+    @Since(7)
+    record UnindexedRecords() implements Query {}
+
     /** A charge's row in the index, which is the register of that name after {@code Register.CHARGES}. */
     @Tag(232)
     @Since(6)

@@ -143,6 +143,7 @@ final class Commands {
                 yield new Reply.Status(state.status());
             }
             case Command.ForgetKeys(long before) -> state.horizons.forgetBefore(before);
+            case Command.IndexHoldEnds index -> state.oldHoldEnds.index(index);
             case Command.KeepTurnover keep -> state.turnovers.keep(keep);
             case Command.Freeze freeze -> state.eviction.freeze(freeze);
             case Command.ThawWatched _ -> state.eviction.thawWatched();

@@ -15,6 +15,7 @@ import org.payledger.ledger.shard.accounts.SubAccounts;
 import org.payledger.ledger.shard.accounts.Turnovers;
 import org.payledger.ledger.shard.cases.Cases;
 import org.payledger.ledger.shard.journal.Journal;
+import org.payledger.ledger.shard.journal.OldHoldEnds;
 import org.payledger.ledger.shard.keys.BackfillWait;
 import org.payledger.ledger.shard.keys.KeyBook;
 import org.payledger.ledger.shard.keys.KeyUses;
@@ -55,6 +56,7 @@ final class Components {
     final Journal journal;
     final Recount recount;
     final Turnovers turnovers;
+    final OldHoldEnds oldHoldEnds;
     final AccountBook book;
     final Postings postings;
     final SubAccounts spans;
@@ -95,6 +97,7 @@ final class Components {
         journal = new Journal(number, store, rows, header);
         recount = new Recount(rows, header);
         book = new AccountBook(store, header, ownedSlots);
+        oldHoldEnds = new OldHoldEnds(store, journal);
         turnovers = new Turnovers(store, journal, book);
         jumps = new ClockJumps(header, number < genesis.shards());
         cases = new Cases(number, genesis, store, rules, header);
@@ -135,6 +138,6 @@ final class Components {
         return new ShardStatus(header.clock, journal.lastPosition(), header.totals.list(),
                 header.openCases(),
                 header.parkedKeys, ownedSlots.shardsKnown(), backfill.recordsLeft(),
-                header.statedVersion());
+                header.statedVersion(), oldHoldEnds.isUnderWay() ? true : null);
     }
 }

@@ -1,6 +1,7 @@
 package org.payledger.ledger.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import org.payledger.ledger.model.Split;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** Finding transactions by reference and by charge, and the trial balance. */
 final class SearchesTest extends CardScript {
@@ -57,6 +59,28 @@ final class SearchesTest extends CardScript {
         Recorded second = applied(new Order.Capture(applied(hold).id(), 10, 0, referring("own")));
         assertThat(payments(SearchBy.REFERENCE, "cart")).containsExactly(first);
         assertThat(payments(SearchBy.REFERENCE, "own")).containsExactly(second);
+    }
+
+    @Test
+    void aHoldThatEndedBeforeVersion7IsFoundWithItsEndOrNotAtAll() {
+        world.follow(RuleVersion.V0_6);
+        String ann = customer(1, 10_000);
+        List<Recorded> expected = new ArrayList<>();
+        for (int i = 0; i < 600; i++) {
+            expected.add(applied(new Order.Hold(ann, shop, 10, USD, 600, referring("cart"))));
+            expected.add(applied(new Order.Release(expected.getLast().id())));
+        }
+        Recorded sale = saleOn(1, "sale");
+        assertThat(all(cursor -> gateway.searches().transactions("cart", cursor, 1000))).hasSize(600);
+
+        world.follow(RuleVersion.V0_7);
+        saleOn(1, "later");
+        assertThatThrownBy(() -> world.await(gateway.searches().transactions("cart", null, 10)))
+                .hasMessageContaining("still indexing");
+        assertThat(payments(SearchBy.REFERENCE, "sale")).containsExactly(sale);
+        sweepAfter(1_000_000);
+        sweepAfter(1_000_000);
+        assertThat(all(cursor -> gateway.searches().transactions("cart", cursor, 1000))).isEqualTo(expected);
     }
 
     @Test

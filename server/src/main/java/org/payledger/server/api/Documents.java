@@ -298,7 +298,7 @@ final class Documents {
         json.field("time", Times.format(recorded.time()));
         String payment = paymentOf(ids, recorded);
         if (payment != null) json.field("payment", payment);
-        reference(json, (recorded.cause() instanceof Cause.HoldEnd end ? end.terms() : recorded.cause()).metadata());
+        reference(json, recorded.cause().reference());
         FactDocuments.of(json, recorded.cause());
     }
 
@@ -319,11 +319,11 @@ final class Documents {
 
     private static void metadata(JsonWriter json, Metadata metadata) {
         labels(json, metadata);
-        reference(json, metadata);
+        reference(json, metadata.reference());
     }
 
-    private static void reference(JsonWriter json, Metadata metadata) {
-        if (metadata.reference() != null) json.field("reference", metadata.reference());
+    private static void reference(JsonWriter json, @Nullable String reference) {
+        if (reference != null) json.field("reference", reference);
     }
 
     private static void labels(JsonWriter json, Metadata metadata) {

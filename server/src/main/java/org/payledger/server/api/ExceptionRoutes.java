@@ -57,6 +57,7 @@ final class ExceptionRoutes {
 
     private static CompletableFuture<Response> close(Request request) {
         String note = Syntax.text(request.fields("note"), "note", 1, NOTE_CHARACTERS);
+        if (note.isBlank()) throw Problem.invalid("'note' must not be blank");
         return request.gateway().closeCase(request.parameter(), note)
                 .thenApply(found -> found
                         .orElseThrow(() -> new Problem(404, "exception_not_found", "there is no such exception")))

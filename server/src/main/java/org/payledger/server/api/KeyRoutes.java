@@ -42,7 +42,7 @@ final class KeyRoutes {
         routes.post("/v1/api_keys", Permission.ADMIN, this::create);
         routes.delete("/v1/api_keys/{id}", Permission.ADMIN, request -> keys
                 .revoke(actorOf(request), request.parameter()).thenApply(KeyRoutes::answer));
-        routes.post("/v1/api_keys/{id}/enable", Permission.ADMIN, request -> keys
+        routes.postBare("/v1/api_keys/{id}/enable", Permission.ADMIN, request -> keys
                 .turnOn(actorOf(request), request.parameter()).thenApply(KeyRoutes::answer));
     }
 

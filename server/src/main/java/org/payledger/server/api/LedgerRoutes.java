@@ -17,7 +17,7 @@ final class LedgerRoutes {
     private LedgerRoutes() {}
 
     static void addTo(Routes routes) {
-        routes.post("/v1/snapshots", Permission.READ, LedgerRoutes::snapshot);
+        routes.postBare("/v1/snapshots", Permission.READ, LedgerRoutes::snapshot);
         routes.get("/v1/balances", Permission.READ, _ -> Lane.SCANS, LedgerRoutes::balances);
         routes.get("/v1/feed", Permission.READ, request -> {
             request.query();
@@ -46,7 +46,6 @@ final class LedgerRoutes {
     }
 
     private static CompletableFuture<Response> snapshot(Request request) {
-        if (request.bodyLength() > 0) request.fields();
         return request.gateway().snapshot().thenApply(snapshot -> Response.json(201, json -> {
             json.startObject().field("as_of", Times.format(snapshot.asOf()));
             if (snapshot.countedAt() != null) json.field("counted_at", Times.format(snapshot.countedAt()));
@@ -62,7 +61,7 @@ final class LedgerRoutes {
         if ((query.get("partition") == null) != (query.get("partitions") == null)) {
             throw Problem.invalid("'partition' and 'partitions' go together");
         }
-        int partitions = query.integer("partitions", 1, SlotMap.SLOTS, 1);
+        int partitions = query.integer("partitions", 1, SlotMap.SLOTS, 0);
         return request.gateway()
                 .balances(Times.parse(query, "as_of"), query.integer("partition", 0, partitions - 1, 0),
                         partitions, paging.cursor(), paging.limit())

@@ -191,7 +191,7 @@ final class TransactionRoutes {
         return request.gateway().findByKey(key).thenApply(found -> switch (found.orElse(null)) {
             case Outcome.Applied<Tracked> applied when applied.value().recorded().cause() instanceof Cause.Payment ->
                 payment(request, applied.value());
-            case Outcome.Refused<Tracked> refused -> Refusals.problem(refused.refusal()).response();
+            case Outcome.Refused<Tracked> refused -> Refusals.problem(refused.refusal()).response().asRecordedRefusal();
             case null, default -> Refusals.problem(PAYMENT_NOT_FOUND).response();
         });
     }

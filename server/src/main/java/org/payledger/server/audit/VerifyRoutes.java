@@ -25,12 +25,12 @@ record VerifyRoutes(Desk desk, Peers peers) {
     record Row(String kind, int node, int shard, String subject, String detail) {}
 
     void addTo(Routes routes) {
-        routes.post("/v1/verifications", Permission.ADMIN,
+        routes.postBare("/v1/verifications", Permission.ADMIN,
                 request -> {
                     String history = Objects.requireNonNullElse(request.query("history").get("history"), "false");
                     if (!history.matches("true|false")) throw Problem.invalid("'history' must be true or false");
                     return lookUp("ver_%04x%012x".formatted(peers.self(), desk.verify(history.equals("true"))), 202);
-                });
+                }, "history");
         routes.get("/v1/verifications/{id}", Permission.ADMIN, request -> {
             request.query();
             return lookUp(request.parameter(), 200);

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A request's query parameters. An empty value counts as absent. */
+/** A request's query parameters. An empty {@code cursor} counts as absent, and no other may be empty. */
 public final class Query {
     private static final Query NONE = new Query(Map.of());
 
@@ -27,6 +27,8 @@ public final class Query {
         parameters.forEach((name, values) -> {
             if (!List.of(known).contains(name)) throw Problem.invalid("unknown query parameter " + Problem.quote(name));
             if (values.size() > 1) throw Problem.invalid(Problem.quote(name) + " is repeated");
+            if (values.getFirst().isEmpty() && !name.equals("cursor"))
+                throw Problem.invalid(Problem.quote(name) + " is empty");
         });
         return new Query(parameters);
     }

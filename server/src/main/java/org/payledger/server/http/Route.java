@@ -7,10 +7,10 @@ import java.util.function.Function;
  * One endpoint. In the path, a segment such as {@code {id}} matches any one segment.
  *
  * @param lane the lane of a request, given its target
+ * @param readsQuery whether the query is its handler's to check. Otherwise any parameter is refused
  */
 public record Route(HttpMethod method, String path, Permission permission, int maxBodyBytes,
-        Function<String, Lane> lane,
-        Handler handler) {
+        Function<String, Lane> lane, boolean readsQuery, Handler handler) {
     /** A connection opens a stream itself, so only a call within one can reach this. */
     static final Handler STREAM = _ -> {
         throw Problem.invalid("a stream cannot hold another");

@@ -50,8 +50,8 @@ final class Router {
                 templates.add(new Template(path.substring(0, open), path.substring(path.indexOf('}') + 1), endpoints));
             }
         });
-        unmatched = new Endpoint(new Route(HttpMethod.valueOf("ANY"), "unmatched", Permission.PUBLIC, 0,
-                _ -> Lane.PUBLIC, _ -> {
+        unmatched = new Endpoint(
+                new Route(HttpMethod.valueOf("ANY"), "unmatched", Permission.PUBLIC, 0, _ -> Lane.PUBLIC, true, _ -> {
                     throw new IllegalStateException("an unmatched request was dispatched");
                 }), registry);
         List<Endpoint> all = Stream.concat(Stream.of(unmatched),
@@ -77,6 +77,7 @@ final class Router {
         }
         exchange.endpoint = choose(endpoints, exchange.head().method());
         exchange.lane = exchange.endpoint.route().lane().apply(exchange.uri);
+        if (!exchange.endpoint.route().readsQuery()) exchange.query();
     }
 
     /** The answer to a request that is refused for its head. A 405 must say which methods are allowed. */
@@ -99,7 +100,7 @@ final class Router {
     private static Route options(String path, Map<HttpMethod, Endpoint> endpoints) {
         Response allowed = NOTHING.withHeader("Allow", names(endpoints));
         Endpoint health = path.equals("/health") ? endpoints.get(HttpMethod.GET) : null;
-        return new Route(HttpMethod.OPTIONS, path, Permission.PUBLIC, Limits.BODY_BYTES, _ -> Lane.PUBLIC,
+        return new Route(HttpMethod.OPTIONS, path, Permission.PUBLIC, Limits.BODY_BYTES, _ -> Lane.PUBLIC, true,
                 request -> health == null
                         ? allowed.now()
                         : health.route().handler().handle(request).thenApply(_ -> allowed));

@@ -10,12 +10,12 @@ public final class Routes {
     private final List<Route> routes = new ArrayList<>();
 
     public Routes get(String path, Permission permission, Handler handler) {
-        return add(HttpMethod.GET, path, permission, Limits.BODY_BYTES, handler);
+        return add(HttpMethod.GET, path, permission, Limits.BODY_BYTES, true, handler);
     }
 
     /** Like {@link #get}, for requests that do not all go in the lane that their permission implies. */
     public Routes get(String path, Permission permission, Function<String, Lane> laneOfTarget, Handler handler) {
-        return add(new Route(HttpMethod.GET, path, permission, Limits.BODY_BYTES, laneOfTarget, handler));
+        return add(new Route(HttpMethod.GET, path, permission, Limits.BODY_BYTES, laneOfTarget, true, handler));
     }
 
     /** A read of many rows. */
@@ -24,28 +24,42 @@ public final class Routes {
     }
 
     public Routes post(String path, Permission permission, Handler handler) {
-        return add(HttpMethod.POST, path, permission, Limits.BODY_BYTES, handler);
+        return add(HttpMethod.POST, path, permission, Limits.BODY_BYTES, false, handler);
+    }
+
+    /** Like {@link #post}, for a request that has no fields, and at most the query parameters named. */
+    public Routes postBare(String path, Permission permission, Handler handler, String... parameters) {
+        return add(HttpMethod.POST, path, permission, Limits.BODY_BYTES, true, bare(handler, parameters));
     }
 
     /** Like {@link #post}, for bodies of up to {@link Limits#LARGE_BODY_BYTES}. */
     public Routes postLarge(String path, Permission permission, Handler handler) {
-        return add(HttpMethod.POST, path, permission, Limits.LARGE_BODY_BYTES, handler);
+        return add(HttpMethod.POST, path, permission, Limits.LARGE_BODY_BYTES, false, handler);
     }
 
     /** A request whose body is a stream of calls to the other routes, and whose response is their answers. */
     public Routes stream(String path, Permission permission) {
-        return add(new Route(HttpMethod.POST, path, permission, 0, _ -> Lane.READS, Route.STREAM));
+        return add(new Route(HttpMethod.POST, path, permission, 0, _ -> Lane.READS, false, Route.STREAM));
     }
 
     public Routes delete(String path, Permission permission, Handler handler) {
-        return add(HttpMethod.DELETE, path, permission, Limits.BODY_BYTES, handler);
+        return add(HttpMethod.DELETE, path, permission, Limits.BODY_BYTES, true, bare(handler));
     }
 
     public List<Route> all() {
         return List.copyOf(routes);
     }
 
-    private Routes add(HttpMethod method, String path, Permission permission, int maxBodyBytes, Handler handler) {
+    private static Handler bare(Handler handler, String... parameters) {
+        return request -> {
+            request.query(parameters);
+            if (request.bodyLength() > 0) request.fields();
+            return handler.handle(request);
+        };
+    }
+
+    private Routes add(HttpMethod method, String path, Permission permission, int maxBodyBytes, boolean readsQuery,
+            Handler handler) {
         boolean reads = method.equals(HttpMethod.GET);
         Lane lane = switch (permission) {
             case PUBLIC -> reads ? Lane.PUBLIC : Lane.NOTIFICATIONS;
@@ -54,7 +68,7 @@ public final class Routes {
             case PAYMENTS, WRITE -> Lane.WRITES;
             case ADMIN -> Lane.OPERATIONS;
         };
-        return add(new Route(method, path, permission, maxBodyBytes, _ -> lane, handler));
+        return add(new Route(method, path, permission, maxBodyBytes, _ -> lane, readsQuery, handler));
     }
 
     private Routes add(Route route) {

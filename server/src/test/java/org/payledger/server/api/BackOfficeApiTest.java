@@ -132,4 +132,56 @@ class BackOfficeApiTest {
                 .json().at("/results/0/status").asInt()).isEqualTo(status);
         if (status == 403) assertThat(node.call("GET", "/v1/keys?key=k", "", key).status()).isEqualTo(404);
     }
+
+    @Test
+    void eachListTakesOnlyItsOwnCursors() {
+        IntStream.range(0, 40)
+                .forEach(i -> node.post("/v1/accounts", "{'id':'a" + i + "','kind':'customer','currency':'USD'}"));
+        List<String> paid = IntStream.range(0, 3).mapToObj(i -> node.keyed("/v1/payments", "k" + i, PAYMENT).text("id"))
+                .toList();
+        IntStream.range(0, 2)
+                .forEach(i -> node.keyed("/v1/refunds", "r" + i, "{'payment':'" + paid.getFirst() + "','amount':5}"));
+        List<String> lists = List.of("transactions?reference=order%207&", "payments?reference=order%207&",
+                "payments?merchant=m&", "payments?customer=c&", "accounts/m/entries?", "accounts/c/entries?",
+                "accounts/c/entries?order=desc&", "payments/" + paid.getFirst() + "/timeline?",
+                "balances?partition=3&partitions=4&", "balances?partition=1&partitions=2&",
+                "balances?partition=0&partitions=1&");
+        for (String own : lists) {
+            String cursor = node.get("/v1/" + own + "limit=1").text("next_cursor");
+            assertThat(lists).allSatisfy(other -> assertThat(node.get("/v1/" + other + "cursor=" + cursor).status())
+                    .as("%s with the cursor of %s", other, own).isEqualTo(other.equals(own) ? 200 : 400));
+        }
+    }
+
+    @Test
+    void theFeedRefusesACursorFromBeforeItsRange() {
+        node.pay("k", 5);
+        String now = node.post("/v1/snapshots", "").text("as_of");
+        String early = node.get("/v1/feed/0?limit=1").text("next_cursor");
+        assertThat(node.get("/v1/feed/0?from=" + now + "&cursor=" + early).status()).isEqualTo(400);
+        String own = node.get("/v1/feed/0?from=" + now).text("next_cursor");
+        assertThat(node.get("/v1/feed/0?from=" + now + "&cursor=" + own).status()).isEqualTo(200);
+    }
+
+    @Test
+    void noOpeningOrClosingBalanceIsGivenForATimeThatHasNotCome() {
+        for (String target : List.of("trial_balance?from=", "trial_balance?to=", "accounts/c/entries?from="))
+            assertThat(node.get("/v1/" + target + "2100-01-01T00:00:00Z").body()).as(target).contains("in the future");
+    }
+
+    @Test
+    void aLookUpTellsARefusedKeyFromAnUnusedOne() {
+        assertThat(node.keyed("/v1/refunds", "r", "{'payment':'mistyped','amount':5}").text("code"))
+                .isEqualTo("payment_not_found");
+        assertThat(node.get("/v1/payments?key=r").headers()).containsEntry("Idempotent-Recorded", "true");
+        assertThat(node.get("/v1/payments?key=unused").headers()).doesNotContainKey("Idempotent-Recorded");
+    }
+
+    @Test
+    void aReferenceFindsTheEndOfItsHold() {
+        String hold = node.keyed("/v1/holds", "h", PAYMENT.replace("'fee':10,", "")).text("id");
+        node.keyed("/v1/holds/" + hold + "/void", "v", "{}");
+        assertThat(node.get("/v1/transactions?reference=order%207").json().findValuesAsString("type"))
+                .containsExactly("hold", "hold_end");
+    }
 }

@@ -1,14 +1,11 @@
 package org.payledger.tools.lookup;
 
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.payledger.client.Json;
 import org.payledger.client.model.TrialBalance;
 import org.payledger.tools.cli.ClusterOptions;
-import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Money;
 import org.payledger.tools.cli.Output;
 import org.payledger.tools.cli.Times;
@@ -34,11 +31,7 @@ public final class TrialBalanceCommand implements Runnable {
 
     @Override
     public void run() {
-        TrialBalance trial = cluster.client().trialBalance(from, to);
-        // The closing balances of a period that has not ended would pass for final.
-        if (to != null && trial.asOf().isBefore(to.truncatedTo(ChronoUnit.MICROS)))
-            throw new CommandFailure("--to is in the future; the ledger is at " + Json.time(trial.asOf()));
-        List<TrialBalance.Row> rows = trial.data();
+        List<TrialBalance.Row> rows = cluster.client().trialBalance(from, to).data();
         output.table(List.of("kind", "opening", "debits", "credits", "closing"), rows.stream()
                 .map(row -> Stream.concat(Stream.of(row.kind()),
                         Stream.of(row.opening(), row.debits(), row.credits(), row.closing())

@@ -285,7 +285,7 @@ record CommandsTest(TestCluster cluster) {
 
         var early = attempt("trial-balance --to 2999-01-01");
         assertThat(early.status()).isOne();
-        assertThat(early.err()).contains("--to is in the future");
+        assertThat(early.err()).contains("to is in the future");
         assertThat(attempt("statement unclosed --format csv --to 2999-01-01").err()).contains("this statement ends at");
     }
 

@@ -65,7 +65,7 @@ public final class Listings {
         FeedCursor start = cursor == null
                 ? new FeedCursor(shard, 0, from == null ? 0 : from)
                 : Cursors.parse(FeedCursor.class, cursor);
-        Cursors.check(start.shard == shard && start.position >= 0);
+        Cursors.check(start.shard == shard && start.position >= 0 && (from == null || start.time >= from));
         return calls.read(shard, new Query.Records(start.position, start.time, limit)).thenApply(reply -> {
             if (!(reply instanceof Reply.Transactions(List<Recorded> found, _))) {
                 throw new Invalid("cursor follows a transaction that was lost in a restore or a forced quorum");

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Since;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Cursors;
 import org.payledger.ledger.gateway.calls.EveryShard;
@@ -26,11 +27,11 @@ public final class Searches {
     private static final Comparator<Recorded> ORDER = Comparator.comparingLong(Recorded::time)
             .thenComparingInt(Recorded::shard).thenComparingLong(Recorded::position);
 
-    /** The last row that has been looked at, and the list's {@linkplain Traces trace}. */
+    /** The last row that has been looked at, the list's {@linkplain Traces trace}, and whether it is one of payments. */
     private record Cursor(SearchBy by, String text, long asOf, int shards, long time, int shard, long position,
-            long trace) {
+            long trace, @Since(value = 7, ignorable = true) @Nullable Boolean paymentsOnly) {
         Cursor at(Recorded last) {
-            return new Cursor(by, text, asOf, shards, last.time(), last.shard(), last.position(), trace);
+            return new Cursor(by, text, asOf, shards, last.time(), last.shard(), last.position(), trace, paymentsOnly);
         }
 
         String after(Recorded last) {
@@ -49,16 +50,16 @@ public final class Searches {
     }
 
     public CompletableFuture<Page<Recorded>> transactions(String reference, @Nullable String cursor, int limit) {
-        return start(SearchBy.REFERENCE, reference, cursor)
-                .thenCompose(from -> page(from, limit, row -> reference.equals(row.cause().metadata().reference())));
+        return start(SearchBy.REFERENCE, reference, false, cursor)
+                .thenCompose(from -> page(from, limit, row -> reference.equals(row.cause().reference())));
     }
 
     /** Payments as they are now. By charge, those that show it now. */
     public CompletableFuture<PaymentList> payments(SearchBy by, String text, @Nullable String cursor, int limit) {
         boolean byCharge = by == SearchBy.CHARGE;
-        return start(by, text, cursor).thenCompose(from -> page(from, limit,
+        return start(by, text, true, cursor).thenCompose(from -> page(from, limit,
                 row -> row.cause() instanceof Cause.Payment
-                        && (byCharge || text.equals(row.cause().metadata().reference())))
+                        && (byCharge || text.equals(row.cause().reference())))
                 .thenCompose(page -> new PaymentPages(calls).track(page, from::after))
                 .thenApply(page -> new PaymentList(from.asOf, new Page<>(page.data().stream()
                         .filter(payment -> !byCharge
@@ -71,18 +72,19 @@ public final class Searches {
         return bound != null && bound.id().equals(charge);
     }
 
-    private CompletableFuture<Cursor> start(SearchBy by, String text, @Nullable String cursor) {
+    private CompletableFuture<Cursor> start(SearchBy by, String text, boolean paymentsOnly, @Nullable String cursor) {
         if (cursor == null) {
             return EveryShard.statuses(calls).thenCompose(statuses -> {
                 long asOf = Math.max(1, calls.clock());
                 return traces.ofLedger(asOf)
-                        .thenApply(trace -> new Cursor(by, text, asOf, statuses.size(), 0, 0, 0, trace));
+                        .thenApply(trace -> new Cursor(by, text, asOf, statuses.size(), 0, 0, 0, trace, paymentsOnly));
             });
         }
         Cursor from = Cursors.parse(Cursor.class, cursor);
         Cursors.check(
                 from.by == by && from.text.equals(text) && from.asOf > 0 && from.time >= 0 && from.time <= from.asOf
-                        && from.position >= 0 && from.shards > 0);
+                        && from.position >= 0 && from.shards > 0
+                        && (from.paymentsOnly == null || from.paymentsOnly == paymentsOnly));
         return EveryShard.includes(calls, from.shards - 1).thenAccept(Cursors::check)
                 .thenCompose(_ -> snapshots.past(from.asOf))
                 .thenCompose(_ -> traces.checkLedger(from.trace, from.asOf)).thenApply(_ -> from);
@@ -101,7 +103,7 @@ public final class Searches {
                 .thenApply(reply -> {
                     if (reply instanceof Reply.Transactions(List<Recorded> rows, boolean full))
                         return new Merge.Slice<>(shard, rows, full);
-                    throw new Unavailable("shard " + shard + " is still indexing the charges from before its upgrade",
+                    throw new Unavailable("shard " + shard + " is still indexing its records from before its upgrade",
                             false);
                 });
     }

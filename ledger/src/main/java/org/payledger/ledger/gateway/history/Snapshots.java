@@ -42,7 +42,8 @@ public final class Snapshots {
 
     /** Where a listing of balances goes on, and its {@linkplain Traces trace}. */
     private record Cursor(long asOf, int slot, String id, int endSlot,
-            @Since(value = 5, ignorable = true) @Nullable Long trace) {}
+            @Since(value = 5, ignorable = true) @Nullable Long trace,
+            @Since(value = 7, ignorable = true) @Nullable Integer firstSlot) {}
 
     private final Calls calls;
     private final SubAccountReads spans;
@@ -90,26 +91,36 @@ public final class Snapshots {
         long asOf = Math.max(time, 1);
         if (asOf <= calls.clock()) return completedFuture(asOf);
         return tickAll().thenApply(_ -> {
-            if (asOf > calls.clock()) throw new Invalid("as_of is in the future");
+            requireReached("as_of", asOf);
             return asOf;
         });
     }
 
-    /** Lists the accounts whose slots lie in one of {@code partitions} equal ranges. */
+    /** The caller has brought the clock up to the present. */
+    void requireReached(String name, @Nullable Long time) {
+        if (time != null && time > calls.clock()) throw new Invalid(name + " is in the future");
+    }
+
+    /**
+     * Lists the accounts whose slots lie in one of so many equal ranges.
+     *
+     * @param partitions 0 for the cursor's range, or with no cursor for all
+     */
     public CompletableFuture<Page<Balance>> balances(@Nullable Long asOf, int partition, int partitions,
             @Nullable String cursor,
             int limit) {
+        int firstSlot = bound(partition, Math.max(1, partitions));
+        int endSlot = bound(partition + 1, Math.max(1, partitions));
         if (cursor == null) {
             return (asOf == null ? now() : past(asOf)).thenCompose(time -> traces.ofLedger(time)
-                    .thenCompose(trace -> fill(new Cursor(time, bound(partition, partitions), "",
-                            bound(partition + 1, partitions), trace), limit, List.of(), 0)));
+                    .thenCompose(trace -> fill(new Cursor(time, firstSlot, "", endSlot, trace, firstSlot), limit,
+                            List.of(), 0)));
         }
         Cursor from = Cursors.parse(Cursor.class, cursor);
         Cursors.check(from.asOf > 0 && from.slot >= 0 && from.slot < from.endSlot && from.endSlot <= SlotMap.SLOTS
                 && (asOf == null || asOf == from.asOf));
-        // A later page may leave the partition out, since its cursor has it.
-        Cursors.check(partitions == 1
-                || (from.slot >= bound(partition, partitions) && from.endSlot == bound(partition + 1, partitions)));
+        Cursors.check(partitions == 0 || (from.slot >= firstSlot && from.endSlot == endSlot
+                && (from.firstSlot == null || from.firstSlot == firstSlot)));
         return past(from.asOf).thenCompose(_ -> fill(from, limit, List.of(), 0))
                 .thenCompose(page -> traces.checkLedger(from.trace, from.asOf).thenApply(_ -> page));
     }
@@ -128,7 +139,8 @@ public final class Snapshots {
             return Futures.all(homes.homes(), home -> spans.balanceAt(home, from.asOf)
                     .thenApply(balance -> new Balance(home.id(), home.currency(), balance.toBigInteger())))
                     .thenCompose(found -> fill(
-                            new Cursor(from.asOf, homes.nextSlot(), homes.nextId(), from.endSlot, from.trace),
+                            new Cursor(from.asOf, homes.nextSlot(), homes.nextId(), from.endSlot, from.trace,
+                                    from.firstSlot),
                             limit, Stream.concat(before.stream(), found.stream()).toList(),
                             spent + RECALL_COST * (calls.recalled() - recalled)));
         });

@@ -104,15 +104,24 @@ public final class Statements {
         // Reading the span brings the clock past every acknowledged entry of the account.
         return spans.read(id).thenCompose(span -> span.isEmpty()
                 ? completedFuture(Optional.empty())
-                : end(id, to).thenCompose(asOf -> start(id, asked, asOf, range.newestFirst()))
+                : end(id, asked).thenCompose(asOf -> start(id, asked, asOf, range.newestFirst()))
                         .thenCompose(start -> spans.home(id, start.asOf)
                                 .thenCompose(home -> page(start, request, home))));
     }
 
     /** The end of a range, or the present if that is earlier. The clock of the last entry is behind the present. */
-    private CompletableFuture<Long> end(String id, @Nullable Long to) {
-        if (to == null || to <= calls.clock()) return completedFuture(Math.max(1, to == null ? calls.clock() : to));
-        return snapshots.tick(calls.shardOf(SlotMap.slotOf(id))).thenApply(_ -> Math.min(to, calls.clock()));
+    private CompletableFuture<Long> end(String id, Asked asked) {
+        Long to = asked.to;
+        // A list of payments has no opening balance, so it may begin later.
+        Long opening = asked.paymentsOnly ? null : asked.from;
+        Long last = to != null ? to : opening;
+        CompletableFuture<Reply> present = last == null || last <= calls.clock()
+                ? completedFuture(Reply.OK)
+                : snapshots.tick(calls.shardOf(SlotMap.slotOf(id)));
+        return present.thenApply(_ -> {
+            snapshots.requireReached("from", opening);
+            return Math.max(1, to == null ? calls.clock() : Math.min(to, calls.clock()));
+        });
     }
 
     private CompletableFuture<Cursor> start(String id, Asked asked, long asOf, boolean newestFirst) {

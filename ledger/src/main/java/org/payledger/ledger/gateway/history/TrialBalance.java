@@ -42,12 +42,14 @@ public record TrialBalance(long asOf, List<Row> rows) {
         }
     }
 
-    /** After {@code from}, up to and including {@code to} or the present, whichever is first. */
+    /** After {@code from}, up to and including {@code to} or else the present. Neither may be in the future. */
     public static CompletableFuture<TrialBalance> take(Calls calls, Snapshots snapshots, @Nullable Long from,
             @Nullable Long to) {
         if (from != null && to != null && from > to) throw new Invalid("from is later than to");
         return EveryShard.statuses(calls, snapshots::tick).thenCompose(statuses -> {
-            long asOf = Math.max(1, to == null ? calls.clock() : Math.min(to, calls.clock()));
+            snapshots.requireReached("from", from);
+            snapshots.requireReached("to", to);
+            long asOf = Math.max(1, to == null ? calls.clock() : to);
             long after = from == null ? 0 : Math.clamp(from, 0, asOf);
             // A shard that was founded meanwhile may have records from before that time.
             return EveryShard

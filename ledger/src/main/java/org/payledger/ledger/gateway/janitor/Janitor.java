@@ -73,6 +73,7 @@ public final class Janitor {
     private @Nullable LossRecovery mender;
     private @Nullable OldLossReview review;
     private boolean hasVersion6;
+    private boolean hasHoldEndsToIndex;
     private int forcedQuorums;
     private long soundMicros;
 
@@ -92,6 +93,9 @@ public final class Janitor {
                 cursor -> calls.write(shard, new Command.Tick()).thenAccept(reply -> saw(reply, summer))
                         .thenApply(_ -> cursor)),
                 new Chore(SUMMED_PAGES_PER_RUN, _ -> summer.step().thenApply(more -> new byte[more ? 1 : 0])),
+                new Chore(BACKFILL_PAGES_PER_RUN, _ -> hasHoldEndsToIndex
+                        ? new HoldEndIndexer(calls, shard).step().thenApply(more -> new byte[more ? 1 : 0])
+                        : completedFuture(new byte[0])),
                 new Chore(DEBT_PAGES_PER_RUN, cursor -> eachName(new Query.Debtors(cursor), this::repay)),
                 new Chore(cursor -> eachName(new Query.IdleParts(cursor), this::retire)),
                 new Chore(cursor -> eachName(new Query.ParkedKeys(cursor), key -> gateway.notices.review(shard, key))),
@@ -152,6 +156,7 @@ public final class Janitor {
         if (tick instanceof Reply.Status(var status) && status.version() != null
                 && status.version() >= Calls.VERSION_6) {
             hasVersion6 = true;
+            hasHoldEndsToIndex = status.hasHoldEndsToIndex() != null;
             summer.saw(status.lastPosition());
         }
     }

@@ -27,6 +27,10 @@ public final class Index {
         rows.put(RowKeys.timed(prefix(by, text), time, position), new Rows.Present());
     }
 
+    boolean hasAny(SearchBy by) {
+        return !rows.page(new byte[]{(byte) by.ordinal()}, key -> key[0] == by.ordinal(), 1).rows().isEmpty();
+    }
+
     public Reply find(Query.Indexed query, Journal journal) {
         byte[] prefix = prefix(query.by(), query.text());
         byte[] first = query.afterPosition() >= journal.lastPosition()

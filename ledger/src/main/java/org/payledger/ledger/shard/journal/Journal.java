@@ -132,7 +132,7 @@ public final class Journal {
                 || cause instanceof Cause.Hold || cause instanceof Cause.Payment;
         begin(nameable ? keyPrefix : KeyHash.NO_PREFIX);
         CAUSES.write(unhashed, cause);
-        String reference = cause.metadata().reference();
+        String reference = header.follows(RuleVersion.V0_7) ? cause.reference() : cause.metadata().reference();
         if (reference != null) index.add(SearchBy.REFERENCE, reference, header.clock, lastPosition() + 1);
         return unhashed;
     }

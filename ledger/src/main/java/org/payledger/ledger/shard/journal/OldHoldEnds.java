@@ -1,0 +1,74 @@
+package org.payledger.ledger.shard.journal;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.SearchBy;
+import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.shard.state.Rows;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/** A janitor's walk over the records from before cluster version 7, which indexes each void and expiry by its hold's reference. */
+public final class OldHoldEnds {
+    private static final int RECORDS_PER_PAGE = 1000;
+
+    /** @param end the journal's last position before that version */
+    private record Walk(long position, long end) {}
+
+    private final Rows<Walk> rows;
+    private final Journal journal;
+    /** Null unless it is under way. */
+    private @Nullable Walk walk;
+
+    public OldHoldEnds(Store store, Journal journal) {
+        rows = new Rows<>(store, Table.REGISTERS, Walk.class);
+        this.journal = journal;
+        walk = rows.get(RowKeys.UNINDEXED_HOLD_ENDS);
+    }
+
+    /** Called in the first log entry of cluster version 7. */
+    public void noteUpgrade() {
+        if (journal.index.hasAny(SearchBy.REFERENCE)) save(new Walk(0, journal.lastPosition()));
+    }
+
+    public boolean isUnderWay() {
+        return walk != null;
+    }
+
+    /** A page of a search, or a request to wait if it has a hold whose end may not be in the index yet. */
+    public Reply ifWhole(Reply page) {
+        Walk now = walk;
+        return now != null && page instanceof Reply.Transactions(List<Recorded> found, _) && found.stream()
+                .anyMatch(row -> row.position() <= now.end && journal.sequel(row.position()) instanceof Sequel.Released)
+                        ? Reply.LATER
+                        : page;
+    }
+
+    public Reply page() {
+        if (walk == null) return Reply.OK;
+        return journal.after(walk.position, walk.position == 0 ? 0 : journal.timeOf(walk.position), RECORDS_PER_PAGE);
+    }
+
+    public Reply index(Command.IndexHoldEnds command) {
+        if (walk == null) return Reply.OK;
+        command.ends()
+                .forEach(end -> journal.index.add(SearchBy.REFERENCE, end.reference(), end.time(), end.position()));
+        if (command.upTo() < walk.end) {
+            save(new Walk(Math.max(walk.position, command.upTo()), walk.end));
+        } else {
+            walk = null;
+            rows.delete(RowKeys.UNINDEXED_HOLD_ENDS);
+        }
+        return Reply.OK;
+    }
+
+    private void save(Walk next) {
+        walk = next;
+        rows.put(RowKeys.UNINDEXED_HOLD_ENDS, next);
+    }
+}
