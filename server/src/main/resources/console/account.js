@@ -9,14 +9,12 @@ const PAGE_SIZE = 50;
 
 async function statement({ id, currency }, { from, to, order = 'desc' }) {
   const here = place;
-  // New entries would push away the rows that a reader has paged down to.
-  const range = { from: endOf(from, -1), to: here.pages > 1 ? here.asOf : endOf(to), order };
+  // New entries would push away the rows that a reader has opened or paged down to.
+  const left = here.asOf;
+  const range = { from: endOf(from, -1), to: left ?? endOf(to), order };
   const read = cursor => get(path`/v1/accounts/${id}/entries`, { ...range, cursor, limit: PAGE_SIZE });
   const first = await read();
-  const fetchPage = cursor => {
-    here.asOf = first.as_of;
-    return read(cursor);
-  };
+  const onclick = event => { if (event.target.closest('a, button')) here.asOf = first.as_of; };
   const newestFirst = order === 'desc';
   let balance = BigInt(newestFirst ? first.closing_balance : first.opening_balance);
   const toRow = line => {
@@ -28,8 +26,10 @@ async function statement({ id, currency }, { from, to, order = 'desc' }) {
   };
   return [
     muted(['Opens at ', money(first.opening_balance, currency), ' and closes at ',
-      money(first.closing_balance, currency), ', as of ', time(first.as_of), '.']),
-    await pagedTable(['Time (UTC)', 'Type', 'Id', '>Amount', '>Balance'], first, fetchPage, toRow, 'No entries.')];
+      money(first.closing_balance, currency), ', as of ', time(first.as_of), '.',
+      left && ' It is as you left it. Choose Show for any later entries.']),
+    el('div', { onclick },
+      await pagedTable(['Time (UTC)', 'Type', 'Id', '>Amount', '>Balance'], first, read, toRow, 'No entries.'))];
 }
 
 function statementForm(id, choice) {

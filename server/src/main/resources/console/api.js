@@ -22,20 +22,21 @@ function exact(name, value, context) {
 /** The last status that this node gave, by which it can be named once it is silent. */
 let status = null;
 
-function silence() {
+export function silence() {
   const name = status ? `Node ${status.node} (${location.host})` : location.host;
   const others = status?.nodes.filter(node => node.id !== status.node && node.state === 'up') ?? [];
-  throw Object.assign(new Error(`${name}, which serves this console, does not answer.`), { others });
+  return Object.assign(new Error(`${name}, which serves this console, does not answer.`), { others });
 }
 
 async function call(url, options) {
+  const fail = () => { throw silence(); };
   const response = await fetch(url, {
     ...options,
     headers: { authorization: `Bearer ${session.key}`, ...options.headers },
     cache: 'no-store',
     signal: AbortSignal.timeout(15_000),
-  }).catch(silence);
-  const body = JSON.parse(await response.text().catch(silence), exact);
+  }).catch(fail);
+  const body = JSON.parse(await response.text().catch(fail), exact);
   if (response.ok) return body;
   if (response.status === 401) session.signOut('That key was not accepted.');
   throw Object.assign(new Error(body.detail ?? body.code), { status: response.status, code: body.code });

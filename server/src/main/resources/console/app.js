@@ -4,38 +4,44 @@ import { accountPage } from './account.js';
 import { get, meetNode, path, session } from './api.js';
 import { exceptionsPage } from './exceptions.js';
 import { overviewPage } from './overview.js';
-import { holdPage, paymentPage, searchPage, transactionPage } from './payment.js';
+import { holdPage, paymentPage, searchMatch, transactionPage } from './payment.js';
 import { arrive, enter, leave } from './place.js';
 import { trialBalancePage } from './trial-balance.js';
-import { alertBox, el, failure, idLink, muted } from './ui.js';
+import { alertBox, el, failure, muted } from './ui.js';
 
 const main = document.querySelector('main');
 const search = document.querySelector('#search');
 const PAGES_BY_PREFIX = { pay: paymentPage, hold: holdPage, trf: transactionPage, txn: transactionPage };
 let current = new AbortController();
 
-/** What a key has made. An update names its account, and a refund its transaction. */
-async function keyPage(key) {
-  const { body } = await get('/v1/keys', { key });
+const unlessAbsent = error => { if (error.status !== 404 && error.status !== 400) throw error; };
+
+/** What a key has made, or its refusal. An update names its account, and a refund its transaction. */
+async function keyMatch(key) {
+  const { status, body } = await get('/v1/keys', { key });
+  if (status >= 400) return { page: alertBox(`The request with that key was refused: ${body.detail}`) };
   const id = body.transaction ?? body.id;
-  return id && (body.kind ? accountPage(id) : PAGES_BY_PREFIX[id.split('_')[0]](id));
+  return { id, page: await (body.kind ? accountPage : PAGES_BY_PREFIX[id.split('_')[0]])(id) };
 }
 
+/** One text can be an account, a key and a reference at once, and each may stand for something else. */
 async function findPage(query) {
   const prefix = /^(pay|hold|trf|txn)_[0-9a-f]{32,48}$/.exec(query)?.[1];
-  const unlessAbsent = error => { if (error.status !== 404 && error.status !== 400) throw error; };
   // An account's name or a key may look like an id.
   const page = prefix && await PAGES_BY_PREFIX[prefix](query).catch(unlessAbsent);
   if (page) return page;
-  const account = await accountPage(query).catch(unlessAbsent);
-  const payment = await get('/v1/payments', { key: query }).catch(error => {
-    if (account || error.code === 'payment_not_found' || error.status === 400) return null;
-    throw error.status < 429 ? new Error(`The request with that key was refused: ${error.message}`) : error;
-  });
-  if (account) return [payment && muted(['This is also the key of payment ', idLink(payment.id), '.']), account];
-  const found = payment ? paymentPage(payment.id) : await searchPage(query) ?? await keyPage(query).catch(unlessAbsent);
-  if (!found) throw new Error(`No account, id, key, reference or charge matches “${query}”.`);
-  return found;
+  const ways = {
+    'a reference or charge': searchMatch(query),
+    'a key': keyMatch(query),
+    'an account': accountPage(query).then(page => ({ id: query, page })),
+  };
+  const tried = await Promise.all(Object.entries(ways).map(async ([way, match]) => ({
+    way,
+    ...await match.catch(unlessAbsent).catch(error => ({ page: failure(error, ' So there may be more matches.') })),
+  })));
+  const found = tried.filter(({ id, page }, i) => page && !(id && tried.slice(0, i).some(earlier => earlier.id === id)));
+  if (found.length === 0) throw new Error(`No account, transaction, key, reference or charge matches “${query}”.`);
+  return found.map(({ way, page }) => [found.length > 1 && muted(`As ${way}:`), page]);
 }
 
 function page(signal) {

@@ -25,7 +25,7 @@ function detailOf({ detail, currency: ofPayment }) {
 }
 
 function closeForm(id) {
-  const note = el('input', { required: '', placeholder: 'What was done', 'aria-label': 'Note' });
+  const note = el('input', { required: '', pattern: '.*\\S.*', placeholder: 'What was done', 'aria-label': 'Note' });
   const button = el('button', {}, 'Close');
   const problem = el('div');
   const onsubmit = event => {
@@ -42,8 +42,12 @@ function closeForm(id) {
 }
 
 export async function exceptionsPage(status) {
+  const missing = new Set();
+  const warning = el('div');
   const fetchPage = async cursor => {
-    const page = await get('/v1/exceptions', { status, cursor, limit: 50 });
+    const page = await get('/v1/exceptions', { status, partial: true, cursor, limit: 50 });
+    page.missing_shards.forEach(shard => missing.add(`shard ${shard}`));
+    if (missing.size) warning.replaceChildren(alertBox(`This list is incomplete: ${[...missing].join(', ')} did not answer.`));
     return { ...page, data: await Promise.all(page.data.map(async row => ({ ...row, currency: await currencyOf(row) }))) };
   };
   const toRow = row => [time(row.created), badge(row.kind), idLink(row.subject), detailOf(row),
@@ -51,7 +55,7 @@ export async function exceptionsPage(status) {
   const other = status === 'open' ? 'closed' : 'open';
   return [
     heading('Processor notifications', 'Exceptions'),
-    card(status === 'open' ? 'Open' : 'Closed', el('a', { href: `#/exceptions/${other}` }, `Show ${other}`),
+    card(status === 'open' ? 'Open' : 'Closed', el('a', { href: `#/exceptions/${other}` }, `Show ${other}`), warning,
       await pagedTable(['Raised (UTC)', 'Kind', 'Subject', 'Detail', 'Note'], await fetchPage(), fetchPage, toRow,
         `No ${status} exceptions.`)),
   ];

@@ -1,6 +1,6 @@
 // The first page: the cluster as it is now. It polls only while it is in view.
 
-import { get, getStatus } from './api.js';
+import { get, getStatus, silence } from './api.js';
 import { chart, legend, WINDOW_MS } from './chart.js';
 import { clusterMap } from './map.js';
 import { accountLink, alertBox, card, count, el, failure, idLink, money, muted, number, table, tile, time, words } from './ui.js';
@@ -8,17 +8,21 @@ import { accountLink, alertBox, card, count, el, failure, idLink, money, muted, 
 const RECENT_ROWS = 6;
 const MOST_PROBLEMS = 4;
 const AUDIT_LAG_GOAL_SECONDS = 10;
+/** A node waits up to a second for a silent peer's report. */
+const LATE_MS = 2500;
 let samples = [];
 
 function tiles({ nodes, shards, traffic, audit, open_exceptions: exceptions }) {
-  const up = nodes.filter(node => node.state === 'up').length;
+  const up = nodes.filter(node => node.state !== 'down').length;
+  const behind = nodes.filter(node => node.state === 'catching_up').length;
   const led = shards.filter(shard => shard.leader != null).length;
   const findings = audit?.findings.length ?? 0;
   return [
     tile('Payments per second', number(traffic.payments_per_second), 'whole cluster'),
     tile('Latency, p99', `${number(traffic.p99_ms, 1)} ms`, `median ${number(traffic.p50_ms, 1)} ms · slowest node`),
-    tile('Nodes up', `${number(up)} of ${number(nodes.length)}`, `${number(led)} of ${count(shards.length, 'shard')} led`,
-      led < shards.length ? 'bad' : up < nodes.length ? 'warn' : 'good'),
+    tile('Nodes up', `${number(up)} of ${number(nodes.length)}`,
+      [behind > 0 && `${number(behind)} catching up · `, `${number(led)} of ${count(shards.length, 'shard')} led`],
+      led < shards.length ? 'bad' : up < nodes.length || behind > 0 ? 'warn' : 'good'),
     audit
       ? tile('Audit lag', `${number(audit.lag_seconds, 1)} s`, count(findings, 'finding'),
         findings ? 'bad' : audit.lag_seconds > AUDIT_LAG_GOAL_SECONDS ? 'warn' : 'good')
@@ -90,15 +94,21 @@ export async function overviewPage(signal) {
     activity.refresh(status.shards).catch(() => {});
   };
 
+  const outdate = error => {
+    alerts.replaceChildren(failure(error, ' What is shown below is out of date.'));
+    alerts.classList.add('outdates');
+  };
+
   const poll = async () => {
     if (signal.aborted) return;
     const started = performance.now();
+    const late = setTimeout(() => outdate(silence()), LATE_MS);
     try {
       if (!document.hidden || !drawn) show(await getStatus());
     } catch (error) {
-      alerts.replaceChildren(failure(error, ' What is shown below is out of date.'));
-      alerts.classList.add('outdates');
+      outdate(error);
     }
+    clearTimeout(late);
     // A slow answer means a large or struggling cluster, so it is asked less often.
     setTimeout(poll, Math.min(5000, Math.max(1000, 5 * (performance.now() - started))));
   };

@@ -37,6 +37,8 @@ export async function paymentPage(id) {
     el('div', { class: 'tiles' },
       tile('Amount', amount(payment.amount), [payer(payment), ' to ',
         payment.splits ? count(payment.splits.length, 'merchant') : accountLink(payment.merchant)]),
+      payment.amount_captured != null && tile('Captured', amount(payment.amount_captured), 'as the processor reports',
+        payment.amount_captured === payment.amount ? 'plain' : 'warn'),
       tile('Fee', amount(payment.fee), 'as first charged'),
       tile('Refunded', amount(payment.amount_refunded), 'refunds that succeeded'),
       tile('Disputed', amount(payment.amount_disputed), 'open and lost disputes')),
@@ -54,19 +56,19 @@ export async function paymentPage(id) {
 }
 
 /** What has a text as its reference or its charge, or null if nothing does. */
-export async function searchPage(text) {
+export async function searchMatch(text) {
   const rows = async (list, field) => (await get(list, { [field]: text, limit: MOST_FOUND }).catch(error => {
     if (error.status !== 400) throw error;
   }))?.data ?? [];
   const [referring, charged] = await Promise.all([rows('/v1/transactions', 'reference'), rows('/v1/payments', 'charge')]);
   const found = [...referring, ...charged.filter(({ id }) => !referring.some(row => row.id === id))
     .map(({ id, created }) => ({ id, type: 'payment', time: created }))];
-  if (found.length === 1 && found[0].type === 'payment') return paymentPage(found[0].id);
-  return found.length === 0 ? null : [
+  if (found.length === 1 && found[0].type === 'payment') return { id: found[0].id, page: await paymentPage(found[0].id) };
+  return found.length === 0 ? null : { page: [
     heading('Reference or charge', text),
     card('Transactions', muted(found.length >= MOST_FOUND ? `Only the first ${MOST_FOUND} are shown.` : 'Oldest first'),
       table(['Time (UTC)', 'Type', 'Id'], found.map(row => [time(row.time), words(row.type), idLink(row.id)]))),
-  ];
+  ] };
 }
 
 export async function transactionPage(id) {

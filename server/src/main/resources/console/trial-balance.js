@@ -2,7 +2,7 @@
 
 import { get } from './api.js';
 import { endOf, rangeForm } from './period.js';
-import { card, el, money, muted, table, words } from './ui.js';
+import { alertBox, card, el, failure, money, muted, table, time, words } from './ui.js';
 
 const SUMS = ['opening', 'debits', 'credits', 'closing'];
 
@@ -13,8 +13,16 @@ function currencyCard([currency, rows]) {
     [el('strong', {}, 'Total'), ...SUMS.map(name => money(total(name), currency))]]));
 }
 
+async function sums({ from, to }) {
+  const read = end => get('/v1/trial_balance', { from: endOf(from, -1), to: end });
+  const { data, as_of: asOf, unended } = await read(endOf(to)).catch(async error => {
+    if (error.message !== 'to is in the future') throw error;
+    return { ...await read(null), unended: true };
+  });
+  return [unended ? alertBox(['This period has not ended. Its sums so far are as of ', time(asOf), '.']) : muted(['As of ', time(asOf), '.']),
+    data.length === 0 && muted('No entries.'), [...Map.groupBy(data, row => row.currency)].map(currencyCard)];
+}
+
 export async function trialBalancePage(choice) {
-  const { data } = await get('/v1/trial_balance', { from: endOf(choice.from, -1), to: endOf(choice.to) });
-  return [card('Trial balance', rangeForm('#/trial-balance', choice), data.length === 0 && muted('No entries.')),
-    [...Map.groupBy(data, row => row.currency)].map(currencyCard)];
+  return [card('Trial balance', rangeForm('#/trial-balance', choice)), await sums(choice).catch(failure)];
 }

@@ -33,6 +33,7 @@ import org.payledger.client.model.NewTransfer;
 import org.payledger.client.model.Notification;
 import org.payledger.client.model.Payment;
 import org.payledger.client.model.Split;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.cluster.TestCluster;
 
 /** The console in headless Chromium, served by a real node. */
@@ -187,7 +188,53 @@ class ConsoleTest {
         Payment paid = client.pay("web-1001", new NewPayment("web-1001", "web-1002", 100, 0, "HUF")).join().orThrow();
         search("web-1001");
         await("//h2[.='Sub-accounts']");
-        assertThat(text()).contains("This is also the key of payment " + paid.id());
+        assertThat(await("//h1[.='" + paid.id() + "']/..").getText()).containsIgnoringCase("payment");
+    }
+
+    @Test
+    void showsEveryMatchSoAPaidOrderNeverReadsAsRefused() {
+        pay("web-order", 5);
+        var wallet = new NewPayment("web-order-buyer", "web-order-shop", 900, 0, "NZD");
+        client.pay("web-order-77", wallet.withReference("web-order-77")).join();
+        for (String reference : List.of("web-order-77", "web-order", "web-order-shop")) {
+            String id = client.payForId("card-" + reference, NewPayment
+                    .byCard("acme", List.of(new Split("web-order-shop", 900, 0)), "NZD").withReference(reference))
+                    .join().orThrow();
+            search(reference);
+            await("//h1[.='" + id + "']");
+            assertThat(text().contains("was refused")).isEqualTo(reference.equals("web-order-77"));
+        }
+    }
+
+    @Test
+    void theConsoleAndShowNameTheRefusalOfARefundWhosePaymentIsUnknown() {
+        client.refund("web-mistyped", new NewRefund("pay_7", 5)).join();
+        assertThat(
+                TestCluster.command("show", "--key", "web-mistyped", "--dir", cluster.nodes().root().toString()).err())
+                .contains("payment_not_found");
+        search("web-mistyped");
+        await("//p[contains(., 'was refused: there is no such payment')]");
+    }
+
+    @Test
+    @KnownIssue(symptom = "what is found.*No account")
+    void findsAPaymentByItsRefundsId() {
+        String id = pay("web-refunded", 100);
+        client.refund("web-refunded-1", new NewRefund(id, 5, "re_web", Map.of())).join().orThrow();
+        search("re_web");
+        await("//h2[.='Timeline'] | //p[contains(., '“re_web”')]");
+        assertThat(text()).as("what is found").contains(id);
+    }
+
+    @Test
+    void namesWhatAPartialCaptureCollected() {
+        client.createAccount(NewAccount.merchant("web-partial", "NZD")).join().orThrow();
+        String id = client
+                .payForId("web-part", NewPayment.byCard("acme", List.of(new Split("web-partial", 5000, 0)), "NZD"))
+                .join().orThrow();
+        client.report(Notification.succeeded("evt", id).ofCharge("ch_web", 3000)).join().orThrow();
+        search(id);
+        assertThat(await("//h2[.='Captured']/../strong").getText()).isEqualTo("30.00 NZD");
     }
 
     @Test
@@ -256,9 +303,8 @@ class ConsoleTest {
         showDates(days.getFirst().minusDays(9), days.getFirst().minusDays(1));
         await("//p[.='No entries.']");
         assertThat(text()).contains("closes at 0.00 ZAR");
-        showDates(days.getLast().plusDays(1), days.getLast().plusDays(1));
-        await("//p[starts-with(., 'Opens at 0.06 ZAR')]");
-        await("//p[.='No entries.']");
+        showDates(days.getLast().plusDays(2), days.getLast().plusDays(2));
+        await("//p[.='from is in the future']");
 
         await("//option[.='Oldest first']").click();
         showDates(days.getFirst(), days.getLast());
@@ -285,6 +331,54 @@ class ConsoleTest {
             assertThat(browser.executeScript("return scrollY")).isEqualTo(scrolled);
             assertThat(await("//input[@name='query']").getDomProperty("value")).isEqualTo("web-long");
         }
+    }
+
+    @Test
+    void keepsTheFirstPageOfAStatementOnceARowWasOpenedAndSaysThatItIsEarlier() {
+        openWithEntries("web-busy", 3);
+        search("web-busy");
+        await("//tbody/tr[2]//a").click();
+        await("//h2[.='Entries']");
+        client.transfer("web-busy-late", new NewTransfer("funding:ZAR", "web-busy", 9, "ZAR")).join().orThrow();
+        for (Runnable comeBack : List.<Runnable>of(browser.navigate()::back, browser.navigate()::refresh)) {
+            comeBack.run();
+            assertThat(await("//section[.//h2='Statement']//tbody/tr[1]").getText()).endsWith("+0.03 ZAR 0.06 ZAR");
+        }
+        await("//p[contains(., 'as you left it')]");
+        await("//button[.='Show']").click();
+        await("//tbody/tr[1][contains(., '0.15')]");
+    }
+
+    @Test
+    void marksItsFiguresAsOldWhileItsNodeIsPaused() {
+        browser.executeScript("window.fetch = () => new Promise(() => {})");
+        await("//p[@role='alert' and contains(., 'out of date')]");
+    }
+
+    @Test
+    void countsANodeThatRunsThoughItsShardHasNoMajority() {
+        browser.executeScript(
+                """
+                        const nodes = ['up', 'catching_up', 'catching_up', 'down', 'down'].map((state, id) => ({id, state, url: '', zone: ''}));
+                        const real = fetch;
+                        window.fetch = async (url, options) => url !== '/v1/status' ? real(url, options)
+                            : Response.json({...await (await real(url, options)).json(), nodes});
+                        """);
+        assertThat(await("//div[strong[contains(., 'of 5')]]").getText()).contains("3 of 5", "2 catching up");
+    }
+
+    @Test
+    void listsTheOtherShardsExceptionsWhileOneIsDown() {
+        client.report(Notification.succeeded("evt", "web-reachable")).join();
+        browser.executeScript("""
+                const real = fetch;
+                window.fetch = async (url, options) => !url.startsWith('/v1/exceptions') ? real(url, options)
+                    : !url.includes('partial=true') ? Response.json({detail: 'shard 2 is down'}, {status: 503})
+                    : Response.json({...await (await real(url, options)).json(), missing_shards: [2]});
+                """);
+        await("//nav/a[.='Exceptions']").click();
+        await("//p[@role='alert' and contains(., 'shard 2')]");
+        assertThat(text()).contains("web-reachable", "incomplete");
     }
 
     @Test
@@ -366,8 +460,11 @@ class ConsoleTest {
                 .isEqualTo("Total 0.00 MOP 12.34 MOP 12.34 MOP 0.00 MOP");
         showDates(LocalDate.of(2001, 1, 1), LocalDate.of(2001, 1, 31));
         await("//p[.='No entries.']");
-        showDates(LocalDate.of(2001, 1, 1), LocalDate.now(ZoneOffset.UTC));
+        showDates(LocalDate.of(2001, 2, 1), LocalDate.of(2001, 1, 1));
+        await("//p[.='from is later than to']");
+        showDates(LocalDate.of(2001, 1, 1), LocalDate.now(ZoneOffset.UTC).plusDays(1));
         await("//h2[.='MOP']");
+        assertThat(text()).contains("has not ended");
     }
 
     @Test
