@@ -74,7 +74,7 @@ final class ListingsTest extends LedgerScript {
         assertRefused(
                 gateway.balances(null, 3, 4, world.await(gateway.balances(null, 0, 1, null, 1)).nextCursor(), 10));
         assertThat(world.await(gateway.balances(null, 0, 2, lower, 10)))
-                .isEqualTo(world.await(gateway.balances(null, 0, 1, lower, 10)));
+                .isEqualTo(world.await(gateway.balances(null, 0, 0, lower, 10)));
     }
 
     @Test
