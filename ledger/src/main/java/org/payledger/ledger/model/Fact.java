@@ -1,6 +1,7 @@
 package org.payledger.ledger.model;
 
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /**
  * One thing that the processor says about a payment.
@@ -14,6 +15,7 @@ public record Fact(Type type, String id, long amount) {
     public static final Fact FAILED = new Fact(Type.PAYMENT_FAILED, "", 0);
 
     private static final char ASSUMING = '\n';
+    private static final Pattern MADE_UP_ID = Pattern.compile("re_[0-9a-f]{32}");
 
     /** Within the payment, a refund or a dispute, a later constant supersedes an earlier one. */
     public enum Type {
@@ -44,6 +46,11 @@ public record Fact(Type type, String id, long amount) {
         } else {
             Checks.requireAmount(amount, 1, "amount");
         }
+    }
+
+    /** Whether a refund's id has the form of those that the ledger gives to requests with none. */
+    public static boolean isMadeUp(String id) {
+        return MADE_UP_ID.matcher(id).matches();
     }
 
     /** The fact without what it assumes. */

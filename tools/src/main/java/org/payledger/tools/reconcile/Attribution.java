@@ -7,13 +7,14 @@ import java.util.function.Function;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Tag;
 import org.payledger.ledger.model.Ids;
+import org.payledger.ledger.model.SaleIds;
 import org.payledger.tools.reconcile.Clue.Learned;
 import org.payledger.tools.reconcile.Clue.Row;
 
 /**
  * Finds each row's payment. Stripe's report gives a row the present label of its intent, while the ledger follows the label
  * of its charge. So a row goes to the payment that has its source if it has no label, if its key may have made that
- * payment, or if that charge has failed, after which the intent may have gone to another. Any other row stays with its
+ * payment or its hold, or if that charge has failed, after which the intent may have gone to another. Any other row stays with its
  * label. Any thread may add.
  */
 final class Attribution implements AutoCloseable {
@@ -38,9 +39,9 @@ final class Attribution implements AutoCloseable {
         }
 
         /** An id from before 0.4.0 does not show its key, so any may be that. */
-        private boolean hasKeyOf(String payment) {
-            String family = Ids.partThatSurvivesALoss(payment);
-            return !keyFamily.isEmpty() && (family.equals(keyFamily) || family.equals(payment));
+        private boolean hasKeyOf(SaleIds sale) {
+            List<String> traces = sale.keyTraces();
+            return !keyFamily.isEmpty() && (traces.contains(keyFamily) || traces.contains(sale.id()));
         }
     }
 
@@ -48,15 +49,17 @@ final class Attribution implements AutoCloseable {
     private final Workers lookUps;
     private final Function<String, List<Clue>> timelines;
     private final Consumer<Clue> placed;
+    private final KeyUses keyUses;
     private final Consumer<Row> unplaced;
 
     /** @param timelines gives the clues of a payment, and blocks */
     Attribution(int maxLoaded, Workers lookUps, Function<String, List<Clue>> timelines, Consumer<Clue> placed,
-            Consumer<Row> unplaced) throws IOException {
+            KeyUses keyUses, Consumer<Row> unplaced) throws IOException {
         mentions = new Spill<>(Codec.of(Mention.class), Mention::source, maxLoaded);
         this.lookUps = lookUps;
         this.timelines = timelines;
         this.placed = placed;
+        this.keyUses = keyUses;
         this.unplaced = unplaced;
     }
 
@@ -92,24 +95,29 @@ final class Attribution implements AutoCloseable {
 
     private void place(Booked booked, Followed owner) {
         Row row = booked.row;
-        if (row.payment().isEmpty() || booked.hasKeyOf(owner.payment)) {
+        if (row.payment().isEmpty() || booked.hasKeyOf(new SaleIds(owner.payment, null))) {
             placed.accept(row.of(owner.payment));
         } else if (row.family().equals(Ids.partThatSurvivesALoss(owner.payment))) {
             placed.accept(row);
         } else {
-            lookUps.run(() -> byLabel(hasFailed(owner) ? new Booked(row.of(owner.payment), true, "") : booked));
+            lookUps.run(() -> {
+                List<Clue> timeline = timelines.apply(owner.payment);
+                boolean isOwners = hasFailed(owner, timeline)
+                        || booked.hasKeyOf(KeyUses.idsIn(timeline, owner.payment));
+                byLabel(isOwners ? new Booked(row.of(owner.payment), true, "") : booked);
+            });
         }
     }
 
-    private boolean hasFailed(Followed owner) {
-        return timelines.apply(owner.payment).stream().anyMatch(clue -> clue instanceof Learned fact
+    private static boolean hasFailed(Followed owner, List<Clue> timeline) {
+        return timeline.stream().anyMatch(clue -> clue instanceof Learned fact
                 && fact.news() == Clue.News.PAYMENT_FAILED && fact.charge().equals(owner.charge));
     }
 
     private void byLabel(Booked booked) {
         Row row = booked.row;
-        if (booked.isId ? row.family().equals(booked.keyFamily) : !booked.keyFamily.isEmpty()) {
-            placed.accept(new Clue.Keyed(row, booked.keyFamily, booked.isId));
+        if (!booked.keyFamily.isEmpty()) {
+            keyUses.add(new KeyUses.Keyed(booked.keyFamily, row, booked.isId));
         } else if (booked.isId) {
             placed.accept(row);
         } else {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import org.payledger.client.model.Net;
 import org.payledger.client.model.Transaction;
 import org.payledger.codec.Tag;
 import org.payledger.ledger.model.Ids;
+import org.payledger.ledger.model.SaleIds;
 
 /** Something that the report or the ledger says about a payment. Times are in microseconds. */
 public sealed interface Clue {
@@ -69,9 +71,18 @@ public sealed interface Clue {
         }
     }
 
-    /** The ledger took the payment. */
+    /**
+     * The ledger took the payment.
+     *
+     * @param hold the card's hold that it captured
+     */
     @Tag(2)
-    record Made(String payment, String payer, long amount, String currency, long time) implements Clue {}
+    record Made(String payment, String payer, long amount, String currency, long time,
+            @Nullable String hold) implements Clue {
+        SaleIds ids() {
+            return new SaleIds(payment, hold);
+        }
+    }
 
     /** What the ledger can learn. All but the last are the processor's word. */
     enum News {
@@ -111,29 +122,17 @@ public sealed interface Clue {
         }
     }
 
-    /**
-     * A row that names a key, and whose source does not show which of that key's payments it means.
-     *
-     * @param isRetained whether the key has a payment now, which the row then names
-     */
+    /** A row may be this payment's or another's, so neither can be judged. */
     @Tag(4)
-    record Keyed(Row row, String family, boolean isRetained) implements Clue {
-        @Override
-        public String payment() {
-            return row.payment;
-        }
-    }
-
-    /** The ledger has news of the payment from just outside the period. */
-    @Tag(5)
-    record Nearby(String payment) implements Clue {}
+    record Contested(String payment) implements Clue {}
 
     /** What a transaction says, if it bears on settlement. */
     static Optional<Clue> of(Transaction transaction) {
         long time = micros(transaction.time());
         if (transaction.type().equals("payment")) {
             Entry payer = transaction.entries().getFirst();
-            return Optional.of(new Made(transaction.id(), payer.account(), -payer.amount(), payer.currency(), time));
+            return Optional.of(new Made(transaction.id(), payer.account(), -payer.amount(), payer.currency(), time,
+                    transaction.processor() == null ? null : transaction.hold()));
         }
         Transaction.Fact fact = transaction.fact();
         String payment = transaction.payment();
@@ -150,6 +149,14 @@ public sealed interface Clue {
                 fact.chargeCreated() == null ? 0 : micros(fact.chargeCreated()),
                 transaction.entries().stream().map(entry -> new Net(entry.account(), entry.amount())).toList(), time,
                 fact.movements(), requireNonNullElse(fact.amountWithdrawn(), 0L)));
+    }
+
+    static <T> List<T> only(Class<T> type, List<? super T> all) {
+        List<T> found = new ArrayList<>(2);
+        for (Object one : all) {
+            if (type.isInstance(one)) found.add(type.cast(one));
+        }
+        return found;
     }
 
     static long micros(Instant time) {

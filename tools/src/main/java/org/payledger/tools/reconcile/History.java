@@ -13,10 +13,10 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.payledger.client.model.Net;
+import org.payledger.ledger.model.Fact;
 import org.payledger.server.stripe.Stripe;
 import org.payledger.tools.reconcile.Clue.Category;
 import org.payledger.tools.reconcile.Clue.Learned;
@@ -31,8 +31,6 @@ import org.payledger.tools.reconcile.Story.Basis;
  * alone, and not by the ledger's rules, so that the ledger's entries can be checked against it.
  */
 final class History {
-    private static final Pattern MADE_UP_ID = Pattern.compile("re_[0-9a-f]{32}");
-
     private record Name(Part part, String subject) {}
 
     final Made made;
@@ -266,7 +264,7 @@ final class History {
         boolean failed = hasFailure() && held(false) == 0;
         for (Story request : new ArrayList<>(stories())) {
             if (!request.requested || request.reported || !request.rows.isEmpty()) continue;
-            Story refund = MADE_UP_ID.matcher(request.subject).matches()
+            Story refund = Fact.isMadeUp(request.subject)
                     ? free.getOrDefault(request.amount, new ArrayDeque<>()).poll()
                     : null;
             if (refund != null) refund.carryOut(request);

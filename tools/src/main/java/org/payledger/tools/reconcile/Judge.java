@@ -33,10 +33,10 @@ record Judge(Period period) {
     }
 
     List<Difference> judge(List<Clue> clues) {
-        List<Row> rows = only(Row.class, clues);
-        List<Made> made = only(Made.class, clues);
+        List<Row> rows = Clue.only(Row.class, clues);
+        List<Made> made = Clue.only(Made.class, clues);
         if (made.isEmpty()) return rows.stream().map(Difference::unknown).toList();
-        List<Learned> facts = only(Learned.class, clues);
+        List<Learned> facts = Clue.only(Learned.class, clues);
         facts.sort(Comparator.comparingLong(Learned::time));
         var differences = new ArrayList<Difference>(0);
         for (Row row : rows) {
@@ -61,14 +61,6 @@ record Judge(Period period) {
                             : "over the payment's whole life, its entries do not add up to its charges, refunds and disputes"));
         }
         return differences;
-    }
-
-    private static <T extends Clue> List<T> only(Class<T> type, List<Clue> clues) {
-        List<T> found = new ArrayList<>(2);
-        for (Clue clue : clues) {
-            if (type.isInstance(clue)) found.add(type.cast(clue));
-        }
-        return found;
     }
 
     private static List<Place> places(List<Row> rows) {

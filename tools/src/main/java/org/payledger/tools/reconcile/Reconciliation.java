@@ -107,15 +107,16 @@ final class Reconciliation {
 
     void run(List<Path> files, PaymentKeys keys) throws IOException {
         try (var spill = new Spill<>(Codec.of(Clue.class), Clue::family, MAX_LOADED_CLUES);
-                var attribution = new Attribution(MAX_LOADED_CLUES, new Workers(LOOK_UPS), this::timeline, spill::add,
+                var keyUses = new KeyUses(MAX_LOADED_CLUES, lookUps, this::timeline, spill::add, found);
+                var attribution = new Attribution(MAX_LOADED_CLUES, lookUps, this::timeline, spill::add, keyUses,
                         row -> found
                                 .accept(Difference.unknown(row.payment().isEmpty() ? row.of("(none named)") : row)))) {
             var sides = new Workers(2);
             sides.run(() -> readFeed(transaction -> Clue.of(transaction).ifPresent(clue -> {
                 if (clue instanceof Clue.Learned fact) attribution.add(fact);
                 // A row at an edge may have its fact beyond that.
-                boolean isBeyond = transaction.time().isBefore(from) || !transaction.time().isBefore(end);
-                spill.add(isBeyond ? new Clue.Nearby(clue.payment()) : clue);
+                keyUses.add(clue);
+                if (!transaction.time().isBefore(from) && transaction.time().isBefore(end)) spill.add(clue);
             })));
             for (int number = 0; number < files.size(); number++) {
                 try (var report = new Report(files.get(number), number)) {
@@ -125,7 +126,8 @@ final class Reconciliation {
             }
             sides.awaitAll();
             attribution.finish();
-            spill.forEachGroup(family -> judgeFamily(KeyUses.place(family, found)));
+            keyUses.finish();
+            spill.forEachGroup(this::judgeFamily);
             lookUps.awaitAll();
         }
     }
@@ -148,7 +150,7 @@ final class Reconciliation {
                 byKey.start(() -> keys.find(key).thenCompose(id -> id.isPresent()
                         ? CompletableFuture.completedFuture(new Booked(row.of(id.get()), true, family))
                         : CompletableFuture.supplyAsync(
-                                () -> captureOfKey(key).map(capture -> new Booked(row.of(capture), true, ""))
+                                () -> captureOfKey(key).map(capture -> new Booked(row.of(capture), true, family))
                                         .orElseGet(() -> new Booked(row.of("key " + key), false, family)),
                                 Thread::startVirtualThread))
                         .thenAccept(attribution::add));
@@ -201,7 +203,7 @@ final class Reconciliation {
     /** The feed of a period lacks what came before and after it, so doubtful payments are judged on their timeline. */
     private void judge(List<Clue> clues, Executor blocking) {
         progress.add(1);
-        if (isOutOfScope(clues)) return;
+        if (isOutOfScope(clues) || clues.stream().anyMatch(Clue.Contested.class::isInstance)) return;
         List<Difference> differences = differences(clues);
         boolean sure = wholeLedger || (differences.isEmpty() && clues.stream().anyMatch(Clue.Made.class::isInstance)
                 && clues.stream().noneMatch(Reconciliation::mayDependOnLaterNews));

@@ -17,8 +17,8 @@ final class Clues {
     static final Judge AFTER = new Judge(200, 400, 10);
     static final Judge BOTH = new Judge(100, 400, 10);
     static final Judge WHOLE = new Judge(0, Period.NO_END, 10);
-    static final Clue NEW = new Made("p", "c", 1000, "USD", 101);
-    static final Clue OLD = new Made("p", "c", 1000, "USD", 1);
+    static final Clue NEW = new Made("p", "c", 1000, "USD", 101, null);
+    static final Clue OLD = new Made("p", "c", 1000, "USD", 1, null);
 
     private Clues() {}
 

@@ -15,9 +15,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
+import org.payledger.client.model.Capture;
 import org.payledger.client.model.NewAccount;
+import org.payledger.client.model.NewHold;
 import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.Notification;
 import org.payledger.ledger.model.LedgerRules;
@@ -93,6 +97,27 @@ class ExpiredKeysTest {
         assertThat(reconcile(key, start, now(), first)).isEqualTo("4 missing_in_report");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRowUnderAHoldsExpiredKeyMatchesItsCaptureEvenIfTheKeyHasPaidSince(boolean bySource) throws Exception {
+        String key = UUID.randomUUID().toString();
+        Instant start = now();
+        String hold = ledger.placeHold(key, NewHold.byCard("stripe", "shop", 1000, "USD")).join().orThrow().id();
+        String payment = ledger.captureHold(key + "-capture", hold, new Capture(1000, 0)).join().orThrow().id();
+        if (bySource) collect(payment, "ch_held");
+        else
+            succeed(payment);
+        Instant edge = now();
+        ledger.report(new Notification("evt", "refund.succeeded", payment, null, "re_held", null, 300L)).join()
+                .orThrow();
+        Instant end = now();
+        awaitExpiry(key);
+        assertThat(reconcile(key, start, edge, "charge,ch_held,10.00,usd,#")).isEqualTo("0");
+        assertThat(reconcile(key, start, edge, "charge,ch_held,9.00,usd,#")).isEqualTo("4 differs");
+        pay(key);
+        assertThat(reconcile(key, edge, end, "refund,re_held,-3.00,usd,#")).isEqualTo("0");
+    }
+
     private Instant now() {
         return ledger.snapshot().asOf().plus(1, ChronoUnit.MICROS);
     }
@@ -113,7 +138,7 @@ class ExpiredKeysTest {
     }
 
     private void awaitExpiry(String key) throws InterruptedException {
-        while (ledger.paymentByKey(key).isPresent())
+        while (ledger.firstAnswer(key).isPresent())
             Thread.sleep(100);
     }
 

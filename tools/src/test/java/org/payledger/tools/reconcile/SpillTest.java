@@ -14,10 +14,10 @@ class SpillTest {
         var groups = new ConcurrentLinkedQueue<List<Clue>>();
         try (var spill = new Spill<>(Codec.of(Clue.class), Clue::family, 80)) {
             for (int i = 0; i < 6_000; i++) {
-                spill.add(new Clue.Made("pay_" + i % 2_000, "c", i, "USD", i));
+                spill.add(new Clue.Made("pay_" + i % 2_000, "c", i, "USD", i, null));
             }
             for (int i = 0; i < 100; i++) {
-                spill.add(new Clue.Made("pay_7", "c", i, "USD", i));
+                spill.add(new Clue.Made("pay_7", "c", i, "USD", i, null));
             }
             spill.forEachGroup(groups::add);
         }

@@ -24,7 +24,7 @@ class VerdictsTest {
     /** What a processor booked for one payment, and what the ledger heard. Times are in seconds. */
     private static final class Books {
         final List<Row> rows = new ArrayList<>();
-        private final List<Clue> facts = new ArrayList<>(List.of(new Made("p", "c", 1000, "USD", SECOND)));
+        private final List<Clue> facts = new ArrayList<>(List.of(new Made("p", "c", 1000, "USD", SECOND, null)));
         private final int seed;
         private final SplittableRandom random;
         private final long[] edges;
