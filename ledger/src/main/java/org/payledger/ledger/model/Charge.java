@@ -13,12 +13,16 @@ import org.payledger.codec.Since;
  * @param created when the processor made it, in microseconds
  * @param trusted whether the account is known to speak for this payment. Another may only have the same key by chance
  * @param ownFormat present if a notice in the ledger's own format named it. It is then in the payment's currency, and has no age
+ * @param release present if the processor reported the uncaptured rest as a refund
  */
 public record Charge(String account, String id, String currency, long amount, long captured, long created,
-        boolean trusted, @Since(6) @Nullable Boolean ownFormat) {
+        boolean trusted, @Since(6) @Nullable Boolean ownFormat, @Since(7) @Nullable Release release) {
+    /** What only looks like a refund. The captured total already leaves it out, so nobody may record it as one. */
+    public record Release(String id, long amount) {}
+
     public Charge(String account, String id, String currency, long amount, long captured, long created,
             boolean trusted) {
-        this(account, id, currency, amount, captured, created, trusted, null);
+        this(account, id, currency, amount, captured, created, trusted, null, null);
     }
 
     public Charge {
@@ -28,7 +32,21 @@ public record Charge(String account, String id, String currency, long amount, lo
 
     /** As a notice in the ledger's own format describes one. */
     public static Charge own(String id, long captured) {
-        return new Charge("", id, "", 0, captured, 0, true, true);
+        return new Charge("", id, "", 0, captured, 0, true, true, null);
+    }
+
+    public Charge with(Release rest) {
+        return new Charge(account, id, currency, amount, captured, created, trusted, ownFormat, rest);
+    }
+
+    /** Whether a request for a refund, with an id or with an empty one, may only be this charge's release. */
+    public boolean mayHaveReleased(String refund, long asked) {
+        return release != null && (refund.isEmpty() ? asked == release.amount : refund.equals(release.id));
+    }
+
+    /** Whether it is a named charge of which no captured total is known. */
+    public boolean lacksTotal() {
+        return captured == 0 && !id.isEmpty();
     }
 
     public boolean hasOwnFormat() {
@@ -50,7 +68,7 @@ public record Charge(String account, String id, String currency, long amount, lo
                 ? Math.max(created, other.created)
                 : Math.min(created, other.created);
         return new Charge(account, id, currency, Math.max(amount, other.amount), Math.max(captured, other.captured),
-                earliest, trusted || other.trusted, ownFormat);
+                earliest, trusted || other.trusted, ownFormat, release == null ? other.release : release);
     }
 
     /** Its name, for an operator. */

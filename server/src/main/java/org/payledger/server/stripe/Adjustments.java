@@ -41,16 +41,20 @@ final class Adjustments {
     private final String release;
     private final boolean version6;
     private final Predicate<String> isHeldBack;
+    private final Predicate<String> wouldConfirm;
 
     /**
      * @param sent the ids of those that the ledger may have counted
      * @param astray the ids of those whose {@linkplain Labels label} names another payment
      * @param version6 whether the ledger itself decides what a dismissal ends
+     * @param confirmed see {@link ChargeFile#confirmed}
      */
-    Adjustments(ChargeState charge, List<Adjustment> all, Set<String> sent, Set<String> astray, boolean version6) {
+    Adjustments(ChargeState charge, List<Adjustment> all, Set<String> sent, Set<String> astray, boolean version6,
+            boolean confirmed) {
         this.version6 = version6;
         this.charge = charge;
         isHeldBack = id -> astray.contains(id) && !sent.contains(id);
+        wouldConfirm = id -> !charge.hasOutcome() && !confirmed && !sent.contains(id);
         refunds = all.stream().filter(Adjustment::isRefund).toList();
         disputes = all.stream().filter(one -> !one.isRefund()).toList();
         for (Adjustment refund : refunds) {
@@ -86,6 +90,27 @@ final class Adjustments {
     }
 
     Verdict of(Adjustment one) {
+        return awaitsOutcome(one) ? Verdict.WAITS : byItself(one);
+    }
+
+    /** Whether it would count, if its charge {@linkplain ChargeState#hasOutcome had an outcome}. */
+    boolean awaitsOutcome(Adjustment one) {
+        return wouldConfirm.test(one.id()) && !(version6 && one.isDismissal()) && byItself(one) == Verdict.COUNTS;
+    }
+
+    /**
+     * Whether it is the release of a partial capture beyond doubt, and not just the earliest so far of those that look like
+     * one. A running total of no more than the rest shows that nothing else had been refunded.
+     */
+    boolean isProvenRelease(Adjustment one, List<RefundNotes.Total> totals) {
+        if (charge.captured() == 0 || !one.id().equals(release) || of(one) != Verdict.VOID) return false;
+        Origin origin = one.origin();
+        boolean byOtherRequest = !origin.apiRequest().isEmpty() && !charge.captureRequest().isEmpty();
+        return natures.get(release) == Nature.RELEASE || (!byOtherRequest && totals.stream()
+                .anyMatch(total -> total.amount() == charge.rest() && total.time() >= origin.created()));
+    }
+
+    private Verdict byItself(Adjustment one) {
         if (one.type() == null || (!version6 && one.isDismissal() && !endsHold(one))) return Verdict.VOID;
         if (isHeldBack.test(one.id())) return Verdict.ASTRAY;
         if (!charge.currency().isEmpty() && !charge.currency().equals(one.currency())) return Verdict.WAITS;

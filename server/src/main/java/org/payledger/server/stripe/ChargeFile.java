@@ -78,6 +78,8 @@ final class ChargeFile {
     String payment;
     /** The id of a payment that this reading has found in the ledger, or empty. It is not stored. */
     String knownPresent = "";
+    /** Whether this reading has found that its notices could confirm nothing more. It is not stored. */
+    boolean confirmed;
     boolean vouched;
     boolean fetched;
     ChargeState state;
@@ -183,6 +185,11 @@ final class ChargeFile {
         return entries.stream().filter(entry -> entry.owed && !entry.sent).map(Entry::adjustment).toList();
     }
 
+    /** Whether it is {@link #unsent}, and has room in the file. */
+    boolean keepsUnsent(Adjustment one) {
+        return entries.stream().limit(MAX_ENTRIES).anyMatch(entry -> !entry.sent && entry.adjustment.equals(one));
+    }
+
     void forget(Adjustment unsent) {
         entries.removeIf(entry -> entry.adjustment.equals(unsent));
     }
@@ -223,7 +230,7 @@ final class ChargeFile {
     Adjustments adjustments() {
         return new Adjustments(state, all(),
                 entries.stream().filter(Entry::sent).map(entry -> entry.adjustment.id()).collect(toSet()),
-                labels.astray().stream().map(Labels.Label::object).collect(toSet()), version6);
+                labels.astray().stream().map(Labels.Label::object).collect(toSet()), version6, confirmed);
     }
 
     List<Adjustment> all() {
@@ -263,6 +270,13 @@ final class ChargeFile {
         return state.failed() ? unsentVoidRefunds().toList() : List.of();
     }
 
+    /** The reports of the refund that is {@linkplain Adjustments#isProvenRelease known} to have released the uncaptured rest. */
+    List<Adjustment> provenRelease() {
+        if (entries.isEmpty()) return List.of();
+        Adjustments verdicts = adjustments();
+        return all().stream().filter(one -> verdicts.isProvenRelease(one, notes.totals())).toList();
+    }
+
     /** Whether the ledger has not heard of some refund that released all or part of the charge. */
     boolean hasUnsentRelease() {
         return unsentVoidRefunds().findAny().isPresent();
@@ -297,11 +311,18 @@ final class ChargeFile {
         entries.replaceAll(entry -> entry.adjustment.equals(refund) ? new Entry(refund, entry.owed, true) : entry);
     }
 
-    /** All that the ledger must have now. It marks those entries as sent. */
-    List<Notice> send() {
+    /**
+     * All that the ledger must have now. It marks those entries as sent.
+     *
+     * @param version7 whether the ledger keeps a charge's release
+     */
+    List<Notice> send(boolean version7) {
         if (name == null) return List.of();
         Adjustments verdicts = adjustments();
-        List<Notice> notices = new ArrayList<>(state.notice(charge(state.currency())).stream().toList());
+        Charge plain = charge(state.currency());
+        Charge whole = provenRelease().stream().filter(_ -> version7).findFirst()
+                .map(release -> plain.with(new Charge.Release(release.id(), release.amount()))).orElse(plain);
+        List<Notice> notices = new ArrayList<>(state.notice(whole).stream().toList());
         List<Adjustment> dismissals = version6 ? List.of() : oldDisputes().sentDismissals();
         List<Adjustment> reports = new ArrayList<>();
         entries.replaceAll(entry -> {

@@ -162,6 +162,19 @@ record ChargeState(String currency, long amount, long captured, long created, St
         return stage != Stage.AUTHORIZED && !failed();
     }
 
+    /**
+     * Whether it is known what it has collected: a total, or nothing since it failed. Until then any report of money would
+     * confirm an amount that Stripe never stated.
+     */
+    boolean hasOutcome() {
+        return captured > 0 || failed();
+    }
+
+    /** Whether it is said to be collected, and no event has said for how much. */
+    boolean lacksTotal() {
+        return stage == Stage.COLLECTED && !hasOutcome();
+    }
+
     /** The part of a collected charge that was not captured. */
     long rest() {
         return captured == 0 ? 0 : Math.max(0, amount - captured);
@@ -173,7 +186,7 @@ record ChargeState(String currency, long amount, long captured, long created, St
 
     Optional<Notice> notice(Charge charge) {
         if (failed()) return Optional.of(new Notice.Failed(charge));
-        if (stage == Stage.AUTHORIZED) return Optional.empty();
+        if (stage == Stage.AUTHORIZED || lacksTotal()) return Optional.empty();
         return Optional.of(stage == Stage.PROCESSING ? new Notice.Processing(charge) : new Notice.Captured(charge));
     }
 }

@@ -23,6 +23,7 @@ import org.payledger.server.stripe.RefundNotes.Turn;
 record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean requestsOutliveCharges) {
     private static final String UNNAMED = "the charge has neither " + PaymentName.ID + " nor " + PaymentName.KEY
             + " in its metadata";
+    private static final String NO_TOTAL = "the charge has succeeded, and no event has said how much was captured";
     private static final String UNEXPLAINED = "the charge had refunds of ";
     private static final String TAKEN_BACK = "the ledger took for a release ";
     private static final String PAID_OUT = "the charge has failed, but Stripe has paid out ";
@@ -57,7 +58,8 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
 
     /** Call it once the ledger has the file's notices. */
     List<String> of(ChargeFile file) {
-        if (file.name != null && file.isUntouched() && file.listed.isEmpty()) return List.of();
+        if (file.name != null && file.isUntouched() && file.listed.isEmpty() && !file.state.lacksTotal())
+            return List.of();
         boolean described = !file.state.currency().isEmpty();
         List<String> complaints = new ArrayList<>(file.notes.returned().stream()
                 .map(turn -> returned(turn.refund(), turn.returns())).toList());
@@ -66,12 +68,18 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
                     .distinct().toList();
         }
         if (file.name == null && file.state.holdsMoney()) complaints.add(UNNAMED);
+        if (file.name != null && file.state.lacksTotal()) complaints.add(NO_TOTAL);
         if (file.name != null && file.missingRefunds().showInLargestTotal()) {
             complaints.add(lacking(file, file.state.refunded()));
         } else if (file.name != null) {
             file.missingRefunds().unexplainedTotal().ifPresent(total -> complaints.add(unexplained(file, total)));
         }
-        file.waiting().forEach(one -> complaints.add(waiting(one)));
+        Adjustments verdicts = file.adjustments();
+        // A refund that was canceled while its charge was under way has moved nothing.
+        file.waiting().stream()
+                .filter(one -> file.name == null || file.id.isEmpty() || file.isFull()
+                        || one.type() != Fact.Type.REFUND_FAILED || !verdicts.awaitsOutcome(one))
+                .forEach(one -> complaints.add(waiting(one)));
         if (file.name != null) complaints.addAll(unfollowedMoney(file));
         return Stream
                 .concat(complaints.stream(),
@@ -86,7 +94,7 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
      */
     static List<String> disproved(ChargeFile file) {
         if (file.name == null) return List.of();
-        List<String> complaints = new ArrayList<>(List.of(UNNAMED));
+        List<String> complaints = new ArrayList<>(List.of(UNNAMED, NO_TOTAL));
         file.notes.turns().forEach(turn -> IntStream.rangeClosed(1, Math.max(1, turn.returns()))
                 .forEach(times -> complaints.add(returned(turn.refund(), times))));
         file.notes.totals().forEach(total -> complaints.add(lacking(file, total.amount())));

@@ -4,9 +4,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.notices.ChargeStore.Saving;
 import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
 import org.payledger.server.api.Notification;
 import org.payledger.server.routing.BackgroundGateway;
@@ -40,20 +42,25 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             agrees &= lookUp(file, naming, sighting);
             if (opened.mayHaveGoneBack() && (file.hasUnsentRelease() || !file.labels.astray().isEmpty()))
                 new Recollection(ledger, naming, file).recallSent();
-            List<Notice> notices = file.send();
+            boolean version7 = ledger.gateway().clusterVersion() >= Gateway.VERSION_7;
+            List<Notice> notices = file.send(version7);
             // Of two nodes that have asked Stripe at once, the second to save must ask again.
             Saving saving = opened.save(file.stored(), notices, asked);
             if (saving == Saving.OVERTAKEN) continue;
 
             agrees &= naming.finishMove(event);
             Result result = deliver(file, naming, notices, saving);
+            if (new Recollection(ledger, naming, file).recallRecordedRest(version7)) {
+                opened.save();
+                continue;
+            }
             List<String> complaints = docket().complaints(file);
             boolean changed = file.list(complaints);
             file.delivered();
             boolean overtaken = !opened.save();
             if (overtaken && changed) continue;
 
-            if (opened.mayHaveGoneBack()) file.settle(Complaints.disproved(file));
+            if (opened.mayHaveGoneBack() || file.id.isEmpty()) file.settle(Complaints.disproved(file));
             docket().restate(file, subject(file), overtaken);
             settleDoubts(file, naming);
             if (file.vouched && !event.account().isEmpty() && api.remote() != null)
@@ -93,9 +100,8 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         boolean adjusts = !sighting.adjustments().isEmpty() || sighting.state().refunded() > 0;
         // No event tells of a label that is added to the intent, so each one that matters looks again.
         boolean lacksName = file.name == null && (adjusts || (moved && !foreign));
-        boolean lacksCapture = file.name != null
-                && (file.state.stage() == ChargeState.Stage.AUTHORIZED || file.state.amount() == 0)
-                && !file.waiting().isEmpty();
+        boolean lacksCapture = file.name != null && (file.state.lacksTotal()
+                || ((!file.state.hasOutcome() || file.state.amount() == 0) && !file.waiting().isEmpty()));
         boolean lacksTime = file.name != null && file.payment.isEmpty() && file.state.created() == 0 && !file.fetched
                 && moved;
         Sighting charge = lacksName || lacksCapture || lacksTime
@@ -110,12 +116,14 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             agrees = naming.add(charge.name());
             if (file.state.stage() == ChargeState.Stage.AUTHORIZED) {
                 // Nothing has been captured even now, so these can only have released the authorisation.
-                file.waiting().forEach(refund -> file.learn(refund.id(), Nature.RELEASE));
+                file.waiting().stream().filter(one -> one.type() == Fact.Type.REFUND_SUCCEEDED)
+                        .forEach(refund -> file.learn(refund.id(), Nature.RELEASE));
             }
         }
         file.labels = file.labels.judged(naming::allows);
         if (file.name == null || file.isUntouched()) return agrees;
         var recollection = new Recollection(ledger, naming, file);
+        recollection.recallConfirmation();
         recollection.recallDisputes();
         recollection.recallRequests((bound, doubt) -> docket().review(bound, _ -> List.of(doubt)));
         for (Adjustment overtaken : recollection.overtakenRefunds()) {

@@ -10,12 +10,11 @@ import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
-import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.Ids;
-import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PaymentView;
+import org.payledger.ledger.model.SaleIds;
 import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.Tracked;
@@ -25,7 +24,7 @@ import org.payledger.server.routing.BackgroundGateway;
 
 /**
  * Decides which payment one reading of a charge's file belongs to. The charge stays with the first that it named, unless
- * that name means no payment. Its calls block.
+ * that name means no payment. A card's hold counts as its capture, unless it has ended with none. Its calls block.
  */
 final class Naming {
     private static final int PAGE_ROWS = 100;
@@ -80,7 +79,7 @@ final class Naming {
         if (own == null || label.equals(own) || madeBy(label, file.payment)) return true;
         String payment = resolve(label, Long.MAX_VALUE);
         if (file.payment.isEmpty()) return madeBy(own, payment) || meansNone(label);
-        return payment.equals(file.payment) || payment.equals(present(file.payment)) || isCorrected(label, payment);
+        return isFilesSale(payment) || isCorrected(label, payment);
     }
 
     /**
@@ -110,7 +109,7 @@ final class Naming {
             return true;
         }
         boolean stays = name.equals(first) || file.isMistyped() || madeBy(name, file.payment)
-                || (!file.payment.isEmpty() && file.payment.equals(resolve(name, Long.MAX_VALUE)));
+                || (!file.payment.isEmpty() && isFilesSale(resolve(name, Long.MAX_VALUE)));
         boolean agrees = stays || !file.hasSentAny()
                 || contradict(first, name,
                         "; it follows that one, but the first has been told of its refunds or disputes");
@@ -137,26 +136,29 @@ final class Naming {
     }
 
     /** The payment that the file's notices would go to, unless the ledger finds the charge too old for its key. */
-    @Nullable
-    TransactionId likelyPayment() {
+    String likelyPayment() {
         PaymentName name = file.name;
-        return ids.parseNotified(
-                name != null && file.payment.isEmpty() ? resolve(name, Long.MAX_VALUE) : file.payment);
+        return name != null && file.payment.isEmpty() ? resolve(name, Long.MAX_VALUE) : file.payment;
     }
 
     /** The payment that an id names, or the one that has taken its place since a restore. */
     Optional<Tracked> find(String payment) {
-        TransactionId id = ids.parseNotified(payment);
+        return sale(payment).filter(Naming::isPayment);
+    }
+
+    /** As {@link #find}, or else a card's hold that has no capture. */
+    private Optional<Tracked> sale(String text) {
+        TransactionId id = ids.parseNotified(text);
         if (id == null) return Optional.empty();
-        return ledger.call(gateway -> gateway.find(id)).join().flatMap(this::paymentOf);
+        return ledger.call(gateway -> gateway.find(id)).join().flatMap(this::saleOf);
     }
 
     /** A card's hold stands for its capture. */
-    private Optional<Tracked> paymentOf(Tracked found) {
+    private Optional<Tracked> saleOf(Tracked found) {
         if (isCardHold(found) && found.sequel() instanceof Sequel.Captured(TransactionId capture)) {
             return ledger.call(gateway -> gateway.find(capture)).join();
         }
-        return Optional.of(found).filter(Naming::isPayment);
+        return Optional.of(found).filter(one -> isPayment(one) || isCardHold(one));
     }
 
     /** The file's payment as it is now. */
@@ -170,18 +172,21 @@ final class Naming {
     }
 
     private boolean rename(PaymentName first, PaymentName name, String payment) {
-        if (madeBy(name, file.payment) || (!payment.isEmpty() && payment.equals(file.payment))) return true;
+        if (isFilesSale(payment) || madeBy(name, file.payment)) return true;
         if (isCorrected(name, payment)) {
             if (!file.payment.isEmpty()) file.moves = file.moves.leaving(name);
             return true;
         }
         if (payment.isEmpty()) return contradict(first, name, "");
         if (!file.payment.isEmpty()) {
-            Tracked named = find(file.payment).isPresent() ? null : find(payment).orElse(null);
+            Optional<Tracked> left = sale(file.payment);
+            Tracked named = left.filter(Naming::stands).isPresent() ? null : sale(payment).orElse(null);
             if (named == null) return contradict(first, name, "");
-            // The first id was lost, and leads nowhere.
-            boolean agrees = hasThisCharge(named)
-                    || contradict(first, name, "; it follows that one, since the first is lost");
+            // An ended hold has listed what it was told, and nobody must book that as well.
+            boolean agrees = left.isEmpty()
+                    ? hasThisCharge(named) || contradict(first, name, "; it follows that one, since the first is lost")
+                    : told == null || contradict(first, name,
+                            "; it follows that one, since the first is a hold that ended with no capture");
             moveTo(name, payment);
             return agrees;
         }
@@ -200,7 +205,13 @@ final class Naming {
     private boolean isCorrected(PaymentName name, String payment) {
         boolean mistyped = !name.byKey() && payment.isEmpty();
         if (file.payment.isEmpty()) return mistyped && file.isMistyped();
-        return mistyped || (file.moves.former().contains(name) && find(payment).isEmpty()) || isRefusedKey(name);
+        return mistyped || sale(payment).map(found -> !stands(found)).orElse(file.moves.former().contains(name))
+                || isRefusedKey(name);
+    }
+
+    /** The file may still have the id of a hold that has been captured since, or one that was lost. */
+    private boolean isFilesSale(String payment) {
+        return !payment.isEmpty() && (payment.equals(file.payment) || payment.equals(present(file.payment)));
     }
 
     private boolean isRefusedKey(PaymentName name) {
@@ -228,10 +239,10 @@ final class Naming {
         return false;
     }
 
-    /** Whether a name is the key that made a payment. Its id shows that even once the key has expired. */
+    /** Whether a name is the key that made a payment or its hold. The id alone nearly always tells. */
     private boolean madeBy(PaymentName name, String payment) {
-        TransactionId id = ids.parseNotified(payment);
-        return name.byKey() && id != null && id.keyPrefix() == KeyHash.of(Hashes.sha256(), name.text()).prefix();
+        return name.byKey() && (new SaleIds(payment, null).hasKey(name.text())
+                || sale(payment).filter(found -> SaleIds.of(ids, found.recorded()).hasKey(name.text())).isPresent());
     }
 
     /** A lost id leads to its replacement only while its key is retained, so the file keeps the new one. */
@@ -251,7 +262,7 @@ final class Naming {
         var outcome = ledger.call(gateway -> gateway.findByKey(name.text())).join().orElse(null);
         if (!(outcome instanceof Outcome.Applied<Tracked>(Tracked made, _)) || !(isPayment(made) || isCardHold(made)))
             return "";
-        Tracked found = paymentOf(made).orElse(made);
+        Tracked found = saleOf(made).orElse(made);
         boolean means = hasThisCharge(found)
                 || (made.recorded().time() - ledger.gateway().rules().windowMicros() <= chargeTime
                         && !ledger.call(gateway -> gateway.hasEndedUse(name.text())).join());
@@ -282,9 +293,14 @@ final class Naming {
         return "";
     }
 
-    private boolean hasThisCharge(Tracked payment) {
+    boolean hasThisCharge(Tracked payment) {
         Charge bound = payment.view().charge();
         return bound != null && !file.id.isEmpty() && bound.id().equals(file.id);
+    }
+
+    /** Whether a sale is a payment, or may yet become one. */
+    private static boolean stands(Tracked sale) {
+        return !(sale.sequel() instanceof Sequel.Released);
     }
 
     private static boolean isCardHold(Tracked found) {

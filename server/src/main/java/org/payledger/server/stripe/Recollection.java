@@ -10,15 +10,53 @@ import org.payledger.ledger.gateway.calls.Page;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.routing.BackgroundGateway;
 
 /** Tells a charge's file what only the ledger has, as after an earlier release or a forced quorum. Its calls block. */
 record Recollection(BackgroundGateway ledger, Naming naming, ChargeFile file) {
     private static final int PAGE_ROWS = 1000;
+
+    /**
+     * The ledger may have had the charge's capture from elsewhere. An object that names no charge will never learn a total,
+     * so it is enough that no money is left to confirm.
+     */
+    void recallConfirmation() {
+        file.confirmed = !file.state.hasOutcome() && naming.find(naming.likelyPayment())
+                .filter(found -> file.id.isEmpty() ? needsNoConfirming(found) : naming.hasThisCharge(found))
+                .isPresent();
+    }
+
+    private static boolean needsNoConfirming(Tracked payment) {
+        return PaymentTerms.of(payment.recorded()).processor() == null
+                || payment.view().totals().status() == Facts.Status.SUCCEEDED;
+    }
+
+    /**
+     * Returns whether the release of a partial capture must now be reported as failed, since a caller has recorded it as a
+     * refund. Call it once the ledger has the file's notices, after which it refuses such requests.
+     *
+     * @param version7 whether it does. Until then, only the failure stops them
+     */
+    boolean recallRecordedRest(boolean version7) {
+        if (file.name == null || file.state.failed()) return false;
+        List<Adjustment> recorded = file.provenRelease().stream()
+                .filter(one -> file.keepsUnsent(one) && (!version7 || !one.request().isEmpty() || isRecorded(one)))
+                .toList();
+        recorded.forEach(file::noteAskedFor);
+        return !recorded.isEmpty();
+    }
+
+    private boolean isRecorded(Adjustment release) {
+        return requests(naming.view()).stream().anyMatch(request -> request.id().equals(release.id())
+                || (request.amount() == release.amount() && Fact.isMadeUp(request.id())));
+    }
 
     void recallRefunds() {
         file.recallRefunds(lines());
@@ -71,7 +109,9 @@ record Recollection(BackgroundGateway ledger, Naming naming, ChargeFile file) {
     List<Adjustment> overtakenRefunds() {
         List<Adjustment> labelled = file.unsent().stream()
                 .filter(one -> one.type() == Fact.Type.REFUND_SUCCEEDED && !one.request().isEmpty()).toList();
-        TransactionId payment = labelled.isEmpty() ? null : naming.likelyPayment();
+        TransactionId payment = labelled.isEmpty()
+                ? null
+                : ledger.gateway().ids().parseNotified(naming.likelyPayment());
         // Only the ids of those releases carry no key.
         if (payment == null || payment.keyPrefix() != KeyHash.NO_PREFIX) return List.of();
         Map<String, Long> failures = new HashMap<>();

@@ -15,6 +15,8 @@ final class Sale {
     Charge charge = new Charge();
     /** The sum of the gross amounts of its balance transactions. */
     long gross;
+    /** The id of its latest refund or release. */
+    String lastRefund = "";
 
     private final StripeAccount stripe;
 
@@ -138,6 +140,15 @@ final class Sale {
         stripe.emit("refund.updated", refund, Map.of("metadata", before));
     }
 
+    /** Replaces the charge's label. */
+    Sale relabel(Map<String, String> metadata) {
+        stripe.second++;
+        Map<String, String> before = charge.getMetadata();
+        charge.setMetadata(metadata);
+        stripe.emit("charge.updated", charge, Map.of("metadata", before));
+        return this;
+    }
+
     Dispute inquire(long amount) {
         var dispute = new Dispute();
         dispute.setId(stripe.id("du"));
@@ -203,7 +214,8 @@ final class Sale {
 
     private Refund newRefund(long amount, String status, Map<String, String> metadata) {
         var refund = new Refund();
-        refund.setId(stripe.id("re"));
+        lastRefund = stripe.id("re");
+        refund.setId(lastRefund);
         refund.setObject("refund");
         refund.setCreated(++stripe.second);
         refund.setAmount(amount);

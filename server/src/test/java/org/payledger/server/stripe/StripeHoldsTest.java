@@ -2,8 +2,10 @@ package org.payledger.server.stripe;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stripe.model.Event;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,7 +30,7 @@ class StripeHoldsTest extends StripeScript {
     }
 
     private long available() {
-        return rig.node.get("/v1/accounts/seller").json().required("available").asLong();
+        return rig.available("seller");
     }
 
     @ParameterizedTest
@@ -61,6 +63,56 @@ class StripeHoldsTest extends StripeScript {
         rig.push();
         rig.node.keyed("/v1/holds/" + hold + "/void", "void", "{}");
         sale.cancel();
+        rig.push();
+        assertThat(rig.exceptions()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aRelabelledChargeStaysWithItsHoldWhetherThatIsOpenOrCaptured(boolean byKey, boolean open) {
+        String other = rig.payByCard("other", 5000);
+        Sale sale = labelled(byKey).pay();
+        rig.push();
+        sale.relabel(Map.of("payledger_payment", other));
+        if (open) rig.push();
+        rig.capture(hold, "capture", 5000);
+        rig.push();
+        assertThat(available()).isEqualTo(5000);
+        assertThat(rig.available("other")).isZero();
+        assertThat(rig.exceptions()).singleElement().asString().contains("contradiction").doesNotContain("lost");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aChargeLeavesAVoidedHoldForItsReplacementWhetherThatIsOpenOrCaptured(boolean byKey, boolean open) {
+        Sale sale = labelled(byKey).pay();
+        List<Event> old = rig.account.take();
+        rig.send(old);
+        rig.node.keyed("/v1/holds/" + hold + "/void", "void", "{}");
+        String next = rig.hold("next", 5000);
+        sale.relabel(Map.of("payledger_payment", next));
+        if (open) rig.push();
+        rig.send(old);
+        rig.capture(next, "capture", 5000);
+        rig.push();
+        assertThat(rig.available("next")).isEqualTo(5000);
+        assertThat(rig.exceptions()).filteredOn(one -> one.required("kind").asString().equals("contradiction"))
+                .singleElement().asString().contains("it follows that one", "ended with no capture");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"auth, true", "auth, false", "capture, true", "capture, false"})
+    void eitherKeyNamesTheSaleOnceItHasExpired(String key, boolean eventsFirst) {
+        Sale sale = labelled(false).pay();
+        if (eventsFirst) rig.push();
+        rig.capture(hold, "capture", 5000);
+        rig.push();
+        rig.expireKeys();
+        assertThat(rig.node.get("/v1/keys?key=" + key).status()).isEqualTo(404);
+        sale.refund(1500, "succeeded", Map.of("payledger_key", key));
+        pushOnly("refund.created");
+        assertThat(available()).isEqualTo(3500);
+        sale.relabel(Map.of("payledger_key", key));
         rig.push();
         assertThat(rig.exceptions()).isEmpty();
     }

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
@@ -80,6 +81,39 @@ final class StripeRig implements AutoCloseable {
                 "{'id':'c-" + key + "','kind':'customer','currency':'USD','opening_balance':" + amount + "}");
         return node.keyed("/v1/payments", key, "{'customer':'c-" + key + "','merchant':'" + key + "','amount':" + amount
                 + ",'fee':0,'currency':'USD'}").text("id");
+    }
+
+    /** The same as a card payment, whose money is pending until it is confirmed. */
+    String payByCard(String key, long amount) {
+        return byCard("/v1/payments", key, amount, ",'fee':0");
+    }
+
+    /** Places a card's hold for a merchant who is named after the key. Returns its id. */
+    String hold(String key, long amount) {
+        return byCard("/v1/holds", key, amount, "");
+    }
+
+    private String byCard(String path, String key, long amount, String more) {
+        node.keyed("/v1/accounts", key, "{'id':'" + key + "','kind':'merchant','currency':'USD'}");
+        return node.keyed(path, key,
+                "{'processor':'stripe','merchant':'" + key + "','amount':" + amount + ",'currency':'USD'" + more + "}")
+                .text("id");
+    }
+
+    /** Returns the payment's id. */
+    String capture(String hold, String key, long amount) {
+        return node.keyed("/v1/holds/" + hold + "/capture", key, "{'amount':" + amount + ",'fee':0}").text("id");
+    }
+
+    /** Lets every key expire. A shard forgets them only once an entry has moved its clock. */
+    void expireKeys() {
+        ledger.skip(Duration.ofDays(40));
+        List.of(0, 1).forEach(shard -> background.call(gateway -> gateway.tick(shard)).join());
+    }
+
+    /** What a payout could take. */
+    long available(String merchant) {
+        return node.get("/v1/accounts/" + merchant).json().required("available").asLong();
     }
 
     Sale sale(String key, long amount) {

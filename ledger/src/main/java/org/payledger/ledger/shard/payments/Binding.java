@@ -59,6 +59,11 @@ final class Binding {
         return bound == NO_CHARGE ? null : attempts.get(bound).charge();
     }
 
+    /** See {@link Charge#mayHaveReleased}. */
+    boolean mayHaveReleased(String refund, long asked) {
+        return bound != NO_CHARGE && attempts.get(bound).charge().mayHaveReleased(refund, asked);
+    }
+
     Facts.Status status() {
         return totals.status();
     }
