@@ -20,6 +20,10 @@ An outcome is a captured total, or a failure. Three things need not wait, since 
 state of something that the ledger already has, a refund or dispute of a charge that its payment is bound to, and one with
 no charge whose payment has no money left to confirm.
 
+From cluster version 7 the shard enforces it too: a named charge with no total collects no card payment. That covers the
+refund of a failed charge, which may overtake the failure on its way to the shard. The same rule for wallet payments was
+tried and dropped. Their money is spendable at once, so it only made their refunds count later.
+
 ## Why the tests missed it
 
 The random stories used wallet payments, whose money is never pending, and compared only the last balance. These bugs end

@@ -154,6 +154,15 @@ final class PendingMoneyTest extends CardScript {
     }
 
     @Test
+    void aRefundThatGivesNoCapturedTotalConfirmsNothingAndCountsOnceOneComes() {
+        Recorded payment = cardOn(1, 1000, 0);
+        notify(payment, new Notice.Refund(Charge.own("ch", 0), new Fact(Fact.Type.REFUND_SUCCEEDED, "re", 50), "", 0));
+        assertThat(figures(shop)).containsExactly(1000L, 1000L, 0L, 0L);
+        notify(payment, captured("ch", 300));
+        assertThat(figures(shop)).containsExactly(250L, 0L, 0L, 250L);
+    }
+
+    @Test
     void aChargeInAnotherCurrencyConfirmsNothing() {
         Recorded payment = cardOn(1, 1000, 0);
         notify(payment, new Notice.Captured(new Charge("", "ch", "EUR", 1000, 1000, 0, true)));

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Case;
+import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Deductions;
 import org.payledger.ledger.model.DisputeReport;
@@ -54,6 +55,8 @@ final class PaymentDraft {
     private final boolean version7;
     private final RefundLabels labels = new RefundLabels(this);
     private final boolean hasSplits;
+    /** Whether only a captured total lets a charge collect it. A wallet payment has no money to confirm. */
+    private final boolean needsTotal;
     private final int storedParts;
     private final List<Attempt> attempts;
     private final Map<PartId, PaymentPart> changedParts = new LinkedHashMap<>();
@@ -66,10 +69,11 @@ final class PaymentDraft {
     private int disputes;
     private int failedRefunds;
 
-    PaymentDraft(PaymentRows rows, long payment, PaymentState state, RuleVersion version, boolean hasSplits) {
-        this.hasSplits = hasSplits;
+    PaymentDraft(PaymentRows rows, long payment, PaymentState state, RuleVersion version, Cause.Payment made) {
+        hasSplits = made.feesEntry() > Cause.Payment.MERCHANT + 1;
         version5 = version.atLeast(RuleVersion.V0_5);
         version7 = version.atLeast(RuleVersion.V0_7);
+        needsTotal = version7 && made.processor() != null;
         this.rows = rows;
         this.payment = payment;
         confirmed = state.confirmed();
@@ -201,8 +205,9 @@ final class PaymentDraft {
             attempts.add(new Attempt(charge, false, false, false, shared));
         }
         Attempt known = attempts.get(attempt);
+        boolean confirms = collected && !(needsTotal && charge.lacksTotal());
         Attempt next = new Attempt(known.charge().join(charge), known.processing() || processing,
-                known.collected() || collected, known.failed() || ended, known.deductions());
+                known.collected() || confirms, known.failed() || ended, known.deductions());
         visible |= next.collected() != known.collected() || next.failed() != known.failed()
                 || next.processing() != known.processing() || next.charge().captured() != known.charge().captured();
         visible |= version5 && next.charge().trusted() != known.charge().trusted();

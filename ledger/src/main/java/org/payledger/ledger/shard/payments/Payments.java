@@ -179,6 +179,11 @@ public final class Payments {
         PaymentPart.Refund known = draft.refund(id);
         Binding before = payment.binding();
         boolean version7 = header.follows(RuleVersion.V0_7);
+        if (before.mayHaveReleased(order.refund(), order.amount())) {
+            return named
+                    ? Reply.Refused.of(Refusal.Reason.REFUND_EXISTS)
+                    : new Reply.Refused(Refusal.MAY_BE_REPORTED, false);
+        }
         // The processor's notice of a refund may come before the request for it.
         if (known.asked() > 0 || (known.isReported() && !known.admits(order.amount())) || (!version7 && (known.failed()
                 || known.tries().cancelled() || known.tries().failures().stream().anyMatch(before::counts)))) {
@@ -385,7 +390,7 @@ public final class Payments {
 
     private PaymentDraft draft(Recorded payment, PaymentState state) {
         return new PaymentDraft(rows, payment.position(), state, header.ruleVersion,
-                ((Cause.Payment) payment.cause()).feesEntry() > Cause.Payment.MERCHANT + 1);
+                (Cause.Payment) payment.cause());
     }
 
     /** A payment that an earlier release gave refunds or disputes is rewritten here, once, with the same money. */
