@@ -137,6 +137,14 @@ groups:
           summary: "The archive lacks the last {{ $value | humanizeDuration }}"
           runbook: docs/operating/runbook.md#the-archive-is-behind
 
+      - alert: PayledgerArchiveNeedsCare
+        expr: payledger_archive_problems > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a problem with the archive, which `payledger status` names"
+          runbook: docs/operating/runbook.md#the-archive-is-behind
+
       - alert: PayledgerCertificateExpiring
         expr: >
           payledger_certificate_remaining_seconds < 21 * 86400

@@ -28,7 +28,7 @@ It also found that SeaweedFS accepts a wrong CRC-32C and refuses a wrong MD5, so
 | Where a checkpoint comes from | An export between two entries | Pinning a replica's own checkpoint needs a second owner in the consensus module |
 | How followers learn what to keep | The leader tells them after each chunk | Polling every 30 s would add a quarter to the requests, by estimate, and hold 30 s more log |
 | How the cluster map is kept | The slots ride in shard 0's chunks, a little stale | An exact map needs shard 0 replayed on the operator's machine. A restored cluster already moves slots to where its map has them |
-| A directory that one node has not mounted | Each archive has a random identity, and the status compares the nodes' | A flag in the map would leave an emptied bucket stuck until an operator acts |
+| A directory that one node has not mounted | Each archive has a random identity, and the status compares the nodes' | A flag in the map would leave an emptied bucket stuck until an operator acts. That was the wrong trade: see [the identity](archive-identity.md) |
 | A backup outside the archive | Still copies cuts through the command, in the old format | Nodes cannot reach an operator's directory, and a cluster that is not finalized has no archive. Both kinds are one `RestorePoint`, restored by one path |
 | When to prune | When the store's dates and ledger time both agree | Either alone can jump by a year |
 | The shipping threads' priority | Normal | At low priority a busy node would starve them just when most is at stake. This was not measured |

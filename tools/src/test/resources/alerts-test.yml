@@ -77,3 +77,12 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 5m, exp_samples: [{labels: '{alertname="PayledgerArchiveBehind"}', value: 1}]}
       - {expr: *firing, eval_time: 10m, exp_samples: []}
+
+  - name: a node that leads nothing has lost the archive's mount
+    interval: 1m
+    input_series:
+      - {series: 'up{job="payledger",instance="a"}', values: 1x20}
+      - {series: 'payledger_archive_problems{instance="a"}', values: 0 1x5 0x13}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: [{labels: '{alertname="PayledgerArchiveNeedsCare"}', value: 1}]}
+      - {expr: *firing, eval_time: 10m, exp_samples: []}

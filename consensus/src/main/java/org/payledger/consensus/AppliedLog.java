@@ -7,6 +7,19 @@ import java.util.concurrent.CompletableFuture;
 
 /** The part of a replica's log that it has applied, for whoever keeps a copy outside the group. See {@link Replica} for threads. */
 public interface AppliedLog {
+    /** How a replica's log stands to one that was committed up to a mark. */
+    enum Relation {
+        /** It has a leader, who brings it up to date. */
+        LED,
+        HOLDS,
+        /** It would {@link #adopt} the state as of the mark. */
+        LACKS,
+        /** Its lineage was forced as often or more, and at a later date. */
+        OVERRULES,
+        /** It has another history, which it does not give up by itself. */
+        DIFFERS
+    }
+
     /** Where it ends. Only a task of {@link Replica#readLocal} may ask, whose state is then that as of the mark. */
     LogMark end();
 
@@ -19,15 +32,15 @@ public interface AppliedLog {
      */
     CompletableFuture<Optional<List<LogEntry>>> read(long afterIndex, long afterHash, LogMark upTo, int bytes);
 
-    /** Whether the replica has no leader, and lacks something that was committed up to a mark. */
-    CompletableFuture<Boolean> lacks(LogMark mark);
+    /** The mark's term is not used. It fails while the replica has files that are not open. */
+    CompletableFuture<Relation> relationTo(LogMark mark);
 
     /** Where it ends, if the replica's log goes on beyond a forced quorum. */
     CompletableFuture<Optional<LogMark>> endIfForced();
 
     /**
      * Has the replica go on from a state that was rebuilt from a copy of the log, as it would from a leader's checkpoint. That
-     * gains it no trust, so one whose disk was empty counts for no majority. It does nothing unless it {@link #lacks} the mark.
+     * gains it no trust, so one whose disk was empty counts for no majority. It does nothing unless it is behind the mark.
      *
      * @param checkpoint the state as of the mark, as {@link StateMachine#checkpoint} would write it. Its files are linked
      * @return whether it took the state

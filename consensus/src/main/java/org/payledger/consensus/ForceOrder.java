@@ -17,10 +17,12 @@ import org.payledger.consensus.log.DiskFreshnessMarker;
  *        as soon as it has heard from the others
  * @param map the cluster as the operator last knew it, for {@link Roster#learn}. A replica that was down or cut off cannot know
  *        what it has missed, so without this it obeys only if its peers can be {@linkplain Roster#confirmPeers confirmed}
+ * @param terms what else the operator has said, for {@link Roster#guard}
  */
 public record ForceOrder(List<Integer> gone, boolean unused,
         @Since(value = 5, ignorable = true) @Nullable Long watchedMillis,
-        @Since(value = 5, ignorable = true) @Nullable String map) {
+        @Since(value = 5, ignorable = true) @Nullable String map,
+        @Since(value = 7, ignorable = true) @Nullable String terms) {
     /** A node that was stopped before this time began, and starts after it, is too late to be sure. */
     public static final Duration WATCH = Duration.of(DiskFreshnessMarker.MAX_AGE_MICROS * 21 / 20, ChronoUnit.MICROS);
 
@@ -32,6 +34,10 @@ public record ForceOrder(List<Integer> gone, boolean unused,
 
     public ForceOrder {
         gone = List.copyOf(gone);
+    }
+
+    public ForceOrder(List<Integer> gone, boolean unused, @Nullable Long watchedMillis, @Nullable String map) {
+        this(gone, unused, watchedMillis, map, null);
     }
 
     public boolean isWatched() {

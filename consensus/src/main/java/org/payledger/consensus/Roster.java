@@ -52,4 +52,9 @@ public interface Roster {
      * map is not of this cluster.
      */
     CompletableFuture<?> learn(String map);
+
+    /** Adds what the node demands of an order to the state machine's check of it. */
+    default Examination guard(int group, ForceOrder order, Examination examination) {
+        return examination;
+    }
 }

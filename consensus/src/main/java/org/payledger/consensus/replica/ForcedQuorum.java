@@ -305,7 +305,7 @@ final class ForcedQuorum {
         OrderCheck check = open.check;
         if (check == null || !check.end.equals(run.raft.log().last())) {
             if (check != null) check.close();
-            check = new OrderCheck(site, run, clock.wallMicros());
+            check = new OrderCheck(site, run, open.order, clock.wallMicros());
             open.check = check;
         }
         switch (check.poll(now)) {

@@ -56,8 +56,14 @@ final class LocalLog implements AppliedLog {
     }
 
     @Override
-    public CompletableFuture<Boolean> lacks(LogMark mark) {
-        return CompletableFuture.supplyAsync(() -> makingWayFor(mark) != null, loop);
+    public CompletableFuture<Relation> relationTo(LogMark mark) {
+        return onLoop(() -> {
+            Run<?> run = runs.get();
+            if (run != null) return CompletableFuture.completedFuture(relationOf(run, mark));
+            return repair.hasNoFiles()
+                    ? CompletableFuture.completedFuture(Relation.LACKS)
+                    : Jobs.refusal("the replica is halted, or has yet to open its files");
+        });
     }
 
     @Override
@@ -96,6 +102,17 @@ final class LocalLog implements AppliedLog {
         adoption = adopted;
         reopen.accept(new Plan.Adopt(first, mark, checkpoint));
         return adopted;
+    }
+
+    private static Relation relationOf(Run<?> run, LogMark mark) {
+        Lineage theirs = LogReader.lineageOf(mark);
+        RaftLog log = run.raft.log();
+        if (run.raft.leader() != Raft.NOBODY) return Relation.LED;
+        if (theirs.disputes(run.lineage) || run.lineage.disputes(theirs)) return Relation.DIFFERS;
+        if (run.lineage.overrules(theirs)) return Relation.OVERRULES;
+        if (theirs.overrules(run.lineage) || mark.index() > log.last().index()) return Relation.LACKS;
+        if (mark.index() < log.base().index() || log.at(mark.index()).hash() == mark.hash()) return Relation.HOLDS;
+        return mark.index() > log.commit() ? Relation.LACKS : Relation.DIFFERS;
     }
 
     /** What must first happen to the replica's files, or null if it should not take the state. */

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Examination;
 import org.payledger.consensus.Examination.Ruling;
+import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Position;
 import org.payledger.consensus.replica.Opening.Plan;
@@ -16,6 +17,7 @@ final class OrderCheck {
 
     private final Site site;
     private final Tail tail;
+    private final ForceOrder order;
     private final long id;
     private @Nullable CompletableFuture<Tail.Examined> begun;
     private @Nullable CompletableFuture<Ruling> ruling;
@@ -23,8 +25,9 @@ final class OrderCheck {
     private long resumeAt;
     private boolean closed;
 
-    OrderCheck(Site site, Run<?> run, long wallMicros) {
+    OrderCheck(Site site, Run<?> run, ForceOrder order, long wallMicros) {
         this.site = site;
+        this.order = order;
         tail = run.tail;
         end = run.raft.log().last();
         id = Lineage.idAt(wallMicros, site.loop().random().nextLong());
@@ -59,7 +62,10 @@ final class OrderCheck {
     }
 
     private CompletableFuture<Ruling> resume() {
-        if (begun == null || begun.isCompletedExceptionally()) begun = tail.examine(site.directory(), id);
+        if (begun == null || begun.isCompletedExceptionally()) {
+            begun = tail.examine(site.directory(), id).thenApply(examined -> new Tail.Examined(
+                    site.roster().guard(site.group(), order, examined.examination()), examined.ends()));
+        }
         return begun.thenCompose(examined -> finalizeIf(site.roster().awaitsFinalizing(), examined))
                 .thenCompose(examined -> examined.examination().resume())
                 .thenComposeAsync(

@@ -1,7 +1,9 @@
 package org.payledger.server.archive;
 
 import java.nio.file.Path;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Since;
 import org.payledger.server.objects.Location;
 
 /**
@@ -10,8 +12,11 @@ import org.payledger.server.objects.Location;
  * @param location a relative directory starts at each node's own
  * @param restoreDays how far back a restore reaches at least
  * @param hotDays how long history stays on the nodes at least, or null for what suits the location
+ * @param identity that of the only archive that the nodes may use there, in hexadecimal. Null until one has been begun
+ * @param hasHistory true from before the first history leaves the nodes, and otherwise null
  */
-public record ArchiveSettings(String location, int restoreDays, @Nullable Integer hotDays) {
+public record ArchiveSettings(String location, int restoreDays, @Nullable Integer hotDays,
+        @Since(7) @Nullable String identity, @Since(7) @Nullable Boolean hasHistory) {
     /** The cluster version that brought the archive. */
     public static final int FIRST_VERSION = 6;
     public static final int DEFAULT_RESTORE_DAYS = 30;
@@ -26,12 +31,36 @@ public record ArchiveSettings(String location, int restoreDays, @Nullable Intege
         this(location, restoreDays, null);
     }
 
+    public ArchiveSettings(String location, int restoreDays, @Nullable Integer hotDays) {
+        this(location, restoreDays, hotDays, null, null);
+    }
+
     public ArchiveSettings {
+        if (identity != null && !identity.matches("[0-9a-f]{16}"))
+            throw new IllegalArgumentException("an archive's identity has 16 hexadecimal digits");
         if (hotDays != null && (hotDays < 0 || hotDays > FOR_EVER))
             throw new IllegalArgumentException("history can stay on the nodes for 0 to " + FOR_EVER + " days");
         location = new Location(location).text();
         if (restoreDays < 1 || restoreDays > MAX_RESTORE_DAYS)
             throw new IllegalArgumentException("a restore can reach back from 1 to " + MAX_RESTORE_DAYS + " days");
+    }
+
+    public ArchiveSettings withIdentity(long of) {
+        return new ArchiveSettings(location, restoreDays, hotDays, HexFormat.of().toHexDigits(of), hasHistory);
+    }
+
+    public ArchiveSettings withHistory() {
+        return new ArchiveSettings(location, restoreDays, hotDays, identity, true);
+    }
+
+    public @Nullable Long identityAsNumber() {
+        return identity == null ? null : HexFormat.fromHexDigitsToLong(identity);
+    }
+
+    /** Whether later settings still name this archive. */
+    public boolean isKeptBy(@Nullable ArchiveSettings later) {
+        return later != null && location.equals(later.location)
+                && (identity == null || identity.equals(later.identity));
     }
 
     /** The location as a node with this directory sees it. */

@@ -2,7 +2,9 @@ package org.payledger.server.archive;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Fixed;
 import org.payledger.ledger.model.LedgerRules;
@@ -18,10 +20,20 @@ public record ClusterArchive(ObjectStore store, String cluster) {
      */
     public record Origin(@Fixed long identity, long begunMicros, LedgerRules rules, SlotMap genesis) {}
 
+    /**
+     * A note that the cluster has given an archive up.
+     *
+     * @param mapVersion of a cluster map that names the successor
+     * @param successor null if the cluster went on with no archive
+     */
+    public record Move(long mapVersion, @Nullable ArchiveSettings successor) {}
+
     private static final String PREFIX = "cluster-";
     private static final String ORIGIN = "origin";
     private static final String REVOKED = "revoked/";
+    private static final String MOVES = "moves/";
     private static final Sealed<Origin> FORMAT = new Sealed<>(0x504c414f, Origin.class);
+    private static final Sealed<Move> MOVE = new Sealed<>(0x504c414d, Move.class);
 
     /** Every cluster that has anything in a store. */
     public static List<ClusterArchive> in(ObjectStore store) throws IOException {
@@ -59,6 +71,41 @@ public record ClusterArchive(ObjectStore store, String cluster) {
             if (!e.isMissing()) store.delete(folder() + ORIGIN);
             return store.create(folder() + ORIGIN, FORMAT.seal(fresh)) ? fresh : origin();
         }
+    }
+
+    /** Writes the identity a second time, as an object's name. That tells a lost origin from a bare directory. */
+    public void stamp(long identity) throws IOException {
+        store.create(folder() + stampOf(identity), new byte[]{'\n'});
+    }
+
+    public boolean hasStamp(long identity) throws IOException {
+        return store.list(folder()).stream().anyMatch(each -> each.name().equals(stampOf(identity)));
+    }
+
+    private static String stampOf(long identity) {
+        return "identity-" + HexFormat.of().toHexDigits(identity);
+    }
+
+    public void note(Move move) throws IOException {
+        store.create(folder() + MOVES + HexFormat.of().toHexDigits(move.mapVersion), MOVE.seal(move));
+    }
+
+    public boolean hasMoves() throws IOException {
+        return !store.list(folder() + MOVES).isEmpty();
+    }
+
+    /** The latest note, if a cluster map of this version does not know of it. */
+    public Optional<Move> moveAfter(long mapVersion) throws IOException {
+        List<String> later = store.list(folder() + MOVES, HexFormat.of().toHexDigits(mapVersion)).stream()
+                .map(ObjectStore.Listed::name).filter(name -> name.matches("[0-9a-f]{16}")).toList();
+        return later.isEmpty() ? Optional.empty() : Optional.of(MOVE.read(store, folder() + MOVES + later.getLast()));
+    }
+
+    /** The highest number of a shard that has anything here, or -1. */
+    public int lastShard() throws IOException {
+        return store.list(folder()).stream().map(ObjectStore.Listed::name)
+                .filter(name -> name.matches("shard-[0-9]{1,9}/"))
+                .mapToInt(name -> Integer.parseInt(name.replaceAll("[^0-9]", ""))).max().orElse(-1);
     }
 
     /** The hashes of the API keys that were ever revoked. */

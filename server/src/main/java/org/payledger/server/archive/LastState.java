@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
@@ -36,14 +35,34 @@ public final class LastState {
         this.last = last;
     }
 
-    /** Empty if the archive could not rebuild the shard at all. */
-    public static Optional<LastState> in(ShardArchive archive) throws IOException {
-        List<Extent> all = archive.survey();
-        return all.stream().filter(extent -> !extent.checkpoints().isEmpty())
+    /** Where the archived log ends, whether or not a checkpoint leads there. Empty if no chunk can be read. */
+    public static Optional<LastState> among(ShardArchive archive, List<Extent> all) {
+        return latest(archive, all, all.stream());
+    }
+
+    /** This state, or else the latest that has a checkpoint to be {@linkplain #rebuild rebuilt} from. */
+    public Optional<LastState> withCheckpoint() {
+        return latest(archive, all, all.stream().filter(each -> !each.checkpoints().isEmpty()));
+    }
+
+    private static Optional<LastState> latest(ShardArchive archive, List<Extent> all, Stream<Extent> candidates) {
+        return candidates
                 .flatMap(extent -> Stream.ofNullable(extent.last())
                         .map(last -> new LastState(archive, all, extent, last)))
                 .max(Comparator.comparing((LastState state) -> state.extent.stretch(), Stretch.BY_RANK)
                         .thenComparingLong(state -> state.last.last()));
+    }
+
+    /** Why some later log cannot be read, if there is any. */
+    public Optional<String> damageBeyond() {
+        return all.stream().filter(each -> {
+            int order = Stretch.BY_RANK.compare(each.stretch(), extent.stretch());
+            return order > 0 || each.equals(extent) || (order == 0 && each.stretch().firstIndex() > last.last());
+        }).flatMap(each -> Stream.ofNullable(each.damage())).findFirst();
+    }
+
+    public long timeMicros() {
+        return last.end().timeMicros();
     }
 
     /** It goes by the order in which lineages took the archive over, which no wrong clock changes. */
@@ -54,11 +73,10 @@ public final class LastState {
                 .orElse(Age.UNKNOWN);
     }
 
-    /** Where its log ends, but for the group's members and for where its lineage began. */
-    public LogMark end() throws IOException {
+    /** Where its log ends, but for the term, the group's members and where its lineage began. */
+    public LogMark end() {
         Stretch stretch = extent.stretch();
-        LogEntry entry = archive.entries(stretch, last.first()).getLast();
-        return new LogMark(stretch.forcedQuorums(), stretch.lineageId(), 0, entry.term(), last.last(), entry.hash(),
+        return new LogMark(stretch.forcedQuorums(), stretch.lineageId(), 0, 0, last.last(), last.lastHash(),
                 LogMark.START.members());
     }
 

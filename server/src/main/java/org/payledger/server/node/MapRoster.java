@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.payledger.consensus.Examination;
+import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.Roster;
 import org.payledger.runtime.Loop;
 import org.payledger.server.cluster.Chore;
@@ -13,10 +15,11 @@ import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.host.log.ClusterVersions;
+import org.payledger.server.shipping.Archiver;
 
 /** Tells the replicas what the cluster's map says of its nodes. */
 record MapRoster(Maps maps, NodeDirectory directory, Supplier<ClusterContext> cluster,
-        LongSupplier savedVersion) implements Roster {
+        LongSupplier savedVersion, Supplier<Archiver> archiver) implements Roster {
     private static final long POLL_NANOS = Duration.ofMillis(50).toNanos();
 
     @Override
@@ -72,6 +75,11 @@ record MapRoster(Maps maps, NodeDirectory directory, Supplier<ClusterContext> cl
     public CompletableFuture<?> learn(String map) {
         return cluster.get().loop().offload(Loop.Workers.BACKGROUND, () -> maps.learn(map))
                 .thenCompose(this::whenSaved);
+    }
+
+    @Override
+    public Examination guard(int group, ForceOrder order, Examination examination) {
+        return archiver.get().guard(group, order, examination);
     }
 
     private CompletableFuture<Void> whenSaved(long version) {

@@ -112,7 +112,8 @@ public final class Node {
         var digests = new DigestExchange(network);
         hosts = new Hosts(environment.directory(),
                 Consensus.start(environment.consensus(), network, loops,
-                        new MapRoster(maps, environment.directory(), this::cluster, this::savedMapVersion)),
+                        new MapRoster(maps, environment.directory(), this::cluster, this::savedMapVersion,
+                                this::archiver)),
                 environment.storage(), this::dateOfEntry,
                 maps::clusterVersion, loops, digests, RowProof::new, environment.registry());
         digests.serve(hosts);
@@ -128,7 +129,8 @@ public final class Node {
         cluster.gossip().carry(hosts);
         cluster.gossip().carry(new HindranceMeter(loop, environment.cpuNanos(),
                 () -> hosts.all().stream().mapToLong(host -> host.replica().writeNanos()).max().orElse(0)));
-        archiver = new Archiver(loop, maps, hosts, network, environment.directory(), environment.archiving(),
+        archiver = new Archiver(loop, maps, cluster.register(), hosts, network, environment.directory(),
+                environment.archiving(),
                 background.gateway().calls, volumes, environment.registry());
         inquests = new Inquests(cluster, network, hosts);
         reconciler = new NodeReconciler(cluster, environment.directory(), hosts, inquests);

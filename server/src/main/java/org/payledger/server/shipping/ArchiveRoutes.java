@@ -2,10 +2,10 @@ package org.payledger.server.shipping;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.janitor.Evictor;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.cluster.ClusterApi;
+import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.http.Fields;
 import org.payledger.server.http.Permission;
@@ -23,38 +23,36 @@ public final class ArchiveRoutes {
     public static void addTo(Routes routes, Archiver archiver, ClusterApi cluster, Maps maps,
             BackgroundGateway background) {
         routes.post(PATH, Permission.ADMIN, request -> {
-            ArchiveSettings settings = settingsOf(request.fields("location", "restore_days", "hot_days"),
-                    maps.current().archive());
-            return archiver.tryOut(settings).exceptionally(failure -> {
+            ClusterMap known = maps.current();
+            ArchiveChanges asked = changesIn(request.fields("location", "restore_days", "hot_days"),
+                    known.archive() == null);
+            return asked.prepare(archiver, known).exceptionally(failure -> {
                 throw new Problem(422, "cluster_change_refused",
                         "the node cannot write to the archive: " + Destination.reasonOf(failure));
-            }).thenCompose(_ -> cluster.change(map -> map.withArchive(settings)));
+            }).thenCompose(cluster::change);
         });
         routes.delete(PATH, Permission.ADMIN, request -> {
             request.query();
             return background.call(gateway -> maps.current().archive() == null
                     ? completedFuture(false)
                     : Evictor.hasEvicted(gateway.calls)).thenCompose(evicted -> {
-                        if (evicted)
-                            throw new Problem(422, "cluster_change_refused",
-                                    "some history is only in the archive, so that can be moved but not turned off");
-                        return cluster.change(map -> map.withArchive(null));
+                        if (evicted) throw new Problem(422, "cluster_change_refused", ArchiveChanges.HAS_HISTORY);
+                        return cluster.change(ArchiveChanges::turnOff);
                     });
         });
     }
 
-    /** What is left out stays as it is. */
-    private static ArchiveSettings settingsOf(Fields body, @Nullable ArchiveSettings old) {
-        int days = old == null ? ArchiveSettings.DEFAULT_RESTORE_DAYS : old.restoreDays();
-        if (body.has("restore_days")) days = (int) body.integer("restore_days", 1, ArchiveSettings.MAX_RESTORE_DAYS);
-        Integer hotDays = old == null ? null : old.hotDays();
-        if (body.has("hot_days")) hotDays = (int) body.integer("hot_days", 0, ArchiveSettings.FOR_EVER);
-        if (old != null && !body.has("location")) return new ArchiveSettings(old.location(), days, hotDays);
+    private static ArchiveChanges changesIn(Fields body, boolean needsLocation) {
+        Integer days = body.has("restore_days")
+                ? (int) body.integer("restore_days", 1, ArchiveSettings.MAX_RESTORE_DAYS)
+                : null;
+        Integer hotDays = body.has("hot_days") ? (int) body.integer("hot_days", 0, ArchiveSettings.FOR_EVER) : null;
+        if (!needsLocation && !body.has("location")) return new ArchiveChanges(null, days, hotDays);
         String location = body.string("location");
         if (!Location.isBucket(location) && !location.startsWith("/"))
             throw body.invalid("location", "must be s3://bucket/prefix, or a directory's whole path");
         try {
-            return new ArchiveSettings(location, days, hotDays);
+            return new ArchiveChanges(new Location(location).text(), days, hotDays);
         } catch (IllegalArgumentException e) {
             throw body.invalid("location", "is wrong: " + e.getMessage());
         }

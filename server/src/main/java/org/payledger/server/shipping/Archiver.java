@@ -13,15 +13,21 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.payledger.consensus.ReplicaStatus;
+import org.payledger.consensus.Examination;
+import org.payledger.consensus.ForceOrder;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Calls;
+import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.ArchiveReport;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ArchiveStatus;
+import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.cluster.Chore;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.MapRegister;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.NodeReport;
 import org.payledger.server.config.NodeDirectory;
@@ -53,7 +59,10 @@ public final class Archiver implements AutoCloseable {
     private final Archiving archiving;
     private final MeterRegistry registry;
     private final Archivist archivist;
+    private final MapRegister register;
+    private final ArchiveCheck check;
     private final Copies copies;
+    private final Peers peers;
     private final Map<Integer, Shipper> shippers = new TreeMap<>();
     private final Map<Integer, Long> shipped = new ConcurrentHashMap<>();
     private final Volumes volumes;
@@ -62,6 +71,7 @@ public final class Archiver implements AutoCloseable {
     private final Chore evicting;
     private @Nullable Destination destination;
     private @Nullable Overview overview;
+    private boolean naming;
     private boolean probing;
     private long probeNanos;
     private long reachedNanos;
@@ -73,9 +83,11 @@ public final class Archiver implements AutoCloseable {
     *
     * @param calls those of a gateway on the same loop
     */
-    public Archiver(Loop loop, Maps maps, Hosts hosts, Network network, NodeDirectory directory, Archiving archiving,
+    public Archiver(Loop loop, Maps maps, MapRegister register, Hosts hosts, Network network, NodeDirectory directory,
+            Archiving archiving,
             Calls calls, Volumes volumes, MeterRegistry registry) {
         this.volumes = volumes;
+        this.register = register;
         this.loop = loop;
         this.maps = maps;
         this.hosts = hosts;
@@ -84,8 +96,10 @@ public final class Archiver implements AutoCloseable {
         this.archiving = archiving;
         this.registry = registry;
         archivist = new Archivist(network.self(), loop, directory.archiveUploads());
-        copies = new Copies(loop, directory, maps, hosts, this::destination);
-        evictions = new Evictions(loop, maps, hosts, network, calls, volumes, archiving,
+        check = new ArchiveCheck(loop, maps, volumes);
+        copies = new Copies(loop, directory, maps, hosts, check);
+        peers = new Peers(loop, maps, hosts, network, volumes);
+        evictions = new Evictions(loop, maps, register, hosts, network, calls, volumes, archiving,
                 directory.data().resolve("volume.draft"));
         evicting = new Chore(loop, "archive old history", archiving.chunkEvery().dividedBy(ROUNDS_PER_CHUNK),
                 () -> destination == null ? Chore.DONE : evictions.round(destination));
@@ -98,6 +112,8 @@ public final class Archiver implements AutoCloseable {
         Gauge.builder("payledger.archive.lag", () -> shown.lagNanos / 1e9).baseUnit("seconds")
                 .description("How far the archive is behind, on the worst of the shards that this node leads")
                 .register(registry);
+        Gauge.builder("payledger.archive.problems", () -> shown.problems.size())
+                .description("How many problems of the archive this node lists in the status").register(registry);
         rounds = Chore.of(loop, "ship the logs", archiving.chunkEvery().dividedBy(ROUNDS_PER_CHUNK), this::round);
     }
 
@@ -118,12 +134,24 @@ public final class Archiver implements AutoCloseable {
                 : overview.of(maps.current(), reports), loop);
     }
 
-    /** Fails unless this node can write to an archive. */
-    CompletableFuture<?> tryOut(ArchiveSettings settings) {
+    /** Adds the archive's demand to the check of an order to force a quorum. Call it on the replica's loop. */
+    public Examination guard(int shard, ForceOrder order, Examination examination) {
+        return new OrderGuard(check, Objects.requireNonNull(hosts.get(shard)), ArchiveTerms.of(order), examination);
+    }
+
+    /**
+     * Completes with the identity of the archive that an operator has named, which is begun if need be. It fails if this node
+     * cannot write there, or another finds something else there.
+     */
+    CompletableFuture<Long> tryOut(ArchiveSettings settings) {
         return Chore.DONE.thenComposeAsync(_ -> {
             Destination tried = open(settings);
-            return tried.write(identity -> identity).whenComplete((_, _) -> release(tried));
-        }, loop);
+            return tried.begin().whenComplete((_, _) -> release(tried));
+        }, loop).thenComposeAsync(identity -> peers.thatDoNotSee(settings.location(), identity).thenApply(others -> {
+            if (others.isEmpty()) return identity;
+            throw new Unavailable("the nodes " + others + " do not see what node " + network.self()
+                    + " writes there. Mount the same one on every node", false);
+        }), loop);
     }
 
     /** Starts nothing more. What has begun may still be written. */
@@ -135,9 +163,7 @@ public final class Archiver implements AutoCloseable {
 
     private void round() {
         Destination current = destination();
-        boolean lacksLeader = hosts.all().stream()
-                .anyMatch(host -> host.replica().status().leader() == ReplicaStatus.NO_LEADER);
-        if (current != null || lacksLeader) copies.look();
+        copies.look();
         evictions.look();
         if (current == null) {
             shown = new Shown(null, historyProblems(""), 0);
@@ -149,24 +175,46 @@ public final class Archiver implements AutoCloseable {
             if (host.leads()) {
                 shippers.computeIfAbsent(host.number(),
                         _ -> new Shipper(host, loop, maps, current, archiving.chunkEvery(),
-                                new Checkpointing(host, loop, network, current, archiving.checkpointEvery()),
+                                new Checkpointing(host, loop, network, current, archiving.checkpointEvery()), peers,
                                 this::show));
             }
         }
         long share = Math.max(MIN_CHUNK_BYTES, CHUNK_MEMORY_BYTES / Math.max(1, shippers.size()));
         shippers.values().forEach(shipper -> shipper.round((int) Math.min(archiving.chunkBytes(), share)));
         probe(current);
+        if (shippers.containsKey(0)) name(current);
         show();
+    }
+
+    /** Puts the identity of an archive that has been begun into the map, after which no node uses or begins another. */
+    private void name(Destination current) {
+        ArchiveSettings nameless = current.settings;
+        Long identity = current.identity();
+        if (naming || identity == null || nameless.identity() != null
+                || maps.current().clusterVersion() < Gateway.VERSION_7)
+            return;
+        naming = true;
+        register.change(map -> nameless.equals(map.archive()) && map.clusterVersion() >= Gateway.VERSION_7
+                ? map.withArchive(nameless.withIdentity(identity))
+                : map).whenCompleteAsync((_, _) -> naming = false, loop);
     }
 
     /** Follows the map. */
     private @Nullable Destination destination() {
-        ArchiveSettings settings = maps.current().archive();
+        ClusterMap map = maps.current();
+        ArchiveSettings settings = map.archive();
         Destination old = destination;
-        if (Objects.equals(settings, old == null ? null : old.settings)) return old;
-        if (old != null) release(old);
-        else
+        if (old == null && settings == null) return null;
+        if (old == null) {
             archivist.clearUp();
+        } else if (settings != null && old.settings.isKeptBy(settings)) {
+            old.settings = settings;
+            return old;
+        } else {
+            release(old);
+            new Farewell(loop, check.at(old.settings.location()), old.settings.identityAsNumber(),
+                    new ClusterArchive.Move(map.version(), settings)).leave();
+        }
         Destination next = settings == null ? null : open(settings);
         LOG.info("The archive is {}", next == null ? "off" : next.location);
         destination = next;
@@ -182,8 +230,8 @@ public final class Archiver implements AutoCloseable {
 
     private Destination open(ArchiveSettings settings) {
         Location location = settings.from(directory.root());
-        return new Destination(settings, location, new MeteredStore(archiving.stores().apply(location), registry),
-                maps.current(), loop);
+        return new Destination(settings, location, new MeteredStore(archiving.stores().apply(location), registry), maps,
+                loop);
     }
 
     private void release(Destination old) {

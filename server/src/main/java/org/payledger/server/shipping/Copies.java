@@ -1,24 +1,23 @@
 package org.payledger.server.shipping;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import org.payledger.consensus.AppliedLog;
-import org.payledger.consensus.LogMark;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.runtime.Loop;
 import org.payledger.server.api.Times;
+import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.LastState;
-import org.payledger.server.archive.LastState.Age;
+import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.config.NodeDirectory;
@@ -31,31 +30,28 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Carries out {@link CopyRequest}s. The archive holds only committed entries, so a replica that takes its state is like any other
- * that has caught up that far, and an order to force it is judged by the usual rules.
+ * that has caught up that far, and an order to force it is judged by the usual rules and the {@link OrderGuard}.
  */
 final class Copies {
     private static final Logger LOG = LoggerFactory.getLogger(Copies.class);
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     /** How often it looks for a replica that the request's map has yet to make the node open. */
-    private static final int POLLS = 25;
-    private static final CompletableFuture<Stage> DONE = CompletableFuture.completedFuture(Stage.DONE);
-
-    private record Found(LastState state, LogMark end) {}
+    private static final int POLLS = 200;
 
     private final Loop loop;
     private final NodeDirectory directory;
     private final Maps maps;
     private final Hosts hosts;
-    private final Supplier<@Nullable Destination> destinations;
+    private final ArchiveCheck check;
     private final Set<Integer> busy = new HashSet<>();
     private boolean looking;
 
-    Copies(Loop loop, NodeDirectory directory, Maps maps, Hosts hosts, Supplier<@Nullable Destination> destinations) {
+    Copies(Loop loop, NodeDirectory directory, Maps maps, Hosts hosts, ArchiveCheck check) {
         this.loop = loop;
         this.directory = directory;
         this.maps = maps;
         this.hosts = hosts;
-        this.destinations = destinations;
+        this.check = check;
     }
 
     /** Begins on the requests that wait. */
@@ -72,13 +68,14 @@ final class Copies {
         var request = new CopyRequest(directory, shard);
         Path work = directory.archiveCopy(shard);
         List<String> news = new CopyOnWriteArrayList<>();
-        loop.offload(Loop.Workers.URGENT, request::take).thenCompose(terms -> {
-            maps.learn(terms.map());
-            return opened(shard, POLLS).thenCompose(host -> host
-                    .map(open -> compare(open, terms, state -> fetch(open, state, request, work, news))).orElse(DONE));
+        loop.offload(Loop.Workers.URGENT, request::take).thenCompose(asked -> {
+            maps.learn(asked.map());
+            return opened(shard, POLLS).thenCompose(host -> check
+                    .insist(() -> bringUp(host, asked.terms(), state -> fetch(host, state, request, work, news),
+                            news)));
         }).exceptionally(failure -> {
-            news.add("The archive of shard " + shard + " cannot be used: " + Destination.reasonOf(failure) + ".");
-            return Stage.DONE;
+            news.add(ArchiveCheck.refusal(shard, failure) + ".");
+            return Stage.FAILED;
         }).thenComposeAsync(stage -> loop.offload(Loop.Workers.URGENT, () -> {
             news.forEach(LOG::warn);
             request.answer(new CopyRequest.Answer(stage, news));
@@ -87,34 +84,42 @@ final class Copies {
         }), loop).whenComplete((_, _) -> busy.remove(shard));
     }
 
-    private CompletableFuture<Optional<ShardHost>> opened(int shard, int polls) {
+    private CompletableFuture<ShardHost> opened(int shard, int polls) {
         ShardHost host = hosts.get(shard);
-        return polls == 0 || (host != null && !host.replica().status().isOpening())
-                ? CompletableFuture.completedFuture(Optional.ofNullable(host))
+        if (host != null && !host.replica().status().isOpening()) return completedFuture(host);
+        return polls == 0
+                ? CompletableFuture.failedFuture(new IOException("the replica has yet to open its files"))
                 : loop.after(POLL_NANOS).thenCompose(_ -> opened(shard, polls - 1));
     }
 
-    private CompletableFuture<Stage> compare(ShardHost host, CopyRequest.Terms terms,
-            Function<LastState, CompletableFuture<?>> fetch) {
-        Destination destination = destinations.get();
-        if (destination == null || host.replica().status().leader() != ReplicaStatus.NO_LEADER) return DONE;
-        return loop.offload(Loop.Workers.URGENT, () -> {
-            Optional<LastState> state = LastState.in(destination.archive.shard(host.number()));
-            return state.isEmpty() ? Optional.<Found>empty() : Optional.of(new Found(state.get(), state.get().end()));
-        }).thenCompose(
-                found -> found.map(there -> choose(host.replica().appliedLog(), there, terms, fetch)).orElse(DONE));
+    private CompletableFuture<Stage> bringUp(ShardHost host, ArchiveTerms terms,
+            Function<LastState, CompletableFuture<Void>> fetch, List<String> news) {
+        String location = terms.locationBy(maps.current());
+        if (location == null || host.replica().status().leader() != ReplicaStatus.NO_LEADER)
+            return completedFuture(Stage.DONE);
+        // An operator may name a former archive because its successor is lost too.
+        CompletableFuture<Void> named = terms.location() == null
+                ? Chore.DONE
+                : takeFrom(check.at(location), host, terms, fetch);
+        return named.thenCompose(_ -> check.presentFrom(location))
+                .thenCompose(archive -> takeFrom(archive, host, terms, fetch)
+                        .thenCompose(_ -> check.judge(host, archive, terms)))
+                .thenApply(finding -> {
+                    news.add(finding.sentence() + ".");
+                    return switch (finding.need()) {
+                        case NOTHING -> Stage.DONE;
+                        case FETCH -> Stage.FAILED;
+                        case OPERATORS_CHOICE -> Stage.UNDECIDED;
+                    };
+                });
     }
 
-    /** A replica goes by the dates of orders, which a wrong clock can reverse. So a forced copy gives way only on better evidence. */
-    private CompletableFuture<Stage> choose(AppliedLog log, Found found, CopyRequest.Terms terms,
-            Function<LastState, CompletableFuture<?>> fetch) {
-        return log.lacks(found.end).thenCompose(lacks -> log.endIfForced().thenComposeAsync(forced -> {
-            Age age = forced.map(found.state::ageBeside).orElse(Age.NOT_EARLIER);
-            if (!lacks || age == Age.EARLIER) return DONE;
-            return age == Age.UNKNOWN && !terms.prefersArchive()
-                    ? CompletableFuture.completedFuture(Stage.UNDECIDED)
-                    : fetch.apply(found.state).thenCompose(_ -> DONE);
-        }, loop));
+    private CompletableFuture<Void> takeFrom(ClusterArchive archive, ShardHost host, ArchiveTerms terms,
+            Function<LastState, CompletableFuture<Void>> fetch) {
+        return check.endOf(archive, host.number()).thenCompose(end -> end.flatMap(LastState::withCheckpoint)
+                .map(state -> check.needOf(host, state, terms)
+                        .thenCompose(need -> need == ArchiveCheck.Need.FETCH ? fetch.apply(state) : Chore.DONE))
+                .orElse(Chore.DONE));
     }
 
     private CompletableFuture<Void> fetch(ShardHost host, LastState state, CopyRequest request, Path work,

@@ -20,16 +20,18 @@ public record CopyRequest(NodeDirectory directory, int shard) {
     public enum Stage {
         LOOKING, FETCHING, DONE,
         /** It has kept its copy, since it cannot tell whether that or the archive's is from the later forced quorum. */
-        UNDECIDED
+        UNDECIDED,
+        /** The archive may hold something that the replica still lacks. */
+        FAILED
     }
 
     /** @param news sentences for the operator */
     public record Answer(Stage stage, List<String> news) {}
 
-    /** @param prefersArchive whether the operator has said that the archive's copy is the later */
-    record Terms(String map, boolean prefersArchive) {}
+    record Asked(String map, ArchiveTerms terms) {}
 
-    private static final String REQUEST = "archive-request-";
+    /** A node of 0.6.0, which would answer a failure with DONE, looks for another name. */
+    private static final String REQUEST = "archive-wanted-";
 
     /** The shards for which a request waits. */
     static List<Integer> waitingIn(NodeDirectory directory) throws IOException {
@@ -39,29 +41,34 @@ public record CopyRequest(NodeDirectory directory, int shard) {
     }
 
     /** @param map the latest that the operator has, since a node with a new disk may know of no archive */
-    public void make(ClusterMap map, boolean prefersArchive) throws IOException {
-        Files.deleteIfExists(answerFile());
-        Disk.replace(requestFile(), ConfigFiles.MAPPER.writeValueAsBytes(new Terms(Maps.text(map), prefersArchive)));
+    public void make(ClusterMap map, ArchiveTerms terms) throws IOException {
+        Disk.replace(requestFile(), ConfigFiles.MAPPER.writeValueAsBytes(new Asked(Maps.text(map), terms)));
     }
 
-    /** Takes back a request that the node has not taken, and deletes any answer. */
+    /** Takes back a request that the node has not taken. */
     public void withdraw() throws IOException {
         Files.deleteIfExists(requestFile());
-        Files.deleteIfExists(answerFile());
     }
 
-    /** Empty until the node has taken the request. */
+    /** Empty until the node has ended its work on the latest request. */
+    public Optional<Answer> outcome() throws IOException {
+        return Files.exists(requestFile())
+                ? Optional.empty()
+                : answer().filter(answer -> answer.stage != Stage.LOOKING && answer.stage != Stage.FETCHING);
+    }
+
+    /** What the node said last, which is about an earlier request until it has taken this one. */
     public Optional<Answer> answer() throws IOException {
         return Files.exists(answerFile())
                 ? Optional.of(ConfigFiles.MAPPER.readValue(Disk.read(answerFile()), Answer.class))
                 : Optional.empty();
     }
 
-    Terms take() throws IOException {
-        byte[] terms = Disk.read(requestFile());
+    Asked take() throws IOException {
+        byte[] asked = Disk.read(requestFile());
         answer(new Answer(Stage.LOOKING, List.of()));
         Files.delete(requestFile());
-        return ConfigFiles.MAPPER.readValue(terms, Terms.class);
+        return ConfigFiles.MAPPER.readValue(asked, Asked.class);
     }
 
     void answer(Answer answer) throws IOException {

@@ -6,39 +6,45 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Maps;
+import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.Location;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.storage.files.FileFailures;
 
 /** The archive that the cluster map names, as this node reaches it. */
 final class Destination {
-    final ArchiveSettings settings;
+    /** It follows the map for as long as that keeps this archive. */
+    volatile ArchiveSettings settings;
     final Location location;
     final ClusterArchive archive;
 
-    private final ClusterMap map;
+    private final Maps maps;
     private final Loop loop;
     private volatile ClusterArchive.@Nullable Origin origin;
+    /** The identity that it last accepted, and has stamped. */
+    private volatile @Nullable Long stamped;
 
-    Destination(ArchiveSettings settings, Location location, ObjectStore store, ClusterMap map, Loop loop) {
+    Destination(ArchiveSettings settings, Location location, ObjectStore store, Maps maps, Loop loop) {
         this.settings = settings;
         this.location = location;
-        this.map = map;
+        this.maps = maps;
         this.loop = loop;
-        archive = new ClusterArchive(store, map.cluster());
+        archive = new ClusterArchive(store, maps.current().cluster());
     }
 
     /** Work with the archive. */
     interface Work<T> {
-        /** @param identity changes if the archive is emptied, or another is mounted in its place */
+        /** @param identity can change only while the cluster map has none */
         T run(long identity) throws IOException;
     }
 
-    /** The one that was last seen. Any thread may ask. */
+    /** Null unless the last look found the cluster's archive. Any thread may ask. */
     @Nullable
     Long identity() {
         ClusterArchive.Origin seen = origin;
@@ -52,16 +58,76 @@ final class Destination {
     }
 
     /**
-     * Runs work that writes, once the archive has an origin. A thread of low priority could get no core for many seconds while
-     * the node is busy, which is when most would be lost.
+     * Runs work that writes, and fails unless the cluster's archive is there before and after it. A thread of low priority could
+     * get no core for many seconds while the node is busy, which is when most would be lost.
      */
     <T> CompletableFuture<T> write(Work<T> work) {
-        var fresh = new ClusterArchive.Origin(loop.random().nextLong(), loop.wallMicros(), map.rules(), map.genesis());
+        ClusterArchive.Origin fresh = fresh();
         return loop.offload(Loop.Workers.URGENT, () -> {
-            ClusterArchive.Origin found = archive.begin(fresh);
-            origin = found;
-            return work.run(found.identity());
+            long identity = recognize(fresh);
+            T result = work.run(identity);
+            if (recognize(fresh) != identity) throw new IOException(location + " has been swapped for another archive");
+            return result;
         });
+    }
+
+    /** Completes with the identity of whichever archive is there, and begins one if none is. It is for an operator's command. */
+    CompletableFuture<Long> begin() {
+        ClusterArchive.Origin fresh = fresh();
+        return loop.offload(Loop.Workers.URGENT, () -> {
+            ClusterArchive.Origin found = find(fresh);
+            long identity = (found == null ? archive.begin(fresh) : found).identity();
+            archive.stamp(identity);
+            return identity;
+        });
+    }
+
+    private ClusterArchive.Origin fresh() {
+        ClusterMap map = maps.current();
+        return new ClusterArchive.Origin(loop.random().nextLong(), loop.wallMicros(), map.rules(), map.genesis());
+    }
+
+    private long recognize(ClusterArchive.Origin fresh) throws IOException {
+        Long own = settings.identityAsNumber();
+        ClusterArchive.Origin found = find(fresh);
+        // A map of an earlier version has no identity even for an archive that has long been in use.
+        if (found == null && own == null && stamped == null && maps.clusterVersion() >= Gateway.VERSION_7)
+            found = archive.begin(fresh);
+        if (found == null || (own != null && found.identity() != own)) {
+            origin = null;
+            throw new IOException(location
+                    + (found == null
+                            ? " holds no archive of this cluster"
+                            : " holds another archive than the cluster's")
+                    + ". Mount the right one. If that is lost, begin again with `payledger cluster archive " + location
+                    + "`");
+        }
+        if (!Objects.equals(stamped, found.identity())) moveIn(found.identity());
+        stamped = found.identity();
+        origin = found;
+        return found.identity();
+    }
+
+    /** A cluster may come back to an archive that it has marked as given up. */
+    private void moveIn(long identity) throws IOException {
+        archive.stamp(identity);
+        ClusterMap map = maps.current();
+        if (settings.isKeptBy(map.archive()) && archive.hasMoves())
+            archive.note(new ClusterArchive.Move(map.version(), map.archive()));
+    }
+
+    /** The origin that is there. The cluster's own archive gets a new one if it has lost it. */
+    private ClusterArchive.@Nullable Origin find(ClusterArchive.Origin fresh) throws IOException {
+        try {
+            return archive.origin();
+        } catch (BadObject e) {
+            Long own = settings.identity() == null ? stamped : settings.identityAsNumber();
+            if (own == null) return e.isMissing() ? null : archive.begin(fresh);
+            return e.isMissing() && !archive.hasStamp(own)
+                    ? null
+                    : archive
+                            .begin(new ClusterArchive.Origin(own, fresh.begunMicros(), fresh.rules(), fresh.genesis()));
+        }
     }
 
     /** A failure as part of a sentence for an operator. */

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.gateway.janitor.Evictor;
@@ -30,6 +31,8 @@ import org.payledger.net.Network;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.cluster.Chore;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.MapRegister;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
@@ -62,6 +65,7 @@ final class Evictions {
 
     private final Loop loop;
     private final Maps maps;
+    private final MapRegister register;
     private final Hosts hosts;
     private final Calls calls;
     private final Volumes volumes;
@@ -73,10 +77,12 @@ final class Evictions {
     private final Map<Integer, List<Volume>> listed = new TreeMap<>();
     private final Map<Integer, Count> counts = new TreeMap<>();
 
-    Evictions(Loop loop, Maps maps, Hosts hosts, Network network, Calls calls, Volumes volumes, Archiving archiving,
+    Evictions(Loop loop, Maps maps, MapRegister register, Hosts hosts, Network network, Calls calls, Volumes volumes,
+            Archiving archiving,
             Path scratch) {
         this.loop = loop;
         this.maps = maps;
+        this.register = register;
         this.hosts = hosts;
         this.calls = calls;
         this.volumes = volumes;
@@ -154,7 +160,9 @@ final class Evictions {
                 && began - known.atNanos < COUNT_EVERY_NANOS;
         return catalogueOf(host).thenCompose(
                 all -> (isWhole ? completedFuture(List.<Volume>of()) : count(host, all, settings.location(), identity))
-                        .thenCompose(lacking -> relocate(host, all, lacking, settings.location())))
+                        .thenCompose(lacking -> identity == null
+                                ? Chore.DONE
+                                : relocate(host, all, lacking, settings.location())))
                 .thenCompose(_ -> evict(host, archive, identity)).handle((_, failure) -> {
                     failures.remove(host.number());
                     if (failure == null || !host.leads()) return null;
@@ -200,7 +208,7 @@ final class Evictions {
     private CompletableFuture<Boolean> evict(ShardHost host, Destination archive, @Nullable Long identity) {
         ArchiveSettings settings = archive.settings;
         Integer days = settings.daysOnNodes();
-        if (days == null) return completedFuture(false);
+        if (days == null || maps.current().clusterVersion() < Gateway.VERSION_7) return completedFuture(false);
         var due = new Query.Evictable(
                 TimeUnit.MICROSECONDS.convert(Objects.requireNonNullElse(evictAfter, Duration.ofDays(days))),
                 evictAfter == null);
@@ -213,13 +221,24 @@ final class Evictions {
             return walk.run(into(writer)).thenCompose(sums -> walk.onWorker(writer::finish).thenCompose(digest -> {
                 var volume = new Volume(host.number(), era, settings.location(), digest);
                 return readBacks.confirm(host, volume, sums)
-                        .thenCompose(_ -> requireSameArchive(host, settings.location(), identity)).thenApply(_ -> {
-                            if (!settings.equals(maps.current().archive()) || archive.ageMicros(identity) < 0)
+                        .thenCompose(_ -> requireSameArchive(host, settings.location(), identity))
+                        .thenCompose(_ -> keepOn(settings)).thenApplyAsync(latest -> {
+                            if (!settings.withHistory().equals(latest.archive()) || archive.ageMicros(identity) < 0)
                                 throw new Unavailable("the archive has changed", false);
                             return new Command.Evict(volume, sums);
-                        });
+                        }, loop);
             }));
         });
+    }
+
+    /** The archive is turned off by a change of the map too, so only one of the two can come first and succeed. */
+    private CompletableFuture<ClusterMap> keepOn(ArchiveSettings settings) {
+        ClusterMap known = maps.current();
+        return settings.hasHistory() != null
+                ? completedFuture(known)
+                : register.change(map -> settings.equals(map.archive()) && map.clusterVersion() >= Gateway.VERSION_7
+                        ? map.withArchive(settings.withHistory())
+                        : map);
     }
 
     private static EraWalk.Visitor into(VolumeWriter writer) {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -47,8 +48,11 @@ final class Shipper {
     /** How long it may go without learning of a rival lineage. */
     private static final long SURVEY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-    final ShardHost host;
+    /** How long it waits for a replica that may have log which the archive lacks. All later payments wait with it. */
+    private static final long GAP_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    final ShardHost host;
+    private final Peers peers;
     private final Loop loop;
     private final Maps maps;
     private final Destination destination;
@@ -67,12 +71,14 @@ final class Shipper {
     private long surveyedNanos;
     private long dueNanos;
     private long freshNanos;
+    private @Nullable Long lackingSince;
     private @Nullable String failure;
     private @Nullable Coverage coverage;
 
     /** @param changed is run when there is something new to report */
     Shipper(ShardHost host, Loop loop, Maps maps, Destination destination, Duration chunkEvery,
-            Checkpointing checkpointing, Runnable changed) {
+            Checkpointing checkpointing, Peers peers, Runnable changed) {
+        this.peers = peers;
         this.changed = changed;
         this.host = host;
         this.loop = loop;
@@ -199,7 +205,11 @@ final class Shipper {
     /** Completes with whether there is more to ship at once. */
     private CompletableFuture<Boolean> read(Tail from, Mark latest, int chunkBytes) {
         return host.replica().appliedLog().read(from.last, from.lastHash, latest.log(), chunkBytes)
-                .thenComposeAsync(found -> {
+                .thenComposeAsync(own -> own.isPresent() || from.last < from.stretch.firstIndex()
+                        ? CompletableFuture.completedFuture(own)
+                        : borrow(from, latest, chunkBytes), loop)
+                .thenCompose(found -> {
+                    lackingSince = null;
                     if (!from.equals(tail)) return CompletableFuture.completedFuture(false);
                     if (found.isEmpty()) {
                         if (from.last >= from.stretch.firstIndex())
@@ -217,7 +227,17 @@ final class Shipper {
                     if (latest.standing().timeMicros() == 0 || from.last == latest.log().index())
                         freshNanos = latest.takenNanos();
                     return CompletableFuture.completedFuture(false);
-                }, loop);
+                });
+    }
+
+    /** A replica that was copied has no log before its checkpoint, but the others have kept theirs. */
+    private CompletableFuture<Optional<List<LogEntry>>> borrow(Tail from, Mark latest, int chunkBytes) {
+        long since = Objects.requireNonNullElse(lackingSince, loop.nanoTime());
+        lackingSince = since;
+        return peers.read(host, from.last, from.lastHash, latest.log(), chunkBytes)
+                .exceptionallyCompose(unsure -> loop.nanoTime() - since < GAP_PATIENCE_NANOS
+                        ? CompletableFuture.failedFuture(unsure)
+                        : CompletableFuture.completedFuture(Optional.empty()));
     }
 
     private CompletableFuture<Boolean> upload(Tail from, List<LogEntry> read, Mark latest) {

@@ -49,8 +49,12 @@ public final class Volumes {
 
     /** It does not block. */
     public VolumeFiles at(String location, int shard) {
-        return new VolumeFiles(stores.computeIfAbsent(location, _ -> opener.apply(resolve(location))),
-                ledgerId.getAsLong(), shard);
+        return new VolumeFiles(storeAt(location), ledgerId.getAsLong(), shard);
+    }
+
+    /** It does not block, and the store stays open. */
+    ObjectStore storeAt(String location) {
+        return stores.computeIfAbsent(location, _ -> opener.apply(resolve(location)));
     }
 
     Location resolve(String location) {

@@ -2,79 +2,75 @@ package org.payledger.tools.cluster;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.server.shipping.CopyRequest;
 import org.payledger.tools.cli.CommandFailure;
 
 /**
- * Has a node bring its replicas up to their shards' archives, before they are ordered to force a quorum. An archive that does not
- * answer holds no order up, since it may have been lost with the other nodes.
+ * Has a node bring its replicas up to their shards' archives, before they are ordered to force a quorum. It asks each new process
+ * of a node that restarts.
+ *
+ * @param patience how long it waits, apart from the time in which the node fetches
  */
-final class ArchiveCopies {
-    /** Which copy the operator says is from the later forced quorum. */
-    enum Preference {
-        REPLICA, ARCHIVE
+record ArchiveCopies(NodeDirectory directory, Starts starts, Duration patience, Consumer<String> say) {
+    /** Tells the node's processes apart. */
+    interface Starts {
+        /** Empty while none runs. */
+        Optional<Instant> present() throws IOException;
     }
 
-    private static final Duration TO_TAKE = Duration.ofSeconds(4);
-    private static final Duration TO_LOOK = Duration.ofSeconds(30);
+    static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final Duration POLL = Duration.ofMillis(50);
+    private static final int MOST_STARTS = 20;
 
-    private ArchiveCopies() {}
-
-    /** @param runs whether the node still does */
-    static void fetch(NodeDirectory directory, ClusterMap map, List<Integer> shards, @Nullable Preference preference,
-            BooleanSupplier runs, Consumer<String> say)
-            throws IOException, InterruptedException {
-        List<CopyRequest> requests = shards.stream().distinct().map(shard -> new CopyRequest(directory, shard))
-                .toList();
-        for (CopyRequest request : requests)
-            request.make(map, preference == Preference.ARCHIVE);
-        long start = System.nanoTime();
-        List<Integer> undecided = new ArrayList<>();
-        for (CopyRequest request : requests) {
-            await(request, start, runs, say);
-            if (request.answer().filter(answer -> answer.stage() == CopyRequest.Stage.UNDECIDED).isPresent())
-                undecided.add(request.shard());
+    /** Fails unless each replica has said that it needs nothing more of the archive. */
+    void fetch(ClusterMap map, List<Integer> shards, ArchiveTerms terms) throws IOException, InterruptedException {
+        List<CopyRequest> open = new ArrayList<>(
+                shards.stream().distinct().map(shard -> new CopyRequest(directory, shard)).toList());
+        List<String> failures = new ArrayList<>();
+        Set<Integer> fetching = new HashSet<>();
+        Set<Instant> asked = new HashSet<>();
+        for (long polls = patience.dividedBy(POLL); !open.isEmpty() && polls > 0
+                && asked.size() < MOST_STARTS; Thread.sleep(POLL)) {
+            Optional<Instant> start = starts.present();
+            boolean isNew = start.isPresent() && asked.add(start.get());
+            boolean isAtWork = false;
+            for (CopyRequest request : List.copyOf(open)) {
+                if (isNew) request.make(map, terms);
+                CopyRequest.Answer outcome = request.outcome().orElse(null);
+                if (outcome != null) {
+                    outcome.news().forEach(outcome.stage() == CopyRequest.Stage.DONE ? say : failures::add);
+                    open.remove(request);
+                } else if (start.isPresent() && isFetching(request)) {
+                    isAtWork = true;
+                    if (fetching.add(request.shard())) {
+                        say.accept("The archive holds more of shard " + request.shard()
+                                + " than this replica, which is fetching it.");
+                    }
+                }
+            }
+            if (!isAtWork) polls--;
+        }
+        for (CopyRequest request : open) {
             request.withdraw();
+            failures.add("The node has not said what the archive holds of shard " + request.shard()
+                    + ". It may be stopped or paused, run an older release, or wait for the archive. Put that right, and"
+                    + " give the command again.");
         }
-        if (!undecided.isEmpty() && preference == null) {
-            throw new CommandFailure("the archive holds the shards " + undecided
-                    + " from another forced quorum than this"
-                    + " node does, and cannot show which came later. No order has been given. Add `--prefer replica` if this"
-                    + " node's copy served last, or else `--prefer archive`");
-        }
+        if (!failures.isEmpty())
+            throw new CommandFailure("no order has been given. " + String.join(System.lineSeparator(), failures));
     }
 
-    private static void await(CopyRequest request, long start, BooleanSupplier runs, Consumer<String> say)
-            throws IOException, InterruptedException {
-        for (boolean isFetching = false;; Thread.sleep(POLL)) {
-            CopyRequest.Answer answer = request.answer().orElse(null);
-            CopyRequest.Stage stage = answer == null ? null : answer.stage();
-            if (answer != null && (stage == CopyRequest.Stage.DONE || stage == CopyRequest.Stage.UNDECIDED)) {
-                answer.news().forEach(say);
-                return;
-            }
-            if (stage == CopyRequest.Stage.FETCHING && !isFetching) {
-                say.accept("The archive holds more of shard " + request.shard()
-                        + " than this replica, which is fetching it.");
-                isFetching = true;
-            }
-            if (isFetching && !runs.getAsBoolean())
-                throw new CommandFailure("the node has stopped. Start it, and give the order again",
-                        CommandFailure.UNKNOWN);
-            if (!isFetching && (!runs.getAsBoolean()
-                    || System.nanoTime() - start > (stage == null ? TO_TAKE : TO_LOOK).toNanos())) {
-                say.accept("The node has not said what the archive holds of shard " + request.shard()
-                        + ", so the order is for its replica as it is.");
-                return;
-            }
-        }
+    private static boolean isFetching(CopyRequest request) throws IOException {
+        return request.answer().filter(answer -> answer.stage() == CopyRequest.Stage.FETCHING).isPresent();
     }
 }

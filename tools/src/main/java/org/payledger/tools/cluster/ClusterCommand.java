@@ -22,6 +22,7 @@ import org.payledger.server.cluster.Member;
 import org.payledger.server.config.NodeConfig;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.shipping.ArchiveRoutes;
+import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.storage.files.FileFailures;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
@@ -153,7 +154,7 @@ public final class ClusterCommand {
 
     @Command(name = "archive", description = {
             "Set where the cluster keeps its archive, and wait until that could restore it.",
-            "An earlier archive is left as it is, and the history that only it holds is copied."})
+            "An earlier archive keeps what it holds, and the history that only it holds is copied."})
     void archive(@Mixin ClusterOptions cluster,
             @Option(names = "--restore-days", paramLabel = "N", description = ArchiveOptions.DAYS
                     + " Default: as it is, or 30") @Nullable Integer days,
@@ -201,12 +202,15 @@ public final class ClusterCommand {
             @Option(names = "--accept-data-loss", required = true, description = "Says that the other replicas will never run again.") boolean accepted,
             @Option(names = "--gone", split = ",", paramLabel = "NODE", description = "Nodes whose machines do not answer, and that you know to be down for good.") @Nullable List<Integer> gone,
             @Option(names = "--map", paramLabel = "FILE", description = "A fresh copy of the cluster-map.json beside cluster.json. Default: the one beside D.") @Nullable Path map,
-            @Option(names = "--prefer", paramLabel = "replica|archive", description = "The copy that served last. Give it only if the command asks.") ArchiveCopies.@Nullable Preference preference,
+            @Option(names = "--archive", paramLabel = "LOCATION", description = "The cluster's present archive, or `none` to do without one and lose what only it holds. Default: as cluster-map.json says.") @Nullable String archive,
+            @Option(names = "--prefer", paramLabel = "replica|archive", description = "The copy that served last. Give it only if the command asks.") ArchiveTerms.@Nullable Preference preference,
             @Parameters(arity = "1..*", paramLabel = "SHARD") List<Integer> shards)
             throws IOException, InterruptedException {
         if (!accepted) throw new CommandFailure("give --accept-data-loss");
-        ForcedQuorumOrders.give(new NodeDirectory(dir), shards, gone == null ? List.of() : gone, map, preference,
-                this::say);
+        var terms = new ArchiveTerms(
+                archive == null || archive.equals(ArchiveTerms.NONE) ? archive : ArchiveOptions.locationOf(archive),
+                preference);
+        ForcedQuorumOrders.give(new NodeDirectory(dir), shards, gone == null ? List.of() : gone, map, terms, this::say);
     }
 
     private void join(ClusterOptions cluster, List<Site> sites, @Nullable Path certificates, @Nullable Integer replaces)

@@ -26,6 +26,7 @@ import org.payledger.server.cluster.RollCall;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.host.log.ClusterVersions;
 import org.payledger.server.process.PidFile;
+import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Housekeeping;
@@ -47,13 +48,15 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
     private final ClusterMap map;
     private final @Nullable String operatorsMap;
     private final List<Integer> named;
+    private final ArchiveTerms terms;
     /** How often each of the shards had been forced when the command began. */
     private final Map<Integer, Integer> forcedBefore = new TreeMap<>();
     private final Map<Integer, Given> given = new TreeMap<>();
     private final OrderAnswers answers;
 
     private ForcedQuorumOrders(NodeDirectory directory, int node, ClusterMap map, @Nullable String operatorsMap,
-            List<Integer> shards, List<Integer> named) throws IOException {
+            List<Integer> shards, List<Integer> named, ArchiveTerms terms) throws IOException {
+        this.terms = terms;
         this.directory = directory;
         this.node = node;
         overrides = requireNonNullElse(directory.readConfig().peerOverrides(), Map.of());
@@ -71,7 +74,7 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
      * @param mapFile the operator's copy of the cluster map, if it is not to be looked for beside the node's directory
      */
     static void give(NodeDirectory directory, List<Integer> shards, List<Integer> named, @Nullable Path mapFile,
-            ArchiveCopies.@Nullable Preference preference, Consumer<String> say)
+            ArchiveTerms terms, Consumer<String> say)
             throws IOException, InterruptedException {
         int node = directory.readConfig().node();
         ClusterMap own = Maps.load(directory).current();
@@ -80,7 +83,13 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
             throw new CommandFailure("node " + node
                     + " cannot know whether nodes or shards were added without it. Copy "
                     + OperatorsMap.FILE_NAME + " here from the directory of cluster.json, and name it with --map."
-                    + " If there is no such file, use the map.json of the node that was added last");
+                    + " If there is no such file, use the map.json of the node that was added last, with --archive");
+        }
+        if (mapFile != null && !mapFile.endsWith(OperatorsMap.FILE_NAME) && terms.location() == null) {
+            throw new CommandFailure(
+                    "only " + OperatorsMap.FILE_NAME + " is kept up to date, so an archive may have been set"
+                            + " or moved since " + mapFile + " was written. Name the cluster's present archive with"
+                            + " `--archive LOCATION`, or give `--archive none` if it has none");
         }
         ClusterMap map = operators.filter(later -> later.version() > own.version()).orElse(own);
         // A replica that the map has elsewhere may be the last copy, and a new shard may begin with none.
@@ -88,8 +97,7 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
                 Stream.concat(Stream.concat(map.shardsOn(node).stream(), map.newShardsFor(node).stream()),
                         directory.shardsHeld().stream().filter(shard -> !map.holdersOf(shard).isEmpty())));
         if (!held.containsAll(shards)) throw new CommandFailure("node " + node + " holds only the shards " + held);
-        ProcessHandle process = PidFile.holder(directory).orElse(null);
-        if (process == null) {
+        if (PidFile.holder(directory).isEmpty()) {
             throw new CommandFailure(
                     "node " + node + " is not running. Start it and every other survivor first, so that"
                             + " it can check that the shards have no leader and that no peer has more of their logs");
@@ -99,16 +107,22 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
                     "--gone takes the numbers of other nodes, from 0 to " + (map.members().size() - 1));
         }
         if (RollCall.mayPassBy(map, node)) makeReachable(directory, map.member(node), say);
-        if (map.archive() != null) ArchiveCopies.fetch(directory, map, shards, preference, process::isAlive, say);
+        boolean restarted = noteOrder(directory);
+        if (terms.locationBy(map) != null) {
+            new ArchiveCopies(directory, () -> startOf(directory), ArchiveCopies.PATIENCE, say).fetch(map, shards,
+                    terms);
+        } else if (terms.location() == null) {
+            say.accept("The cluster map names no archive, so the order is for the replicas as they are.");
+        }
         var orders = new ForcedQuorumOrders(directory, node, map, operators.map(Maps::text).orElse(null), shards,
-                named);
+                named, terms);
         List<Integer> gone = orders.gone();
         if (map.clusterVersion() < ClusterVersions.THIS_RELEASE.newest())
             say.accept(
                     "If this order is obeyed, it also finalizes the upgrade. Every node that runs must have this release.");
         Integer firstShardForced = orders.forcedBefore.get(0);
         if (firstShardForced != null) say.accept(RescueKey.leaveWith(directory, firstShardForced));
-        if (noteOrder(directory)) RepeatedOrders.give(orders);
+        if (noteOrder(directory) || restarted) RepeatedOrders.give(orders);
         else
             orders.order(gone, Duration.ZERO);
         orders.answers.report(say);
@@ -158,7 +172,8 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
             boolean isVoid = answer.equals(ForceOrder.VOID);
             if (answer.startsWith(ForceOrder.DECLINED) && !isVoid) continue;
             // Each order takes away the answer to the last, so none is repeated without need.
-            var next = new Given(new ForceOrder(gone, map.isNew(shard), watched.toMillis(), operatorsMap), start);
+            var next = new Given(new ForceOrder(gone, map.isNew(shard), watched.toMillis(), operatorsMap, terms.text()),
+                    start);
             if (!next.equals(given.put(shard, next)) || isVoid) leave(directory, shard, next.order);
             open = true;
         }
@@ -176,8 +191,11 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
 
     @Override
     public Duration uptime() throws IOException {
-        if (PidFile.holder(directory).isEmpty()) return Duration.ZERO;
-        return Duration.between(PidFile.claimedAt(directory), Instant.now());
+        return startOf(directory).map(start -> Duration.between(start, Instant.now())).orElse(Duration.ZERO);
+    }
+
+    private static Optional<Instant> startOf(NodeDirectory directory) throws IOException {
+        return PidFile.holder(directory).isEmpty() ? Optional.empty() : Optional.of(PidFile.claimedAt(directory));
     }
 
     @Override

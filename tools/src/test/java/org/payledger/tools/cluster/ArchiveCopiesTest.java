@@ -4,64 +4,86 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.server.shipping.CopyRequest;
+import org.payledger.server.shipping.CopyRequest.Stage;
 import org.payledger.tools.cli.CommandFailure;
 
-/** The node cannot tell whether its copy of shard 1 or the archive's is the later. */
+/** What {@code force-quorum} makes of a node's answers about the archive, and of its silence. */
 final class ArchiveCopiesTest {
+    private static final Optional<Instant> RUNS = Optional.of(Instant.EPOCH);
+
     private final NodeDirectory directory;
-    private final List<Boolean> archivePreferred = new ArrayList<>();
+    private final Path request;
+    private final List<String> said = new ArrayList<>();
+    private int polls;
 
     ArchiveCopiesTest(@TempDir Path root) throws IOException {
         directory = new NodeDirectory(root);
-        Files.createDirectories(directory.data());
-    }
-
-    @Test
-    void forceQuorumStopsAndAsksWhichOfTwoForcedCopiesServedLast() {
-        assertThatThrownBy(() -> fetch(null)).isInstanceOf(CommandFailure.class)
-                .hasMessageContainingAll("the shards [1]", "--prefer replica", "--prefer archive");
-        assertThat(directory.data()).isEmptyDirectory();
+        request = Files.createDirectories(directory.data()).resolve("archive-wanted-1");
     }
 
     @ParameterizedTest
-    @CsvSource({"REPLICA, false", "ARCHIVE, true"})
-    void forceQuorumGoesOnWithTheCopyThatTheOperatorPrefers(ArchiveCopies.Preference preference, boolean takesArchive)
-            throws IOException, InterruptedException {
-        fetch(preference);
-        assertThat(archivePreferred).containsOnly(takesArchive);
+    @EnumSource(names = {"UNDECIDED", "FAILED"})
+    void itStopsWithTheNodesReason(Stage stage) {
+        assertThatThrownBy(() -> fetch(() -> answerIfAsked(stage, RUNS))).isInstanceOf(CommandFailure.class)
+                .hasMessageContainingAll("no order has been given", stage.name());
     }
 
-    private void fetch(ArchiveCopies.@Nullable Preference preference) throws IOException, InterruptedException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void itTakesNeitherSilenceNorAnEarlierAnswerForConsent(boolean runs) throws IOException {
+        answer(Stage.DONE);
+        assertThatThrownBy(() -> fetch(() -> polls++ == 0 || runs ? RUNS : Optional.empty()))
+                .hasMessageContainingAll("no order has been given", "has not said");
+        assertThat(request).doesNotExist();
+    }
+
+    @Test
+    void itAsksANodeThatHasRestartedAgain() throws IOException, InterruptedException {
+        fetch(() -> ++polls < 3
+                ? answerIfAsked(Stage.LOOKING, RUNS)
+                : answerIfAsked(Stage.DONE, Optional.of(Instant.MAX)));
+        assertThat(said).containsExactly("DONE");
+    }
+
+    @Test
+    void itWaitsForTheFetchOfAnEarlierCommand() throws IOException, InterruptedException {
+        answer(Stage.FETCHING);
+        fetch(() -> ++polls < 12 ? RUNS : answerIfAsked(Stage.DONE, RUNS));
+        assertThat(said).hasSize(2).endsWith("DONE");
+    }
+
+    private void fetch(ArchiveCopies.Starts node) throws IOException, InterruptedException {
         ClusterMap map = ClusterMap.empty(3, LedgerRules.defaults(1), SlotMap.even(2), SlotMap.even(2));
-        ArchiveCopies.fetch(directory, map, List.of(1), preference, this::answerAsTheNode, _ -> {});
+        new ArchiveCopies(directory, node, Duration.ofMillis(300), said::add).fetch(map, List.of(1),
+                ArchiveTerms.BY_THE_MAP);
     }
 
-    private boolean answerAsTheNode() {
-        try {
-            archivePreferred.add(ConfigFiles.MAPPER.readTree(directory.data().resolve("archive-request-1"))
-                    .required("prefers_archive").asBoolean());
-            Files.write(directory.data().resolve("archive-answer-1"),
-                    ConfigFiles.MAPPER
-                            .writeValueAsBytes(new CopyRequest.Answer(CopyRequest.Stage.UNDECIDED, List.of())));
-            return true;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    private Optional<Instant> answerIfAsked(Stage stage, Optional<Instant> start) throws IOException {
+        if (Files.deleteIfExists(request)) answer(stage);
+        return start;
+    }
+
+    private void answer(Stage stage) throws IOException {
+        Files.write(directory.data().resolve("archive-answer-1"),
+                ConfigFiles.MAPPER.writeValueAsBytes(new CopyRequest.Answer(stage, List.of(stage.name()))));
     }
 }

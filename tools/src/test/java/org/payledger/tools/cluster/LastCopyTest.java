@@ -54,7 +54,10 @@ class LastCopyTest {
             assertThat(force(nodes).err()).contains("name it with --map");
 
             Files.move(dir.resolve("cluster.json"), root.resolve("cluster.json"));
-            TestCluster.Run forced = force(nodes, "--map", map.toString());
+            assertThat(force(nodes, "--map", map.toString()).err()).contains("`--archive LOCATION`");
+            TestCluster.Run forced = force(nodes, "--map", map.toString(), "--archive",
+                    root.resolve("archive").toString());
+            assertThat(forced.out()).contains("the replica needs nothing more");
             assertThat(forced.status()).as(forced.err()).isZero();
             cluster.turnRootOn(TestCluster.keyIn(forced.out()));
             assertThat(cluster.run("keys", "list", "--timeout", "120")).contains("root");

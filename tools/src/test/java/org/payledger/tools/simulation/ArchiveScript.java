@@ -14,6 +14,7 @@ import org.payledger.server.archive.Restoration;
 import org.payledger.server.archive.RestorePlanner;
 import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.shipping.ArchiveChanges;
 import org.payledger.server.shipping.CopyRequest;
 import org.payledger.simulator.Simulation;
 import org.payledger.tools.chaos.history.Operation;
@@ -53,6 +54,22 @@ final class ArchiveScript implements AutoCloseable {
         return time;
     }
 
+    /** As {@code cluster archive LOCATION} does. */
+    void setArchive(int via, String location) {
+        var change = new ArchiveChanges(location, null, null).prepare(script.node(via).node().archiver(),
+                cluster.map());
+        cluster.demand("the trial of the archive", change::isDone);
+        script.change(via, change.join());
+    }
+
+    /** Has every replica drop the log that nothing holds back. */
+    void takeCheckpoints() {
+        for (int checkpoints = 0; checkpoints < 4; checkpoints++) {
+            script.runFor(4);
+            cluster.running().forEach(node -> node.hosts().forEach(host -> host.replica().checkpoint()));
+        }
+    }
+
     RestorePlanner planner() {
         return bucket.planner(cluster.map()).orElseThrow();
     }
@@ -83,16 +100,15 @@ final class ArchiveScript implements AutoCloseable {
 
     /** Has a node bring its replica up to the archive, as {@code force-quorum} does, and returns what it says. */
     List<String> fetchCopy(int node, int shard) throws IOException {
-        return ask(node, shard, false).news();
+        return ask(node, shard).news();
     }
 
-    CopyRequest.Answer ask(int node, int shard, boolean prefersArchive) throws IOException {
+    CopyRequest.Answer ask(int node, int shard) throws IOException {
         var request = new CopyRequest(NodeProcess.directoryOn(cluster.machine(node).disk()), shard);
-        request.make(script.recorded, prefersArchive);
+        request.make(script.recorded, script.terms);
         for (int second = 0; second < 60; second++) {
             script.runFor(1);
-            Optional<CopyRequest.Answer> answer = request.answer()
-                    .filter(found -> found.stage().compareTo(CopyRequest.Stage.DONE) >= 0);
+            Optional<CopyRequest.Answer> answer = request.outcome();
             if (answer.isPresent()) return answer.get();
         }
         throw new AssertionError("node " + node + " does not answer the request");

@@ -2,11 +2,23 @@ package org.payledger.tools.simulation;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
+import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Position;
+import org.payledger.server.archive.ArchiveSettings;
+import org.payledger.server.archive.Chunk;
+import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.archive.Extent;
+import org.payledger.server.archive.Stretch;
+import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.server.shipping.CopyRequest;
+import org.payledger.tools.simulation.Durability.StoredLog;
 
 /** Before an order, has one of a shard's replicas take whatever more the archive holds, as {@code force-quorum} does. */
 final class ArchivedCopies {
@@ -15,38 +27,48 @@ final class ArchivedCopies {
     private final Cluster cluster;
     private final RandomGenerator random;
     private final Map<Integer, Asked> asked = new HashMap<>();
+    private final Map<Integer, ArchiveTerms> terms = new HashMap<>();
+    /** The answers that a command has read, or that have excused an order. */
+    private final Map<Holder, CopyRequest.Answer> heard = new HashMap<>();
 
     ArchivedCopies(Cluster cluster, RandomGenerator random) {
         this.cluster = cluster;
         this.random = random;
     }
 
-    /** Call it until it says that the order may be given. Half of the time the node cannot be asked. */
+    /** Call it until it says that the order may be given. Half of the time the operator does without the archive, as after a refusal. */
     boolean areFetched(int shard, List<Holder> copies) {
-        if (cluster.map().archive() == null || copies.isEmpty()) return true;
+        ArchiveSettings settings = cluster.map().archive();
+        if (settings == null || copies.isEmpty()) return true;
         try {
             Asked open = asked.get(shard);
             if (open == null) {
+                terms.remove(shard);
                 if (cluster.lineages.hasARivalThatLooksLater(shard))
                     cluster.diary.reached.add(Rare.ARCHIVE_ASKED_BESIDE_A_RIVAL);
                 else if (random.nextBoolean()) return true;
                 NodeProcess node = cluster.process(copies.get(random.nextInt(copies.size())).node());
                 var request = new CopyRequest(NodeProcess.directoryOn(node.machine.disk()), shard);
-                request.make(cluster.map(), false);
+                terms.put(shard, new ArchiveTerms(settings.location(), null));
+                request.make(cluster.map(), termsFor(shard));
                 asked.put(shard, new Asked(node, request));
                 return false;
             }
             if (open.node.isUp()) {
-                CopyRequest.Answer answer = open.request.answer().orElse(null);
-                if (answer == null || answer.stage().compareTo(CopyRequest.Stage.DONE) < 0) return false;
-                if (answer.stage() == CopyRequest.Stage.UNDECIDED
-                        && !cluster.lineages.isOfTheLatest(new Holder(open.node.id, shard))) {
-                    open.request.make(cluster.map(), true);
+                CopyRequest.Answer answer = open.request.outcome().orElse(null);
+                if (answer == null) return false;
+                var copy = new Holder(open.node.id, shard);
+                if (answer.stage() == CopyRequest.Stage.UNDECIDED && termsFor(shard).preference() == null) {
+                    terms.put(shard, new ArchiveTerms(settings.location(),
+                            cluster.lineages.isOfTheLatest(copy)
+                                    ? ArchiveTerms.Preference.REPLICA
+                                    : ArchiveTerms.Preference.ARCHIVE));
+                    open.request.make(cluster.map(), termsFor(shard));
                     return false;
                 }
                 if (wasTaken(answer)) cluster.diary.reached.add(Rare.COPY_FROM_THE_ARCHIVE);
-                // The command dies with its machine, and its request then stays.
-                open.request.withdraw();
+                if (answer.stage() != CopyRequest.Stage.DONE) terms.remove(shard);
+                heard.put(copy, answer);
             }
             asked.remove(shard);
             return true;
@@ -55,14 +77,42 @@ final class ArchivedCopies {
         }
     }
 
+    ArchiveTerms termsFor(int shard) {
+        return terms.getOrDefault(shard, ArchiveTerms.WITHOUT);
+    }
+
+    /** The last entry of a lineage that the archive has, or 0 if another lineage has taken the archive over. */
+    long lastIndexOf(int shard, Lineage lineage) {
+        return furthest(shard).filter(extent -> extent.stretch().forcedQuorums() == lineage.forcedQuorums()
+                && extent.stretch().lineageId() == lineage.id()).map(Extent::last).map(Chunk.Head::last).orElse(0L);
+    }
+
+    /** Whether a copy has the archive's last entry, and its node knows of every shard. */
+    boolean isHeldBy(Holder copy) {
+        StoredLog log = cluster.lineages.logOf(copy);
+        long index = lastIndexOf(copy.shard(), log.lineage());
+        Position own = log.entries().get(index);
+        return index > 0 && index <= log.last().index()
+                && (own == null || own.hash() == furthest(copy.shard()).map(Extent::last).orElseThrow().lastHash())
+                && cluster.process(copy.node()).map().placements().size() == cluster.map().placements().size();
+    }
+
+    private Optional<Extent> furthest(int shard) {
+        try {
+            return new ClusterArchive(cluster.bucket.store, cluster.map().cluster()).shard(shard).survey().stream()
+                    .filter(extent -> extent.last() != null).max(Comparator.comparing(Extent::stretch, Stretch.BY_RANK)
+                            .thenComparingLong(extent -> Objects.requireNonNull(extent.last()).last()));
+        } catch (IOException _) {
+            return Optional.empty();
+        }
+    }
+
     /** Says, only once, that a replica is taking or has taken the archive's copy for a request that a dead command had left. */
     boolean endIfServedLate(Holder copy) {
         var request = new CopyRequest(cluster.directoryOf(copy), copy.shard());
         try {
-            boolean served = request.answer()
-                    .filter(answer -> wasTaken(answer) || answer.stage() == CopyRequest.Stage.FETCHING).isPresent();
-            request.withdraw();
-            return served;
+            return request.answer().filter(answer -> wasTaken(answer) || answer.stage() == CopyRequest.Stage.FETCHING)
+                    .filter(answer -> !answer.equals(heard.put(copy, answer))).isPresent();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

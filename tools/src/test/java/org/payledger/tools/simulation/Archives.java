@@ -220,6 +220,7 @@ final class Archives {
         String name = names.get(random.nextInt(names.size()));
         cluster.diary.note("FAULT: " + name + " is damaged");
         damaged.add(name);
+        bucket.isDamaged = true;
         SimulatedStore.Stored victim = Objects.requireNonNull(bucket.store.objects.get(name));
         byte[] sound = victim.bytes().clone();
         repairs.add(() -> {

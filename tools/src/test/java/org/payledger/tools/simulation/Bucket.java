@@ -31,6 +31,7 @@ final class Bucket {
     final Set<Integer> elsewhere = new TreeSet<>();
     /** For some locations, what each node finds there. */
     final Map<String, IntFunction<ObjectStore>> apart = new TreeMap<>();
+    boolean isDamaged;
     /** Added to the dates of new objects. */
     Duration dateShift = Duration.ZERO;
     Duration chunkEvery = Archiving.DEFAULT.chunkEvery();

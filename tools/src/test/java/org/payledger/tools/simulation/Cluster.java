@@ -34,6 +34,7 @@ import org.payledger.server.host.ShardHost;
 import org.payledger.server.host.log.ClusterVersions;
 import org.payledger.server.http.Lane;
 import org.payledger.server.http.SimulatedLane;
+import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.Scheduler;
 import org.payledger.simulator.SimulatedProcess;
@@ -184,15 +185,23 @@ final class Cluster {
 
     /** Gives the order as an operator does whose map is no later than the node's first. */
     void order(int id, int shard, List<Integer> gone) {
-        order(id, shard, gone, installed.get(id));
+        order(id, shard, gone, firstMapOf(id));
+    }
+
+    ClusterMap firstMapOf(int id) {
+        return Objects.requireNonNull(installed.get(id));
+    }
+
+    void order(int id, int shard, List<Integer> gone, @Nullable ClusterMap operators) {
+        order(id, shard, gone, operators, ArchiveTerms.BY_THE_MAP);
     }
 
     /** Leaves an order to force a quorum, as the command does, unless the node has no replica of the shard. */
-    void order(int id, int shard, List<Integer> gone, @Nullable ClusterMap operators) {
+    void order(int id, int shard, List<Integer> gone, @Nullable ClusterMap operators, ArchiveTerms terms) {
         boolean unused = Stream.concat(Stream.ofNullable(up(id)).map(NodeProcess::map), Stream.ofNullable(operators))
                 .max(Comparator.comparingLong(ClusterMap::version))
                 .filter(map -> shard < map.placements().size() && map.isNew(shard)).isPresent();
-        var order = new ForceOrder(gone, unused, null, operators == null ? null : Maps.text(operators));
+        var order = new ForceOrder(gone, unused, null, operators == null ? null : Maps.text(operators), terms.text());
         if (plan.losesWrites() && !invariants.mayBeRotten(id)) lineages.noteOrder(new Holder(id, shard));
         try {
             Consensus.forceQuorum(NodeProcess.directoryOn(machine(id).disk()).consensus(), shard, order);

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What came of an order to force a quorum. Those with words are the reasons for which it may be declined. */
 enum Fate {
-    OBEYED(null),
+    OBEYED(null), NEEDS_THE_ARCHIVE("The archive of shard"),
     /** Its node was restarted or lost first, or its copy was set aside. */
     VOID("has overruled it|wants it"),
     LACKS_A_HANDOVER("lacks the handover"), LACKS_AN_ARRIVAL("lacks the arrival"),

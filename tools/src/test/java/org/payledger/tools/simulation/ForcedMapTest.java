@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,9 +18,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.cluster.SlotMove;
+import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.simulator.disk.SimulatedDisk;
 import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation;
@@ -232,6 +235,23 @@ final class ForcedMapTest {
     @KnownIssue(symptom = "amount=600, currency=USD, funds=REFUSE, exactly=null] gets 201")
     void aDrainedNodeDoesNotAnswerForLaterShardsIfTheOrdersMapIsOldAndNoOtherNodeAnswers() {
         forceADrainedNode(false, script -> script.order(2, 0));
+    }
+
+    @Test
+    void anOrderWithAnOldMapIsDeclinedIfTheArchiveHasMovedAndShowsTheGrowth() {
+        var moved = new SimulatedStore(() -> 0);
+        forceADrainedNode(false, cluster -> {
+            cluster.bucket.apart.put("s3://moved", _ -> moved);
+            for (ArchiveSettings next : List.of(Bucket.SETTINGS, new ArchiveSettings("s3://moved", 1))) {
+                var changed = cluster.process(0).change(map -> map.withArchive(next));
+                cluster.scheduler.runFor(Duration.ofSeconds(10));
+                assertThat(changed).isCompleted();
+            }
+        }, script -> {
+            script.terms = new ArchiveTerms(Bucket.SETTINGS.location(), null);
+            script.order(2, 0);
+            script.assertDeclined(2, 0, "shows a shard 1");
+        });
     }
 
     @ParameterizedTest

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.shipping.ArchiveTerms;
 
 /** An operator's orders to force a quorum that lose nothing, needed or not. Each accident starts on a cluster that is well. */
 record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, RandomGenerator random) {
@@ -135,10 +136,8 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
 
     private void order(int id, int shard) {
         List<Integer> gone = cluster.stopped();
-        // The operator's map may be out of date.
-        if (id % 2 == 0) cluster.order(id, shard, gone);
-        else
-            cluster.order(id, shard, gone, cluster.map());
+        // The operator's map may be out of date. The survivors hold all, and the archive may be failing.
+        cluster.order(id, shard, gone, id % 2 == 0 ? cluster.firstMapOf(id) : cluster.map(), ArchiveTerms.WITHOUT);
     }
 
     private void runFor(long millis) {

@@ -200,13 +200,15 @@ final class Invariants {
 
     private void judgeProblem(NodeProcess node, ReplicaStatus status, Supplier<String> what) {
         String problem = String.valueOf(status.problem());
+        // A declined order may name an object of the archive.
+        if (cluster.bucket.isDamaged) problem = problem.replaceAll("simulated:[^:]* is damaged", "");
         boolean damaged = problem.contains("damaged");
         if (damaged) diary.reached.add(Rare.DAMAGE_FOUND);
         if (status.phase() == Phase.REJOINING && status.appliedIndex() > 0) diary.reached.add(Rare.REJOINING);
         if (status.phase() != Phase.HALTED && !damaged) return;
         diary.reached.add(Rare.HALT);
         boolean moved = problem.contains("was closed") && !damaged;
-        diary.require(moved || excusesOf(node.id).stream().anyMatch(excuse -> problem.contains(excuse.words)),
+        diary.require(moved || excusesOf(node.id).stream().map(excuse -> excuse.words).anyMatch(problem::contains),
                 "No halt or damage without a fault", what);
     }
 

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.consensus.core.Lineage;
+import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.simulator.Machine;
 import org.payledger.tools.simulation.Durability.StoredLog;
 
@@ -26,6 +27,9 @@ final class Orders {
         final Holder copy;
         final NodeProcess process;
         final Lineage lineage;
+        final ArchiveTerms terms;
+        /** How far the archive had the log of its lineage. */
+        final long archivedIndex;
         final List<Integer> gone = cluster.gone();
         final long givenNanos = now();
         long takenNanos = Long.MAX_VALUE;
@@ -35,6 +39,8 @@ final class Orders {
             this.copy = copy;
             process = cluster.process(copy.node());
             lineage = truth.logOf(copy).lineage();
+            terms = archived.termsFor(copy.shard());
+            archivedIndex = archived.lastIndexOf(copy.shard(), lineage);
         }
 
         boolean isOpen() {
@@ -52,6 +58,7 @@ final class Orders {
     private final long[] ledNanos = new long[64];
     private long shardGoneNanos = -1;
     private long silentNanos = -1;
+    private long archiveFailedNanos = -1;
     private long pausedNanos = Long.MIN_VALUE;
     private List<NodeProcess> running = List.of();
 
@@ -66,9 +73,8 @@ final class Orders {
     boolean give(Holder copy, boolean withOldMap) {
         cluster.diary.note("ORDER for " + copy);
         var order = new Order(copy);
-        if (withOldMap) cluster.order(copy.node(), copy.shard(), cluster.gone());
-        else
-            cluster.order(copy.node(), copy.shard(), cluster.gone(), cluster.map());
+        cluster.order(copy.node(), copy.shard(), cluster.gone(),
+                withOldMap ? cluster.firstMapOf(copy.node()) : cluster.map(), order.terms);
         if (cluster.hasUnreadOrder(copy)) return all.add(order);
         truth.noteEnd(copy, Fate.HOLDS_NOTHING);
         return false;
@@ -89,6 +95,11 @@ final class Orders {
             Fate fate;
             if (truth.hasObeyed(order.copy)) {
                 fate = Fate.OBEYED;
+                Lineage forced = truth.logOf(order.copy).lineage();
+                Aftermath.require(order.terms.equals(ArchiveTerms.WITHOUT) || !forced.overrules(order.lineage)
+                        || forced.fromIndex() >= order.archivedIndex,
+                        order.copy + " is forced with all that the archive holds, which is up to "
+                                + order.archivedIndex);
             } else if (status == null) {
                 fate = Fate.VOID;
             } else if (status.leader() != ReplicaStatus.NO_LEADER && hasShown(order)) {
@@ -129,6 +140,7 @@ final class Orders {
     private void observe(boolean networkIsCut) {
         List<NodeProcess> before = running;
         running = cluster.running();
+        if (!cluster.bucket.failing.isEmpty() || cluster.bucket.isDamaged) archiveFailedNanos = now();
         if (running.stream().anyMatch(node -> node.process.isPaused())) pausedNanos = now();
         if (networkIsCut || pausedNanos == now() || !running.equals(before)) silentNanos = now();
         shards().forEach(shard -> {
@@ -168,6 +180,9 @@ final class Orders {
                 !cluster.gone().containsAll(order.gone) || pausedNanos > order.givenNanos - LEADER_MEMORY_NANOS;
             case PAUSED -> Math.max(pausedNanos, leaptNanos(copy.node())) > order.givenNanos - LEADER_MEMORY_NANOS;
             case TOOK_THE_ARCHIVES_COPY -> archived.endIfServedLate(copy);
+            case NEEDS_THE_ARCHIVE ->
+                !order.terms.equals(ArchiveTerms.WITHOUT) && (archiveFailedNanos >= order.givenNanos
+                        || !archived.isHeldBy(copy));
             case VOID -> truth.forcedShards().contains(copy.shard());
             case OBEYED -> false;
         };

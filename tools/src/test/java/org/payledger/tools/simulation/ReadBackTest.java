@@ -3,12 +3,15 @@ package org.payledger.tools.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.server.archive.ArchiveSettings;
+import org.payledger.server.shipping.ArchiveChanges;
 
 final class ReadBackTest {
     private static final ArchiveSettings MOVED = new ArchiveSettings("s3://moved", 1);
@@ -48,9 +51,12 @@ final class ReadBackTest {
             var shared = new SimulatedStore(() -> 0);
             archive.bucket.apart.put(MOVED.location(), _ -> shared);
             archive.passDays(0, 0);
+            archive.setArchive(0, MOVED.location());
+            archive.script.runFor(15);
             assertThat(shared.namesWith("ledger-")).isNotEmpty().containsAll(earlier);
 
             shared.objects.clear();
+            archive.setArchive(0, MOVED.location());
             archive.script.runFor(20);
             assertThat(shared.namesWith("ledger-")).containsAll(earlier);
             assertThat(archive.problems()).isEmpty();
@@ -83,6 +89,7 @@ final class ReadBackTest {
             archive.deposit();
             archive.script.runFor(60);
             archive.store.objects.clear();
+            archive.setArchive(0, Bucket.SETTINGS.location());
             archive.bucket.evictAfter = Duration.ofSeconds(30);
             archive.passDays(0, 0);
             assertThat(floorsOf(archive)).containsOnly(0L);
@@ -90,6 +97,26 @@ final class ReadBackTest {
             archive.script.runFor(30);
             assertThat(floorsOf(archive)).doesNotContain(0L);
         }
+    }
+
+    @Test
+    void theArchiveIsEitherTurnedOffOrTakesHistory() {
+        Set<Boolean> outcomes = new HashSet<>();
+        for (int millis = 0; millis < 500; millis += 50) {
+            try (var archive = new ArchiveScript(Plan.calm())) {
+                archive.deposit();
+                archive.bucket.evictAfter = Duration.ofSeconds(1);
+                archive.script.kill(0, 1, 2);
+                archive.script.start(0, 1, 2);
+                archive.cluster.demand("a volume", () -> !archive.store.namesWith(".volume").isEmpty());
+                archive.cluster.scheduler.runFor(Duration.ofMillis(millis));
+                var off = archive.script.node(2).change(ArchiveChanges::turnOff);
+                archive.script.runFor(5);
+                assertThat(floorsOf(archive)).allMatch(floor -> (floor > 0) == off.isCompletedExceptionally());
+                outcomes.add(off.isCompletedExceptionally());
+            }
+        }
+        assertThat(outcomes).hasSize(2);
     }
 
     private static ArchiveScript evicting() {

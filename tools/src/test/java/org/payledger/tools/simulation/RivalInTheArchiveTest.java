@@ -9,6 +9,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.server.shipping.CopyRequest.Stage;
 import org.payledger.testkit.KnownIssue;
 
@@ -50,6 +51,8 @@ final class RivalInTheArchiveTest {
         serveUnshipped();
         assertThat(ask(2, false)).isEqualTo(Stage.UNDECIDED);
         if (saysSo) assertThat(ask(2, true)).isEqualTo(Stage.DONE);
+        else
+            script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.REPLICA);
         assertBalanceAfterAnOrder(2, balance);
     }
 
@@ -72,6 +75,7 @@ final class RivalInTheArchiveTest {
     }
 
     private void serveAndLosePower() {
+        script.terms = ArchiveTerms.WITHOUT;
         script.forceWithMap(2, 0);
         archive.deposit();
         archive.deposit();
@@ -84,7 +88,8 @@ final class RivalInTheArchiveTest {
         script.start(node);
         script.runFor(2);
         cluster.invariants.forgetStates(0, 1);
-        return archive.ask(node, 0, prefersArchive).stage();
+        script.terms = new ArchiveTerms(null, prefersArchive ? ArchiveTerms.Preference.ARCHIVE : null);
+        return archive.ask(node, 0).stage();
     }
 
     private void assertBalanceAfterAnOrder(int node, long balance) {

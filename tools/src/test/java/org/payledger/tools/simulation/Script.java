@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ForceOrder;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.simulator.Simulation;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Views;
@@ -24,6 +25,8 @@ final class Script implements AutoCloseable {
     final Callers callers;
     /** What the operator's commands would have recorded. */
     ClusterMap recorded;
+    /** What the operator says of the archive with each order. */
+    ArchiveTerms terms = ArchiveTerms.BY_THE_MAP;
     private final Diary diary;
 
     Script(long seed) {
@@ -99,12 +102,12 @@ final class Script implements AutoCloseable {
     /** Like {@link #force}, but it does not wait for what comes of the order. */
     void order(int id, int... shards) {
         runFor(8);
-        Arrays.stream(shards).forEach(shard -> cluster.order(id, shard, stopped()));
+        Arrays.stream(shards).forEach(shard -> cluster.order(id, shard, stopped(), cluster.firstMapOf(id), terms));
     }
 
     void orderWithMap(int id, int... shards) {
         runFor(8);
-        Arrays.stream(shards).forEach(shard -> cluster.order(id, shard, stopped(), recorded));
+        Arrays.stream(shards).forEach(shard -> cluster.order(id, shard, stopped(), recorded, terms));
     }
 
     void assertDeclined(int id, int shard, String why) {

@@ -19,6 +19,7 @@ import org.payledger.server.archive.RestorePlanner;
 import org.payledger.server.archive.ShardArchive;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.server.shipping.CopyRequest;
 import org.payledger.simulator.Machine;
 import org.payledger.tools.chaos.history.Operation;
@@ -77,10 +78,7 @@ final class ShippingTest {
             archive.depositAndShip();
             archive.cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
             long during = archive.deposit();
-            for (int checkpoints = 0; checkpoints < 4; checkpoints++) {
-                archive.script.runFor(4);
-                archive.cluster.running().forEach(node -> node.hosts().forEach(host -> host.replica().checkpoint()));
-            }
+            archive.takeCheckpoints();
             assertThat(archive.problems())
                     .anyMatch(problem -> problem.contains("behind on the shards [0]: simulated:"));
             archive.script.kill(archive.cluster.leadersOf(0).getFirst());
@@ -113,30 +111,6 @@ final class ShippingTest {
             assertThatThrownBy(() -> archive.planner().at(during)).hasMessageContaining("cannot be restored");
             assertThat(archive.balanceAt(before)).isEqualTo(1);
             assertThat(archive.balanceAt(archive.planner().newest().point())).isEqualTo(3);
-        }
-    }
-
-    @Test
-    void anArchiveThatIsEmptiedStartsAgain() throws IOException {
-        try (var archive = new ArchiveScript(Plan.calm())) {
-            archive.depositAndShip();
-            archive.store.objects.clear();
-            assertThat(archive.balanceAfterADeposit()).isEqualTo(2);
-        }
-    }
-
-    @Test
-    void nodesThatSeeDifferentArchivesClaimNothing() {
-        try (var archive = new ArchiveScript(Plan.calm())) {
-            archive.depositAndShip();
-            archive.script.kill(2);
-            archive.bucket.elsewhere.add(2);
-            archive.script.start(2);
-            archive.script.runFor(5);
-
-            assertThat(archive.status().problems()).singleElement().asString()
-                    .contains("[0, 1] and [2] see different archives");
-            assertThat(archive.status().status().restorableUntil()).isNull();
         }
     }
 
@@ -181,7 +155,7 @@ final class ShippingTest {
                     .isBetween(Duration.ofSeconds(30), Duration.ofSeconds(40));
 
             script.start(lost.getFirst());
-            assertThat(archive.fetchCopy(lost.getFirst(), home)).singleElement().asString()
+            assertThat(archive.fetchCopy(lost.getFirst(), home)).first().asString()
                     .contains("now has what the archive holds");
             script.forceWithMap(lost.getFirst(), home);
             lost.forEach(archive.cluster::start);
@@ -207,6 +181,7 @@ final class ShippingTest {
             archive.cluster.machine(2).shiftClock(Duration.ofSeconds(-50));
             archive.bucket.failing.put(2, 1.0);
             script.start(2);
+            script.terms = ArchiveTerms.WITHOUT;
             script.force(2, 0);
             long after = archive.deposit();
             script.runFor(5);
@@ -236,8 +211,8 @@ final class ShippingTest {
             script.kill(0);
             archive.cluster.invariants.forgetStates(0, 1);
             script.start(2);
+            script.terms = ArchiveTerms.WITHOUT;
             script.force(2, 0);
-
             archive.deposit();
             assertThat(archive.balanceAfterADeposit()).as("the deposit that only the first survivor had is lost")
                     .isEqualTo(3);
@@ -257,7 +232,7 @@ final class ShippingTest {
             archive.cluster.erase(0);
             archive.script.start(0, 2);
 
-            assertThat(archive.fetchCopy(0, 0)).isNotEmpty();
+            assertThat(archive.fetchCopy(0, 0)).first().asString().contains("now has what the archive holds");
             archive.script.runFor(20);
 
             assertThat(archive.cluster.leadersOf(0)).isEmpty();
@@ -276,7 +251,7 @@ final class ShippingTest {
             archive.script.start(2);
             archive.script.runFor(8);
             NodeDirectory directory = NodeProcess.directoryOn(archive.cluster.machine(2).disk());
-            new CopyRequest(directory, 0).make(archive.script.recorded, false);
+            new CopyRequest(directory, 0).make(archive.script.recorded, ArchiveTerms.BY_THE_MAP);
             assertThat(archive.cluster.scheduler.runUntil(
                     () -> archive.cluster.status(2, 0).orElseThrow().phase() == Phase.CATCHING_UP,
                     Duration.ofSeconds(10))).isTrue();
@@ -298,7 +273,7 @@ final class ShippingTest {
             archive.bucket.failing.clear();
             archive.script.runFor(3);
 
-            assertThat(archive.fetchCopy(0, 0)).isEmpty();
+            assertThat(archive.fetchCopy(0, 0)).singleElement().asString().contains("needs nothing more");
             archive.script.force(0, 0);
             assertThat(archive.script.balance("ann")).isEqualTo(2);
         }

@@ -1,0 +1,52 @@
+package org.payledger.server.shipping;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.server.archive.ArchiveSettings;
+import org.payledger.server.cluster.ClusterMap;
+
+/**
+ * What an operator has asked of the archive. A null stays as it is in the map that is changed, which may be later than any that
+ * this node had seen. A change that makes no sense throws {@link IllegalArgumentException}.
+ */
+public record ArchiveChanges(@Nullable String location, @Nullable Integer restoreDays, @Nullable Integer hotDays) {
+    static final String HAS_HISTORY = "some history is only in the archive, so that can be moved but not turned off";
+
+    /** Tries the location out, if there is one, and completes with the change of the map. */
+    public CompletableFuture<UnaryOperator<ClusterMap>> prepare(Archiver archiver, ClusterMap known) {
+        if (location == null) return completedFuture(map -> map.withArchive(over(map.archive())));
+        return archiver.tryOut(over(known.archive())).thenApply(identity -> map -> {
+            ArchiveSettings next = over(map.archive());
+            return map.withArchive(map.clusterVersion() < Gateway.VERSION_7 ? next : next.withIdentity(identity));
+        });
+    }
+
+    /** Ask the shards first, since history that left under 0.6.0 or before a restore is not noted in the map. */
+    public static ClusterMap turnOff(ClusterMap map) {
+        ArchiveSettings old = map.archive();
+        if (old == null) return map;
+        if (old.hasHistory() != null) throw new IllegalArgumentException(HAS_HISTORY);
+        if (old.daysOnNodes() != null && map.clusterVersion() < Gateway.VERSION_7) {
+            throw new IllegalArgumentException(
+                    "history may be on its way to the archive: run `payledger cluster finalize` first");
+        }
+        return map.withArchive(null);
+    }
+
+    private ArchiveSettings over(@Nullable ArchiveSettings old) {
+        if (old == null) {
+            if (location == null) throw new IllegalArgumentException("the cluster has no archive, so give a location");
+            return new ArchiveSettings(location, requireNonNullElse(restoreDays, ArchiveSettings.DEFAULT_RESTORE_DAYS),
+                    hotDays);
+        }
+        String next = requireNonNullElse(location, old.location());
+        return new ArchiveSettings(next, requireNonNullElse(restoreDays, old.restoreDays()),
+                hotDays == null ? old.hotDays() : hotDays, next.equals(old.location()) ? old.identity() : null,
+                old.hasHistory());
+    }
+}

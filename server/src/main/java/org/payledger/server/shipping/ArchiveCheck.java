@@ -1,0 +1,150 @@
+package org.payledger.server.shipping;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.payledger.consensus.AppliedLog;
+import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.runtime.Loop;
+import org.payledger.server.api.Times;
+import org.payledger.server.archive.ArchiveSettings;
+import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.archive.Extent;
+import org.payledger.server.archive.LastState;
+import org.payledger.server.archive.LastState.Age;
+import org.payledger.server.cluster.Chore;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Maps;
+import org.payledger.server.host.ShardHost;
+import org.payledger.server.shipping.ArchiveTerms.Preference;
+
+/**
+ * Compares a replica that is to be forced with the cluster's present archive. Whatever keeps it from being sure is a failure.
+ * Any loop may call it.
+ */
+record ArchiveCheck(Loop loop, Maps maps, Volumes volumes) {
+    /** What a replica has to do about a state in the archive. */
+    enum Need {
+        NOTHING, FETCH, OPERATORS_CHOICE
+    }
+
+    /** @param sentence for the operator, with no full stop. Unless nothing is needed, it names the next step */
+    record Finding(Need need, String sentence) {}
+
+    private static final String DO_WITHOUT = "`--archive none` does without the archive, and loses what only that holds";
+    private static final int ATTEMPTS = 3;
+    private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A failure as a sentence for the operator, with no full stop. */
+    static String refusal(int shard, Throwable failure) {
+        return "The archive of shard " + shard + " cannot be used: " + Destination.reasonOf(failure)
+                + ". Put that right and give the command again, or name the present archive with `--archive LOCATION`. "
+                + DO_WITHOUT;
+    }
+
+    /** Tries again after a failure, a few times. */
+    <T> CompletableFuture<T> insist(Supplier<CompletableFuture<T>> attempt) {
+        CompletableFuture<T> result = Chore.DONE.thenComposeAsync(_ -> attempt.get(), loop);
+        for (int made = 1; made < ATTEMPTS; made++)
+            result = result.exceptionallyComposeAsync(_ -> loop.after(PAUSE_NANOS).thenCompose(_ -> attempt.get()),
+                    loop);
+        return result;
+    }
+
+    ClusterArchive at(String location) {
+        return new ClusterArchive(volumes.storeAt(location), maps.current().cluster());
+    }
+
+    /** The archive at a location, or the one that the cluster has since moved to. */
+    CompletableFuture<ClusterArchive> presentFrom(String location) {
+        return loop.offload(Loop.Workers.URGENT, () -> follow(location, maps.current()));
+    }
+
+    private ClusterArchive follow(String first, ClusterMap map) throws IOException {
+        ArchiveSettings known = map.archive();
+        if (known != null && !volumes.resolve(known.location()).equals(volumes.resolve(first))) known = null;
+        ClusterArchive archive = at(first);
+        for (var move = archive.moveAfter(known == null ? 0 : map.version()); move.isPresent();) {
+            known = move.get().successor();
+            if (known == null) throw fault(archive, "was turned off, and another archive may have been set since");
+            archive = at(known.location());
+            move = archive.moveAfter(move.get().mapVersion());
+        }
+        Long identity = known == null ? null : known.identityAsNumber();
+        if (identity == null || !archive.hasStamp(identity)) {
+            long found = archive.origin().identity();
+            if (identity != null && found != identity) throw fault(archive, "is another archive than the cluster's");
+        }
+        int lastShard = archive.lastShard();
+        if (lastShard >= map.placements().size()) {
+            throw fault(archive,
+                    "shows a shard " + lastShard + ", so this node's cluster map is too old, and a key could"
+                            + " pay twice. Give a later one with --map, or restore the cluster");
+        }
+        return archive;
+    }
+
+    /** Empty only for a new shard, since any other's log has been there. */
+    CompletableFuture<Optional<LastState>> endOf(ClusterArchive archive, int shard) {
+        return loop.offload(Loop.Workers.URGENT, () -> {
+            List<Extent> extents = archive.shard(shard).survey();
+            Optional<LastState> end = LastState.among(archive.shard(shard), extents);
+            if (end.isEmpty()
+                    && !(extents.stream().allMatch(extent -> extent.damage() == null) && maps.current().isNew(shard)))
+                throw fault(archive, "has no log of the shard that can be read");
+            return end;
+        });
+    }
+
+    /** Whether the replica may be forced as it is. */
+    CompletableFuture<Finding> judge(ShardHost host, ClusterArchive archive, ArchiveTerms terms) {
+        String subject = "The archive of shard " + host.number() + " in " + archive.store().describe("");
+        return endOf(archive, host.number()).thenCompose(found -> found
+                .map(end -> needOf(host, end, terms).thenApply(need -> findingOf(subject, end, need)))
+                .orElse(completedFuture(new Finding(Need.NOTHING, subject + " is empty, as the shard is new"))));
+    }
+
+    private static Finding findingOf(String subject, LastState end, Need need) {
+        String reach = subject + " reaches " + Times.format(end.timeMicros());
+        Optional<String> damage = end.damageBeyond();
+        if (need == Need.NOTHING && damage.isPresent()) {
+            return new Finding(Need.FETCH, reach + ", and after that " + damage.get()
+                    + ". Put a sound copy in its place and give the command again. " + DO_WITHOUT);
+        }
+        return new Finding(need, reach + switch (need) {
+            case NOTHING -> ", and the replica needs nothing more of it";
+            case FETCH ->
+                ", and the replica lacks some of that. Give the command again. If it still cannot fetch the rest, "
+                        + DO_WITHOUT;
+            case OPERATORS_CHOICE ->
+                ", but in another history than the replica's. Add `--prefer replica` if this node's"
+                        + " copy served last. Otherwise add `--prefer archive`, and if that is refused, give the node a new disk";
+        });
+    }
+
+    /** A replica goes by the dates of orders, which a wrong clock can reverse. So the archive's own order counts first. */
+    CompletableFuture<Need> needOf(ShardHost host, LastState state, ArchiveTerms terms) {
+        AppliedLog log = host.replica().appliedLog();
+        Need choice = terms.preference() == Preference.REPLICA ? Need.NOTHING : Need.OPERATORS_CHOICE;
+        return log.relationTo(state.end()).thenCompose(relation -> log.endIfForced().thenApplyAsync(forced -> {
+            Age age = forced.map(state::ageBeside).orElse(Age.NOT_EARLIER);
+            if (age == Age.EARLIER) return Need.NOTHING;
+            return switch (relation) {
+                case LED -> throw new Unavailable("the shard has a leader", false);
+                case HOLDS -> Need.NOTHING;
+                case LACKS -> age == Age.UNKNOWN && terms.preference() != Preference.ARCHIVE ? choice : Need.FETCH;
+                case OVERRULES -> age == Age.UNKNOWN ? Need.NOTHING : choice;
+                case DIFFERS -> choice;
+            };
+        }, loop));
+    }
+
+    private static IOException fault(ClusterArchive archive, String what) {
+        return new IOException(archive.store().describe(archive.folder()) + " " + what);
+    }
+}

@@ -1,0 +1,135 @@
+package org.payledger.server.shipping;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Fixed;
+import org.payledger.codec.Tag;
+import org.payledger.consensus.LogEntry;
+import org.payledger.consensus.LogMark;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.calls.Futures;
+import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.net.Lane;
+import org.payledger.net.Network;
+import org.payledger.net.Service;
+import org.payledger.runtime.Loop;
+import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.cluster.Maps;
+import org.payledger.server.cluster.Member;
+import org.payledger.server.host.Hosts;
+import org.payledger.server.host.ShardHost;
+import org.payledger.server.objects.BadObject;
+
+/** Both ends of what a node asks its peers for the archive's sake. It belongs to the cluster's loop. */
+final class Peers {
+    /** What one node asks of another. */
+    sealed interface Question {}
+
+    /** Answered by {@link Seen}. */
+    @Tag(194)
+    record Look(String location) implements Question {}
+
+    /** Answered by {@link Kept}. */
+    @Tag(195)
+    record Read(int shard, long after, @Fixed long afterHash, LogMark upTo, int bytes) implements Question {}
+
+    /** @param identity null if the node finds no archive there */
+    record Seen(@Nullable Long identity) {}
+
+    /** @param entries null if the replica's log no longer reaches back that far */
+    record Kept(@Nullable List<LogEntry> entries) {}
+
+    private static final Codec<Question> QUESTIONS = Codec.of(Question.class);
+    private static final long LOOK_MILLIS = 2_000;
+    private static final long READ_MILLIS = 10_000;
+    /** With one entry of the largest size, it still fits a reply. */
+    private static final int MOST_BYTES = 8 << 20;
+
+    private final Loop loop;
+    private final Maps maps;
+    private final Hosts hosts;
+    private final Network network;
+    private final Volumes volumes;
+
+    Peers(Loop loop, Maps maps, Hosts hosts, Network network, Volumes volumes) {
+        this.loop = loop;
+        this.maps = maps;
+        this.hosts = hosts;
+        this.network = network;
+        this.volumes = volumes;
+        network.serve(Service.SHIPPING, (_, request, responder) -> completedFuture(QUESTIONS.decode(request))
+                .thenComposeAsync(this::answer, loop).whenComplete((reply, failure) -> {
+                    if (failure == null) responder.reply(reply);
+                    else
+                        responder.refuse(Destination.reasonOf(failure));
+                }));
+    }
+
+    /** The nodes that find another archive at a location, or none. One that cannot say is left out. */
+    CompletableFuture<List<Integer>> thatDoNotSee(String location, long identity) {
+        List<Integer> nodes = maps.current().present().stream().map(Member::id).toList();
+        return Futures.all(nodes, node -> ask(node, Lane.CONTROL, new Look(location), LOOK_MILLIS)
+                .handle((reply, failure) -> Optional.of(node).filter(
+                        _ -> failure == null
+                                && !Objects.equals(Codec.of(Seen.class).decode(reply).identity, identity))))
+                .thenApply(all -> all.stream().flatMap(Optional::stream).toList());
+    }
+
+    /** Reads entries from another replica's log. The result is empty if each has said that it has dropped them. */
+    CompletableFuture<Optional<List<LogEntry>>> read(ShardHost host, long after, long afterHash, LogMark upTo,
+            int bytes) {
+        var question = new Read(host.number(), after, afterHash, upTo, Math.min(bytes, MOST_BYTES));
+        List<Integer> unsure = new ArrayList<>();
+        CompletableFuture<Optional<List<LogEntry>>> found = completedFuture(Optional.empty());
+        for (int node : host.replica().status().members()) {
+            if (node == network.self()) continue;
+            found = found.thenCompose(earlier -> earlier.isPresent()
+                    ? completedFuture(earlier)
+                    : ask(node, Lane.BULK, question, READ_MILLIS).handle((reply, failure) -> {
+                        List<LogEntry> kept = failure == null ? Codec.of(Kept.class).decode(reply).entries : List.of();
+                        if (kept != null && kept.isEmpty()) unsure.add(node);
+                        return Optional.ofNullable(kept).filter(entries -> !entries.isEmpty());
+                    }));
+        }
+        return found.thenApply(entries -> {
+            if (entries.isPresent() || unsure.isEmpty()) return entries;
+            throw new Unavailable("only the nodes " + unsure + " may still have the log that it lacks", false);
+        });
+    }
+
+    private CompletableFuture<byte[]> ask(int node, Lane lane, Question question, long timeoutMillis) {
+        return maps.clusterVersion() < Gateway.VERSION_7
+                ? CompletableFuture.failedFuture(new Unavailable("the upgrade has not been finalized", false))
+                : network.call(node, Service.SHIPPING, lane, QUESTIONS.encode(question), timeoutMillis);
+    }
+
+    private CompletableFuture<byte[]> answer(Question question) {
+        return switch (question) {
+            case Look look -> loop.offload(Loop.Workers.URGENT, () -> Codec.of(Seen.class).encode(see(look.location)));
+            case Read read -> {
+                ShardHost host = hosts.get(read.shard);
+                if (host == null) throw new Unavailable("it has no replica of the shard", false);
+                yield host.replica().appliedLog().read(read.after, read.afterHash, read.upTo, read.bytes)
+                        .thenCompose(entries -> loop.offload(Loop.Workers.URGENT,
+                                () -> Codec.of(Kept.class).encode(new Kept(entries.orElse(null)))));
+            }
+        };
+    }
+
+    private Seen see(String location) throws IOException {
+        try {
+            return new Seen(
+                    new ClusterArchive(volumes.storeAt(location), maps.current().cluster()).origin().identity());
+        } catch (BadObject _) {
+            return new Seen(null);
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package org.payledger.tools.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** The nodes use one archive, and keep their log until that one has it. */
+final class ArchiveIdentityTest {
+    @AutoClose
+    private final ArchiveScript archive = new ArchiveScript(Plan.calm());
+    private final Script script = archive.script;
+
+    ArchiveIdentityTest() {
+        archive.depositAndShip();
+        archive.takeCheckpoints();
+    }
+
+    @Test
+    void aNodeThatStartsWithoutTheMountWritesNothingThereAndSaysSo() {
+        SimulatedStore bare = restartWithoutTheMount(archive.cluster.leadersOf(0).getFirst());
+        assertThat(bare.objects).isEmpty();
+        assertThat(archive.problems()).singleElement().asString().contains("behind on the shards [0]",
+                "holds no archive of this cluster");
+    }
+
+    @Test
+    void aCommandThatReachesANodeWithoutTheMountBeginsNoOtherArchive() {
+        restartWithoutTheMount(2);
+        assertThatThrownBy(() -> archive.setArchive(2, Bucket.SETTINGS.location()))
+                .hasMessageContaining("the nodes [0, 1] do not see");
+        script.runFor(2);
+        assertThat(archive.problems()).singleElement().asString().contains("holds another archive");
+    }
+
+    @Test
+    void aShortUnmountLeavesNoGap() throws IOException {
+        var mounted = new TreeMap<>(archive.store.objects);
+        archive.store.objects.clear();
+        long during = archive.deposit();
+        archive.takeCheckpoints();
+        archive.store.objects.clear();
+        archive.store.objects.putAll(mounted);
+        assertCaughtUpWith(during);
+    }
+
+    @Test
+    void aLeaderThatWasRebuiltDuringAnOutageShipsTheOthersLog() throws IOException {
+        long during = rebuildTheLeaderDuringAnOutage();
+        archive.bucket.failing.clear();
+        assertCaughtUpWith(during);
+    }
+
+    @Test
+    void anArchiveThatIsEmptiedBeginsAgainWhenTheOperatorSaysSo() throws IOException {
+        archive.store.objects.clear();
+        script.runFor(15);
+        assertThat(archive.store.objects).isEmpty();
+        assertThat(archive.problems())
+                .anyMatch(problem -> problem.contains("`payledger cluster archive s3://simulated`"));
+        archive.setArchive(0, Bucket.SETTINGS.location());
+        assertThat(archive.balanceAfterADeposit()).isEqualTo(2);
+    }
+
+    @Test
+    void anArchiveThatLosesOnlyItsOriginGetsItBack() throws IOException {
+        long identity = archive.planner().origin().identity();
+        archive.store.namesWith("/origin").forEach(archive.store.objects::remove);
+        assertCaughtUpWith(archive.deposit());
+        assertThat(archive.planner().origin().identity()).isEqualTo(identity);
+    }
+
+    private long rebuildTheLeaderDuringAnOutage() {
+        archive.cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
+        long during = archive.deposit();
+        archive.takeCheckpoints();
+        int leader = archive.cluster.leadersOf(0).getFirst();
+        script.kill(leader);
+        archive.cluster.invariants.excuseLoss(leader);
+        archive.cluster.erase(leader);
+        script.start(leader);
+        archive.cluster.demand("the usual leader", () -> archive.cluster.leadersOf(0).contains(leader));
+        return during;
+    }
+
+    private SimulatedStore restartWithoutTheMount(int node) {
+        var bare = new SimulatedStore(() -> 0);
+        archive.bucket.apart.put(Bucket.SETTINGS.location(), id -> id == node ? bare : archive.store);
+        script.kill(node);
+        script.start(node);
+        script.runFor(60);
+        return bare;
+    }
+
+    private void assertCaughtUpWith(long during) throws IOException {
+        archive.depositAndShip();
+        assertThat(archive.status().status().gaps()).isEmpty();
+        assertThat(archive.balanceAt(during)).isEqualTo(2);
+    }
+}

@@ -1,0 +1,165 @@
+package org.payledger.tools.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.shipping.ArchiveChanges;
+import org.payledger.server.shipping.ArchiveTerms;
+import org.payledger.server.shipping.CopyRequest;
+import org.payledger.server.shipping.CopyRequest.Stage;
+
+/** Node 2 is down while a second deposit is archived, and is then the only survivor. */
+final class ForcedArchiveTest {
+    private static final String MOVED = "s3://moved";
+
+    @AutoClose
+    private final ArchiveScript archive = new ArchiveScript(Plan.calm());
+    private final Script script = archive.script;
+    private final SimulatedStore successor = new SimulatedStore(() -> 0);
+    private final ClusterMap oldMap;
+
+    ForcedArchiveTest() {
+        archive.bucket.apart.put(MOVED, _ -> successor);
+        archive.depositAndShip();
+        script.runFor(2);
+        script.awaitWell();
+        oldMap = script.recorded;
+        script.kill(2);
+    }
+
+    @Test
+    void theNodeDeclinesAnOrderUntilItsReplicaHasFetchedTheArchive() throws IOException {
+        payAndLoseTheOthers();
+        assertDeclined("the replica lacks some of that");
+        assertForcedWith(2);
+    }
+
+    @Test
+    void anArchiveThatFailsIsNotTakenForNone() throws IOException {
+        payAndLoseTheOthers();
+        archive.bucket.failing.put(2, 1.0);
+        assertRefused("timed out");
+        archive.bucket.failing.clear();
+        assertForcedWith(2);
+    }
+
+    @Test
+    void theOperatorCanDoWithoutAnArchiveThatFails() throws IOException {
+        payAndLoseTheOthers();
+        archive.bucket.failing.put(2, 1.0);
+        script.terms = ArchiveTerms.WITHOUT;
+        assertForcedWith(1);
+    }
+
+    @Test
+    void oneCutReplyStopsNothing() throws IOException {
+        archive.setArchive(0, MOVED);
+        var requests = new AtomicInteger();
+        archive.bucket.apart.put(MOVED, node -> successor.failing(
+                () -> node == 2 && requests.incrementAndGet() == 4
+                        ? SimulatedStore.Luck.ANSWER_LOST
+                        : SimulatedStore.Luck.ANSWERED,
+                Runnable::run));
+        payAndLoseTheOthers();
+        script.recorded = oldMap;
+        assertForcedWith(2);
+        assertThat(requests).hasValueGreaterThan(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"cluster-, origin is missing", "shard-0, has no log of the shard"})
+    void anEmptyArchiveIsNotTakenForNone(String hidden, String reason) throws IOException {
+        payAndLoseTheOthers();
+        var mounted = new TreeMap<>(archive.store.objects);
+        archive.store.namesWith(hidden).forEach(archive.store.objects::remove);
+        assertRefused(reason);
+        archive.store.objects.putAll(mounted);
+        assertForcedWith(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theReplicaTakesAllBeforeADamagedChunkAndLeavesTheRestToTheOperator(boolean inItsHead) throws IOException {
+        payAndLoseTheOthers();
+        String last = archive.store.namesWith("/log/").getLast();
+        byte[] bytes = Objects.requireNonNull(archive.store.objects.get(last)).bytes();
+        bytes[inItsHead ? 20 : bytes.length - 1] ^= 1;
+        archive.bucket.isDamaged = true;
+        assertThat(archive.fetchCopy(2, 0).toString()).contains(last + " is damaged");
+        assertDeclined("--archive none");
+        script.terms = ArchiveTerms.WITHOUT;
+        assertForcedWith(2);
+    }
+
+    @Test
+    void anOldMapLeadsToThePresentArchiveThoughTheFormerWasDownWhenItWasGivenUp() throws IOException {
+        archive.bucket.failing.putAll(Map.of(0, 1.0, 1, 1.0));
+        archive.setArchive(0, MOVED);
+        script.runFor(3);
+        archive.bucket.failing.clear();
+        payAndLoseTheOthers();
+        script.recorded = oldMap;
+        assertForcedWith(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MOVED, "s3://simulated"})
+    void theOperatorMustNameAnArchiveThatWasSetAfterTheMapsWasTurnedOff(String next) throws IOException {
+        script.change(0, ArchiveChanges::turnOff);
+        script.runFor(2);
+        archive.setArchive(0, next);
+        payAndLoseTheOthers();
+        script.recorded = oldMap;
+        if (next.equals(MOVED)) assertRefused("was turned off");
+        script.terms = new ArchiveTerms(next, null);
+        assertForcedWith(2);
+    }
+
+    @Test
+    void aFormerArchiveGivesWhatItHasIfItsSuccessorIsLost() throws IOException {
+        archive.depositAndShip();
+        archive.setArchive(0, MOVED);
+        payAndLoseTheOthers();
+        successor.objects.clear();
+        script.terms = new ArchiveTerms(Bucket.SETTINGS.location(), null);
+        assertRefused("origin is missing");
+        script.terms = ArchiveTerms.WITHOUT;
+        assertForcedWith(2);
+    }
+
+    private void payAndLoseTheOthers() {
+        archive.deposit();
+        script.runFor(12);
+        script.kill(0, 1);
+        script.start(2);
+    }
+
+    private void assertRefused(String reason) throws IOException {
+        CopyRequest.Answer answer = archive.ask(2, 0);
+        assertThat(answer.stage()).isEqualTo(Stage.FAILED);
+        assertThat(answer.news().getLast()).contains(reason, "--archive none");
+        assertDeclined(reason);
+    }
+
+    private void assertDeclined(String reason) {
+        script.orderWithMap(2, 0);
+        script.assertDeclined(2, 0, reason);
+    }
+
+    private void assertForcedWith(long balance) throws IOException {
+        CopyRequest.Answer answer = archive.ask(2, 0);
+        assertThat(answer.stage()).as("%s", answer).isEqualTo(Stage.DONE);
+        script.forceWithMap(2, 0);
+        assertThat(script.balance("ann")).isEqualTo(balance);
+    }
+}
