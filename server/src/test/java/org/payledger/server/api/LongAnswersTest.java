@@ -21,6 +21,7 @@ import org.payledger.ledger.protocol.Frames;
 import org.payledger.server.http.Json;
 import org.payledger.server.http.Wire;
 import org.payledger.server.http.Wire.Answer;
+import org.payledger.testkit.KnownIssue;
 import tools.jackson.databind.JsonNode;
 
 /** Small requests within the limits whose answers are many megabytes long. */
@@ -108,6 +109,18 @@ class LongAnswersTest {
         assertThat(wire.call("POST", "/v1/batch", batch, bearer(ROOT_KEY)).json().required("results")).hasSize(COUNT)
                 .allMatch(result -> result.at("/body/metadata").size() == 20);
         assertThat(ledger.takeLargestReply()).isLessThan(PAGE_AND_RECORD_BYTES);
+    }
+
+    @Test
+    @KnownIssue(symptom = "its repetition.* expected: 201 but was: 413")
+    void aPaymentThatABatchMadeCanBeRepeatedAlone() {
+        String body = TestNode.payment(5).replace("}", "," + METADATA.replace("\\u0001", "\\ud83d\\ude00") + "}");
+        assertThat(wire
+                .call("POST", "/v1/batch", json("{'requests':[{'path':'/v1/payments','key':'p','body':" + body + "}]}"),
+                        bearer(ROOT_KEY))
+                .json().at("/results/0/status").asInt()).isEqualTo(201);
+        assertThat(wire.call("POST", "/v1/payments", json(body), bearer(ROOT_KEY), "Idempotency-Key: p").status())
+                .as("its repetition").isEqualTo(201);
     }
 
     @Test

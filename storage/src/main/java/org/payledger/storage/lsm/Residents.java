@@ -1,8 +1,10 @@
 package org.payledger.storage.lsm;
 
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.payledger.storage.DamagedStore;
 
 /** Decides which tables are {@linkplain Memtable resident}, and loads them. */
 final class Residents {
@@ -24,7 +26,7 @@ final class Residents {
         return tree.peek().infos().stream().mapToLong(RunInfo::rows).max().orElse(0);
     }
 
-    /** Reads a whole table from its runs, unless it does not fit in what is left. This blocks. */
+    /** Reads a whole table from its runs, unless it does not fit in what is left or cannot be read. This blocks. */
     static @Nullable Memtable load(Tree tree, LsmStorage storage, Supplier<Memtable> empty) {
         if (tree.shape.use() != Shape.Use.REWRITTEN) return null;
         long room = Math.min(storage.spareResidentBytes(), storage.maxResidentBytes(tree.shape));
@@ -45,6 +47,9 @@ final class Residents {
             }
             loaded = true;
             return table;
+        } catch (DamagedStore | UncheckedIOException failure) {
+            tree.failedToLoad(failure);
+            return null;
         } finally {
             storage.addResidentBytes(-counted);
             if (!loaded) table.release();

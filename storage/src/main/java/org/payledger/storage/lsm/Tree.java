@@ -172,6 +172,11 @@ final class Tree {
         if (failure == null) startMerges();
     }
 
+    /** It is reported as a merge's failure is, so that the replica is repaired though no request meets it. */
+    synchronized void failedToLoad(RuntimeException failure) {
+        mergeFailure = failure;
+    }
+
     /** The damage that any merge has met, or else why the last one failed, if it did. */
     @Nullable
     RuntimeException mergeFailure() {

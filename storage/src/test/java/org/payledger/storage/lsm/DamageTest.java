@@ -158,6 +158,17 @@ class DamageTest {
         }
     }
 
+    /** A replica whose store cannot open loses its vote, though its log is whole. */
+    @Test
+    void damageInATableThatIsKeptInMemoryIsReportedAndTheStoreOpens() throws IOException {
+        flipFirstBlock("accounts");
+        try (DurableStore store = storage.open(home())) {
+            assertThat(store.mergeFailure()).isInstanceOf(DamagedStore.class).hasMessageContaining("accounts");
+            assertThatThrownBy(() -> store.scan(Table.ACCOUNTS, new byte[0], (_, _) -> true))
+                    .isInstanceOf(DamagedStore.class);
+        }
+    }
+
     @Test
     void damageThatAMergeFindsIsReportedAndTheStoreGoesOn() throws IOException {
         flipFirstBlock("marks");
