@@ -2,7 +2,6 @@ package org.payledger.ledger.shard.journal;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.Sequel;
