@@ -55,9 +55,10 @@ class LastCopyTest {
 
             Files.move(dir.resolve("cluster.json"), root.resolve("cluster.json"));
             assertThat(force(nodes, "--map", map.toString()).err()).contains("`--archive LOCATION`");
+            assertThat(force(nodes, "--map", map.toString(), "--archive", dir.toString()).err())
+                    .contains("no order has been given", "has no log of the shard");
             TestCluster.Run forced = force(nodes, "--map", map.toString(), "--archive",
-                    root.resolve("archive").toString());
-            assertThat(forced.out()).contains("the replica needs nothing more");
+                    "none");
             assertThat(forced.status()).as(forced.err()).isZero();
             cluster.turnRootOn(TestCluster.keyIn(forced.out()));
             assertThat(cluster.run("keys", "list", "--timeout", "120")).contains("root");
