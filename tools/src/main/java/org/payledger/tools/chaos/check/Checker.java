@@ -39,7 +39,7 @@ public final class Checker {
         new RefusalCheck(outcomes, payments, books, endings, lapses, blocks, findings).run();
         exceptions.ifPresent(listing -> {
             new ExceptionCheck(history, listing, listed, payments, findings).run(journal);
-            new UnmatchedCheck(history, listing, listed, outcomes, payments, findings).run(journal);
+            new UnmatchedCheck(history, listing, listed, outcomes, payments, endings, findings).run(journal);
         });
         history.listings().forEach(listings::check);
         for (Exchange exchange : history.exchanges()) {

@@ -94,6 +94,11 @@ final class EndingCheck {
         return ending != null && !window.before(ending.window());
     }
 
+    boolean hasEnded(String id, Window window) {
+        Commit ending = endings.get(id);
+        return ending != null && ending.window().before(window);
+    }
+
     void read(Exchange exchange, String hold) {
         Commit ending = endings.get(hold);
         String status = exchange.reply().succeeded() ? exchange.reply().as(Hold.class).status() : "not found";

@@ -24,13 +24,18 @@ import org.payledger.tools.chaos.history.Views.ListedException;
 
 /** A fact that reaches no payment is listed, and one that should have reached its payment is not. */
 record UnmatchedCheck(History history, Listing.Exceptions listing, Listed listed, Outcomes outcomes, Payments payments,
-        Findings findings) {
+        EndingCheck endings, Findings findings) {
     void run(Journal journal) {
         datedFacts(journal);
         Set<ListedException> explained = new HashSet<>();
         Map<String, Long> captured = fullCaptures();
         for (Exchange exchange : history.exchanges()) {
             if (!(exchange.operation() instanceof Notify notify)) continue;
+            if (notify.payment() != null && outcomes.madeBy(notify.payment()) instanceof Operation.PlaceHold hold
+                    && hold.processor() != null && payments.namedBy(notify, exchange.sent()) == null) {
+                explained.addAll(underItsHold(exchange, notify.payment(), notify.fact()));
+                continue;
+            }
             explained.addAll(underItsCharge(exchange, notify, captured));
             if (exchange.reply().status() == 200) continue;
             String key = notify.paymentKey();
@@ -50,6 +55,15 @@ record UnmatchedCheck(History history, Listing.Exceptions listing, Listed listed
             if (payments.withId(row.subject()) != null || row.kind().equals("unfollowed")) continue;
             findings.expect(EXCEPTIONS, explained.contains(row), () -> "nothing calls for " + row);
         }
+    }
+
+    /** A card's hold that has ended with no capture lists each fact that implies money, and an open one lists nothing. */
+    private List<ListedException> underItsHold(Exchange exchange, String hold, Fact fact) {
+        if (!fact.confirms() || !endings.mayHaveEnded(hold, listing.window())) return List.of();
+        List<ListedException> rows = listed.about(hold).stream().filter(Matter.about("unmatched", fact)::is).toList();
+        boolean due = !exchange.reply().unknown() && endings.hasEnded(hold, listing.window());
+        findings.expect(EXCEPTIONS, !due || !rows.isEmpty(), () -> "never listed: " + exchange);
+        return rows;
     }
 
     /** For each charge, when the ledger first acknowledged that all of it was captured. */

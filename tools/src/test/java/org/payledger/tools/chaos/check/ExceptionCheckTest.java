@@ -21,6 +21,7 @@ import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.CloseException;
 import org.payledger.tools.chaos.history.Operation.Notify;
 import org.payledger.tools.chaos.history.Operation.Transfer;
+import org.payledger.tools.chaos.history.Views;
 import org.payledger.tools.chaos.history.Views.ListedException;
 
 /** Each check of exceptions, and of what takes a day or more, is given a right history and a wrong one. */
@@ -64,6 +65,26 @@ final class ExceptionCheckTest {
         breaks(EXCEPTIONS, listing(parked.get().pass(2 * DAY, 2 * DAY)));
         breaks(EXCEPTIONS, listing(new Story().ask(new Notify("evt", "nothing", null, Fact.FAILED),
                 refused(404, "payment_not_found"))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void moneyForACardsHoldIsUnmatchedOnceThatHasEndedAndNoSooner(boolean cameFirst) {
+        var collected = new Notify("evt2", "hold_1", null, Fact.SUCCEEDED);
+        ListedException unmatched = open("unmatched", "hold_1", "the processor reports payment.succeeded");
+        Supplier<Story> held = () -> confirmed()
+                .ask(new Operation.PlaceHold("k2", "", "shop", 300, "USD", 60, "acme"),
+                        shown(201, new Views.Hold("hold_1", "open", Story.time(60), null)))
+                .post(0, "hold_1", "hold", List.of());
+        Supplier<Story> voided = () -> {
+            Story story = cameFirst ? held.get().ask(collected, accepted(202)) : held.get();
+            story.ask(new Operation.VoidHold("k3", "hold_1"), Story.created("txn_5")).postHoldEnd("hold_1");
+            return cameFirst ? story : story.ask(collected, refused(404, "payment_not_found"));
+        };
+        holds(listing(voided.get(), unmatched));
+        breaks(EXCEPTIONS, listing(voided.get()));
+        breaks(EXCEPTIONS, listing(voided.get(), open("unknown_payment", "hold_1", "payment.succeeded")));
+        breaks(EXCEPTIONS, listing(held.get().ask(collected, accepted(202)), unmatched));
     }
 
     @Test
