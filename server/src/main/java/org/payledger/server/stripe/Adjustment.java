@@ -57,7 +57,7 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
      * A dispute's balance transactions.
      *
      * @param movements how many moved more than a fee
-     * @param convertedFrom the disputed amount that the largest withdrawal stands for if it is in another currency and states no rate, or 0
+     * @param convertedFrom the disputed amount if some transaction is in another currency and states no rate, or 0
      * @param rest what the first withdrawal left of the disputed amount, if anything
      */
     record Booked(int movements, long convertedFrom, @Since(6) @Nullable Long rest) {}

@@ -165,7 +165,7 @@ final class Adjustments {
         return Stream
                 .concat(standingRefunds().filter(this::isBooked).map(Payout::of),
                         DisputeReports.each(disputes)
-                                .map(dispute -> new Payout(false, dispute.reports().getFirst().id(),
+                                .map(dispute -> new Payout(false, dispute.id(),
                                         dispute.withdrawn())))
                 .filter(payout -> payout.amount > 0).toList();
     }

@@ -154,8 +154,10 @@ final class ChargeFile {
     void add(Adjustment added) {
         // Release 0.4.0 would deliver a dismissal that is owed, whatever else the file says of its dispute.
         boolean owed = !added.isDismissal();
-        // Only their times tell the ledger the order of a dispute's reports that have no movements.
-        boolean timed = version6 && !added.isRefund() && !added.isWithdrawn();
+        // Only their times tell the ledger the order of a dispute's reports that have no movements, or no count of them.
+        boolean timed = version6 && !added.isRefund() && (!added.isWithdrawn()
+                || entries.stream().anyMatch(
+                        entry -> entry.adjustment.id().equals(added.id()) && entry.adjustment.booked() == null));
         Predicate<Entry> same = entry -> entry.adjustment.saysSameAs(added)
                 && (!version6 || added.isRefund() || entry.adjustment.isWithdrawn() == added.isWithdrawn())
                 && (!timed || entry.adjustment.time() == added.time());

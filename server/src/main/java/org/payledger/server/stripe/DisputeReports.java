@@ -61,6 +61,7 @@ record DisputeReports(List<Adjustment> reports) {
             wholes.put(one, DisputeReport.of(fact(one), one.reinstated(),
                     one.isWithdrawn() ? Math.max(1, movements) : 0, one.time()));
         }
+        OldDisputes.tie(reports).ifPresent(second -> OldDisputes.outrank(wholes, second));
         return wholes;
     }
 
@@ -84,7 +85,30 @@ record DisputeReports(List<Adjustment> reports) {
 
     private Optional<String> contradiction(boolean version6) {
         if (!version6) return OldDisputes.contradiction(reports);
-        return latest().type() == Fact.Type.DISPUTE_WON ? Optional.empty() : unconvertible();
+        if (isTied()) {
+            return Optional.of(PREFIX + id() + " changed several times in one second, and an upgrade came between"
+                    + " those events, so its sums may be wrong");
+        }
+        return latest().type() == Fact.Type.DISPUTE_WON ? Optional.empty() : unconvertible().or(this::estimated);
     }
 
+    /** With no rate, nothing tells what Stripe kept of the disputed money from what the rate's change cost. */
+    private Optional<String> estimated() {
+        long net = latest().net();
+        return reports.stream()
+                .filter(one -> net > 0 && one.booked() != null && one.booked().convertedFrom() > 0
+                        && one.booked().movements() > 1)
+                .findFirst().map(one -> PREFIX + one.id() + " counts for " + net + " " + one.currency()
+                        + ", which may be wrong, since its money moved in another currency at no stated rate");
+    }
+
+    String id() {
+        return reports.getFirst().id();
+    }
+
+    /** Whether no later report has settled a {@linkplain OldDisputes#tie tie}. */
+    boolean isTied() {
+        return OldDisputes.tie(reports).stream().anyMatch(
+                second -> reports.stream().noneMatch(one -> one.isWithdrawn() && OldDisputes.second(one) > second));
+    }
 }

@@ -13,14 +13,12 @@ import tools.jackson.databind.JsonNode;
  * @param reinstated all that came back
  * @param rest what the first withdrawal left of the disputed amount
  * @param movements how many transactions moved more than a fee
- * @param estimated whether the first withdrawal is in another currency and states no rate, so that it stands for the disputed amount
+ * @param estimated whether some transaction is in another currency and states no rate
  * @param returned whether any gave money back
  * @param whole whether all has come back, as nearly as exchange rates can tell
  */
 record DisputedFunds(long claimed, long reinstated, long rest, int movements, boolean estimated, boolean returned,
         boolean whole) {
-    /** Exchange rates move between a withdrawal and its return. This is how far, if Stripe does not state the rate. */
-    private static final double DRIFT = 0.1;
     /** A stated rate has six digits, and a converted amount is in whole units. */
     private static final double ROUNDING_OF_RATES = 0.00001;
     private static final double ROUNDING_OF_UNITS = 1;
@@ -75,8 +73,9 @@ record DisputedFunds(long claimed, long reinstated, long rest, int movements, bo
         long claimed = out.isEmpty() ? money.amount() : net(out, first, dispute);
         long back = out.isEmpty() ? sum(in, first, dispute) : claimed - net(moves, first, dispute);
         long reinstated = Math.clamp(back, 0, claimed);
-        double slack = !converted ? 0 : in.stream().allMatch(move -> move.rate > 0) ? SHORTFALL : DRIFT;
-        return new DisputedFunds(claimed, reinstated, rest, moves.size(), first.lacksRate(), !in.isEmpty(),
+        double slack = converted && in.stream().noneMatch(Move::lacksRate) ? SHORTFALL : 0;
+        return new DisputedFunds(claimed, reinstated, rest, moves.size(), moves.stream().anyMatch(Move::lacksRate),
+                !in.isEmpty(),
                 !in.isEmpty() && claimed - reinstated <= slack * money.amount() + blur(moves, first, dispute));
     }
 

@@ -59,7 +59,11 @@ record Envelope(String name, String type, String account, String context, boolea
 
     /** The envelope of an object that was fetched because of this event. */
     Envelope fetched() {
-        return new Envelope(name, "", account, context, live, time, "", MissingNode.getInstance());
+        return fetchedAt(time);
+    }
+
+    Envelope fetchedAt(long micros) {
+        return new Envelope(name, "", account, context, live, micros, "", MissingNode.getInstance());
     }
 
     /** The envelope of a thin event's own object, which was asked for at a time. */

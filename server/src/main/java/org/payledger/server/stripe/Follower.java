@@ -1,5 +1,7 @@
 package org.payledger.server.stripe;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -125,6 +127,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         var recollection = new Recollection(ledger, naming, file);
         recollection.recallConfirmation();
         recollection.recallDisputes();
+        DisputeReports.each(file.all()).filter(DisputeReports::isTied).forEach(dispute -> settleTie(file, dispute));
         recollection.recallRequests((bound, doubt) -> docket().review(bound, _ -> List.of(doubt)));
         for (Adjustment overtaken : recollection.overtakenRefunds()) {
             file.forget(overtaken);
@@ -145,6 +148,13 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                     .ifPresent(json -> file.learn(refund.id(), Nature.of(json)));
         }
         return agrees;
+    }
+
+    /** A dispute's present state is later than all that events have told of. */
+    private void settleTie(ChargeFile file, DisputeReports dispute) {
+        Envelope later = event.fetchedAt(SECONDS.toMicros(OldDisputes.tie(dispute.reports()).orElseThrow() + 1));
+        api.object(Sighting.Kind.DISPUTE, dispute.id(), file.account).flatMap(json -> Adjustment.ofDispute(json, later))
+                .ifPresent(file::add);
     }
 
     private void addFetched(ChargeFile file, Naming naming, List<JsonNode> refunds) {

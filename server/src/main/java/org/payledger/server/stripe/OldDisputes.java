@@ -7,6 +7,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.payledger.ledger.model.DisputeReport;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.PaymentView;
@@ -97,7 +99,30 @@ record OldDisputes(ChargeFile file, List<Entry> entries) {
         }).max().orElse(0);
     }
 
-    private static long second(Adjustment report) {
+    /** The last second with two states of a dispute's money, of which only one has a count of its movements. */
+    static OptionalLong tie(List<Adjustment> reports) {
+        return reports.stream().filter(old -> old.booked() == null && old.isWithdrawn())
+                .filter(old -> reports.stream().anyMatch(one -> one.booked() != null && one.isWithdrawn()
+                        && second(one) == second(old) && net(one) != net(old)))
+                .mapToLong(OldDisputes::second).max();
+    }
+
+    /** Puts the reports from after a tie behind those in it, whose counts may have been put too high. */
+    static void outrank(Map<Adjustment, DisputeReport> wholes, long tie) {
+        Predicate<DisputeReport> isLater = one -> one.second() > tie && one.movements() > 0;
+        int most = wholes.values().stream().filter(isLater.negate()).mapToInt(DisputeReport::movements).max().orElse(0);
+        int lead = most
+                - wholes.values().stream().filter(isLater).mapToInt(DisputeReport::movements).min().orElse(most);
+        wholes.replaceAll((_, one) -> lead > 0 && isLater.test(one)
+                ? new DisputeReport(one.movements() + lead, one.second(), one.type(), one.amount(), one.reinstated())
+                : one);
+    }
+
+    private static long net(Adjustment report) {
+        return report.atVersion5().amount() - returned(report);
+    }
+
+    static long second(Adjustment report) {
         return MICROSECONDS.toSeconds(report.time());
     }
 

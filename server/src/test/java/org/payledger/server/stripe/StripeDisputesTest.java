@@ -24,7 +24,6 @@ import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
 import org.payledger.server.api.Notification;
-import org.payledger.testkit.KnownIssue;
 
 /** A dispute counts for what Stripe has withdrawn and not given back. */
 class StripeDisputesTest extends StripeScript {
@@ -75,18 +74,36 @@ class StripeDisputesTest extends StripeScript {
     }
 
     @ParameterizedTest
-    @CsvSource({"lost, 3680, 0.92, 4000", "lost, 3600, , 4000", "won, 8800, , 10000", "won, 8800, 0.88, 10000",
+    @CsvSource({"lost, 3680, 0.92, 4000", "won, 9000, , 10000", "won, 9100, , 10000", "won, 8800, 0.88, 10000",
             "won, 8799, 0.88, 10000", "won, 8280, 0.9, 9200"})
     void aDisputeThatSettlesInAnotherCurrencyFollowsTheFunds(String closed, long back, @Nullable BigDecimal rate,
             long kept) {
+        closeInEuros(closed, back, rate);
+        expect("succeeded " + kept);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"won, 8100, 9000", "won, 8991, 9990", "lost, 3600, 4000"})
+    void aSmallerReturnAtNoStatedRateCountsInProportionAndIsListed(String closed, long back, long kept) {
+        String dispute = closeInEuros(closed, back, null);
+        expect("succeeded " + kept, "contradiction");
+        var won = Notice.of(new Fact(Fact.Type.DISPUTE_WON, dispute, 10_000));
+        rig.background.call(new Notification(id, false, won)::deliver).join();
+        assertThat(rig.node.balance("k")).isEqualTo(10_000);
+    }
+
+    /** Stripe withdraws 90.00 EUR, and states its rates or does not. Returns the dispute's id. */
+    private String closeInEuros(String closed, long back, @Nullable BigDecimal rate) {
         Sale sale = sale().pay();
         Dispute dispute = sale.inquire(10_000);
+        var withdrawn = rig.account.book("dispute", -9_000, "eur");
+        withdrawn.setExchangeRate(rate == null ? null : new BigDecimal("0.9"));
         var returned = rig.account.book("dispute_reversal", back, "eur");
         returned.setExchangeRate(rate);
-        dispute.setBalanceTransactions(List.of(rig.account.book("dispute", -9_000, "eur"), returned));
+        dispute.setBalanceTransactions(List.of(withdrawn, returned));
         sale.close(dispute, closed, 0);
         rig.push();
-        expect("succeeded " + kept);
+        return dispute.getId();
     }
 
     /**
@@ -255,11 +272,12 @@ class StripeDisputesTest extends StripeScript {
         }
     }
 
-    @Test
-    @KnownIssue(symptom = "what the merchant keeps] expected: 8000L but was: 7000L")
-    void aDisputeThatChangesThriceInOneSecondAcrossTheUpgradeCostsItsLastAmount()
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDisputeThatChangesThriceInOneSecondAcrossTheUpgradeCostsItsLastAmount(boolean withApi)
             throws IOException, InterruptedException {
         restartBeforeFinalizing();
+        if (!withApi) rig.answers = _ -> "403";
         List<Event> events = tell(
                 "3000 needs_response, 2000 under_review -2000, 3000 lost -1000, 2000 needs_response 1000", 0);
         events.forEach(event -> event.setCreated(rig.account.second));
@@ -267,7 +285,13 @@ class StripeDisputesTest extends StripeScript {
         rig.send(events);
         rig.finalizeUpgrade();
         rig.send(List.of(last));
+        if (!withApi) {
+            assertThat(rig.exceptions()).singleElement().asString().contains("contradiction", "in one second");
+            last.setCreated(rig.account.second + 1);
+            rig.send(List.of(last));
+        }
         assertThat(rig.node.balance("order-0")).as("what the merchant keeps").isEqualTo(8_000);
+        assertThat(rig.exceptions()).isEmpty();
     }
 
     @Test
