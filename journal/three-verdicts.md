@@ -46,7 +46,7 @@ All other counts were those of 0.5.0. The simulated processor has no slow debits
 
 ## What was left as it was
 
-- An excuse still exits with 0, and is listed. The 14,010 wrong sets that have only excuses are found by checking those, or by a longer run.
+- An excuse still exited with 0, so 14,010 wrong sets passed. That [has since changed](bugs/reconcile-passes-excused-report.md).
 - A charge's only row and its release agree if the ledger was never told the charge's amount. That is how a hold that was captured in part looks through the ledger's own notices, and no run could decide it.
 - A refund that was requested, and that the processor has neither confirmed nor booked, is missing. Otherwise a refund that never reached the processor would never differ.
 

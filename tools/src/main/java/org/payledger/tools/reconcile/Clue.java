@@ -50,8 +50,17 @@ public sealed interface Clue {
         }
     }
 
-    /** A line of one of the report's files, which are counted from 0. */
-    record Place(int file, long line) {}
+    /** The reports of a run. Those of the periods before and after its own serve only to check excuses. */
+    enum Side {
+        OWN, PREVIOUS, NEXT
+    }
+
+    /** A line of one of the run's files, which are counted from 0. */
+    record Place(int file, long line, Side side) {
+        Place(int file, long line) {
+            this(file, line, Side.OWN);
+        }
+    }
 
     /**
      * A row of the report.
@@ -66,6 +75,15 @@ public sealed interface Clue {
     @Tag(1)
     record Row(String payment, Category category, String subject, String request, long amount, String currency,
             String source, String conversion, long booked, Place place) implements Clue {
+        boolean isOwn() {
+            return place.side == Side.OWN;
+        }
+
+        Row on(Side side) {
+            return new Row(payment, category, subject, request, amount, currency, source, conversion, booked,
+                    new Place(place.file, place.line, side));
+        }
+
         Row of(String id) {
             return new Row(id, category, subject, request, amount, currency, source, conversion, booked, place);
         }
@@ -114,6 +132,11 @@ public sealed interface Clue {
                 long time) {
             this(payment, account, trusted, news, subject, request, amount, reinstated, charge, claimed, captured,
                     charged, entries, time, null, 0);
+        }
+
+        /** When the processor made the charge, if this says that it has collected all of it; otherwise 0. */
+        long wholeChargeTime() {
+            return news == News.PAYMENT_SUCCEEDED && captured >= claimed ? charged : 0;
         }
 
         Learned about(String other) {

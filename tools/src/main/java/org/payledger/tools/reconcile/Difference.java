@@ -26,7 +26,7 @@ record Difference(Finding finding, String payment, Part part, String subject, @N
         MISSING_IN_LEDGER, MISSING_IN_REPORT, DIFFERS,
         /** The report is right in one history that the facts allow, and wrong in another. */
         UNDECIDED,
-        /** It is named, so that it can be looked for in the neighbouring report, and is no mismatch. */
+        /** It is undecided until it has been checked against a neighbouring report. */
         EXCUSED;
 
         boolean isMismatch() {
@@ -50,6 +50,11 @@ record Difference(Finding finding, String payment, Part part, String subject, @N
     /** A row that the ledger has nothing for. */
     static Difference of(Clue.Row row, String reason) {
         return of(Finding.MISSING_IN_LEDGER, row, reason);
+    }
+
+    /** A row whose payment's money is in another processor's account. */
+    static Difference ofOtherProcessor(Clue.Row row, String account) {
+        return of(Finding.DIFFERS, row, "the ledger has its money under " + account);
     }
 
     /** A row whose key has made each of these payments. */

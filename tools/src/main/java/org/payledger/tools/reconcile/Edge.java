@@ -2,11 +2,17 @@ package org.payledger.tools.reconcile;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.tools.reconcile.Clue.Category;
 import org.payledger.tools.reconcile.Clue.Part;
+import org.payledger.tools.reconcile.Clue.Row;
+import org.payledger.tools.reconcile.Clue.Side;
 import org.payledger.tools.reconcile.Story.Basis;
 import org.payledger.tools.reconcile.Story.Step;
+import org.payledger.tools.reconcile.Verdict.Grade;
 
 /** The start or the end of the period, and each way in which a part may then have stood at the processor. */
 final class Edge {
@@ -26,18 +32,25 @@ final class Edge {
     private final Story story;
     private final boolean isStart;
     private final long time;
-    /** How many steps the ledger had heard of. */
+    /** How many steps the ledger had heard of, or {@linkplain Period#timeOf puts} before the edge. */
     private final int heard;
     /** How many the processor may have booked, since news takes time. */
     private final int latest;
+    /** The part's rows in the report on the other side, or null if the run lacks that. */
+    private final @Nullable List<Row> beyond;
 
     private Edge(Period period, Story story, boolean isStart, long lateness) {
         this.period = period;
         this.story = story;
         this.isStart = isStart;
         time = isStart ? period.from() : period.to();
-        heard = story.before(Step::first, time);
-        latest = story.before(Step::first, time + lateness);
+        boolean madeBefore = story.opening != null && !story.steps.isEmpty() && period.timeOf(story.opening) < time;
+        heard = Math.max(story.before(Step::first, time), madeBefore ? 1 : 0);
+        latest = Math.max(heard, story.before(Step::first, time + lateness));
+        Side side = isStart ? Side.PREVIOUS : Side.NEXT;
+        beyond = period.reports().contains(side)
+                ? story.neighbours.stream().filter(row -> row.place().side() == side).toList()
+                : null;
     }
 
     static Edge start(Period period, Story story, boolean mayHaveBegun) {
@@ -51,10 +64,11 @@ final class Edge {
     /** The standing by the ledger's own times. */
     Standing asHeard() {
         int confirmed = story.before(Step::last, time);
-        return after(heard, isStart && confirmed < heard && story.before(Step::last, period.to()) > confirmed
-                ? Verdict.excused(
-                        "it was requested before --from and confirmed after; it should be in an earlier report")
-                : Verdict.AGREES);
+        return after(heard, isStart && story.part != Part.CHARGE && confirmed < heard
+                && story.before(Step::last, period.to()) > confirmed
+                        ? Verdict.excused(
+                                "it was requested before --from and confirmed after; it should be in an earlier report")
+                        : Verdict.AGREES);
     }
 
     /** Every standing that the facts allow. */
@@ -66,7 +80,25 @@ final class Edge {
             addUnrecorded(steps, all);
         }
         addOvertaken(all);
-        return all;
+        List<Row> rows = beyond;
+        if (rows == null) return all;
+        return all.stream().map(one -> one.verdict.grade() == Grade.EXCUSED && isBorneOut(one, all, rows)
+                ? new Standing(one.steps, one.least, one.most, Verdict.AGREES)
+                : one).toList();
+    }
+
+    /** Whether the neighbour's rows fit this standing, and could not be read by another with no more than an excuse. */
+    private boolean isBorneOut(Standing excused, List<Standing> all, List<Row> rows) {
+        int nearest = isStart ? announced() : latest;
+        if (rows.isEmpty() && (excused.steps != nearest || excused.least != story.netAfter(nearest))) return false;
+        long net = rows.stream().mapToLong(Row::amount).sum();
+        // Nothing says how far the neighbour reaches.
+        Set<Long> fitting = (isStart
+                ? IntStream.rangeClosed(0, nearest)
+                : IntStream.rangeClosed(nearest, story.steps.size()))
+                .mapToObj(far -> story.netAfter(far) + (isStart ? net : -net)).collect(Collectors.toSet());
+        return fitting.contains(excused.least) && all.stream().noneMatch(other -> other.least != excused.least
+                && other.verdict.grade() != Grade.UNDECIDED && fitting.contains(other.least));
     }
 
     private Standing after(int steps, Verdict verdict) {
@@ -87,6 +119,10 @@ final class Edge {
             if (isPresumed(steps) && !story.isNamedByItsRows()) return doubt("it may have been booked before");
             return excuse("the ledger heard of it just after --from; it should be in the report before",
                     "the ledger heard of it just after --to; it must not be in the next report too");
+        }
+        if (story.part == Part.CHARGE) {
+            return excuse("it was made just before --from; it must not be in the report before too",
+                    "it was made just before --to; it should be in the next report");
         }
         return story.part == Part.DISPUTE
                 ? excuse("it was opened just before --from; it must not be in the report before too",
@@ -125,8 +161,8 @@ final class Edge {
 
     /** The ledger keeps no total that a later one overtook, so a total heard of after the edge may lie across it. */
     private void addOvertaken(List<Standing> all) {
-        int first = heard;
-        for (int step = heard; step < latest; step++) {
+        int first = story.before(Step::first, time);
+        for (int step = first; step < latest; step++) {
             if (story.steps.get(step).basis() != Basis.TOTAL) {
                 first = step + 1;
                 continue;

@@ -61,9 +61,9 @@ final class History {
         unheardOf = rows.stream().filter(row -> row.category() == Category.CHARGE).map(Row::source)
                 .filter(source -> areNamed() && !source.isEmpty() && !charges.containsKey(source))
                 .collect(Collectors.toSet());
-        rows.forEach(row -> storyOf(row, carriers).rows.add(row));
-        charges.forEach((id, one) -> charge.rows.stream().filter(row -> row.source().equals(id))
-                .forEach(one.rows::add));
+        rows.forEach(row -> storyOf(row, carriers).add(row));
+        charges.forEach((id, one) -> Stream.concat(charge.rows.stream(), charge.neighbours.stream())
+                .filter(row -> row.source().equals(id)).forEach(one::add));
         pairByAmount();
     }
 
@@ -84,9 +84,11 @@ final class History {
 
     /** The stories that must each match if this one is to. A charge's are its attempts', if each row and fact names its own. */
     Collection<Story> apart(Story story) {
-        return story == charge && areNamed() && charge.rows.stream().allMatch(row -> charges.containsKey(row.source()))
-                ? charges.values()
-                : List.of(story);
+        return story == charge && areNamed()
+                && Stream.concat(charge.rows.stream(), charge.neighbours.stream())
+                        .allMatch(row -> charges.containsKey(row.source()))
+                                ? charges.values()
+                                : List.of(story);
     }
 
     Collection<Story> stories() {
@@ -163,6 +165,8 @@ final class History {
     private void learnOfCharge(Learned fact) {
         Story own = charges.computeIfAbsent(fact.charge(), id -> {
             var story = new Story(Part.CHARGE, "");
+            story.opening = fact;
+            if (charge.attempts.isEmpty()) charge.opening = fact;
             story.attempts.add(new Attempt(id));
             charge.attempts.addAll(story.attempts);
             return story;

@@ -33,7 +33,9 @@ record Judge(Period period) {
     }
 
     List<Difference> judge(List<Clue> clues) {
-        List<Row> rows = Clue.only(Row.class, clues);
+        List<Row> all = Clue.only(Row.class, clues);
+        List<Row> rows = new ArrayList<>(all);
+        rows.removeIf(row -> !row.isOwn());
         List<Made> made = Clue.only(Made.class, clues);
         if (made.isEmpty()) return rows.stream().map(Difference::unknown).toList();
         List<Learned> facts = Clue.only(Learned.class, clues);
@@ -44,7 +46,8 @@ record Judge(Period period) {
                 differences.add(Difference.of(row, "the ledger knows no such movement"));
         }
         rows.removeIf(row -> row.category() == Category.OTHER);
-        var history = new History(made.getFirst(), facts, rows);
+        all.removeIf(row -> row.category() == Category.OTHER);
+        var history = new History(made.getFirst(), facts, all);
         for (Story story : history.stories()) {
             Difference difference = compare(history, story);
             if (difference != null) differences.add(difference);

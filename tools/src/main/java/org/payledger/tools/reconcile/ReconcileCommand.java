@@ -23,8 +23,10 @@ import org.payledger.tools.cli.Progress;
 import org.payledger.tools.cli.Times;
 import org.payledger.tools.load.LoadSettings;
 import org.payledger.tools.reconcile.Clue.Place;
+import org.payledger.tools.reconcile.Clue.Side;
 import org.payledger.tools.reconcile.Difference.Amount;
 import org.payledger.tools.reconcile.Difference.Finding;
+import org.payledger.tools.reconcile.Reconciliation.Source;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,7 +37,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "reconcile", sortOptions = false, description = {
         "Match a processor's settlement report against the ledger.",
         "It lists what is missing on either side and what differs, and exits with 4 if anything does. It exits with 3 "
-                + "if nothing does but something is undecided, and says what would decide. It exits with 5 if the "
+                + "if nothing does but something is undecided or only excused, and says what would decide. It exits with 5 if the "
                 + "cluster did not answer. Without --from and --to, the report must cover the whole ledger."})
 public final class ReconcileCommand implements Callable<Integer> {
     /** The exit code when the report was read and does not match. */
@@ -62,7 +64,7 @@ public final class ReconcileCommand implements Callable<Integer> {
     private Set<String> currencies = new TreeSet<>();
 
     @Option(names = "--processor", paramLabel = "NAME", description = "The processor that the report is from. Only its card "
-            + "payments are listed as missing from it. Default: every payment")
+            + "payments are listed as missing from it, and a row of another's differs. Default: every payment")
     private @Nullable String processor;
 
     @Option(names = "--from", paramLabel = "TIME", converter = Times.class, description = "The report's start. "
@@ -75,12 +77,20 @@ public final class ReconcileCommand implements Callable<Integer> {
     @Option(names = "--lateness", paramLabel = "SECONDS", description = "How long news may take to reach the ledger. Default: ${DEFAULT-VALUE}")
     private int latenessSeconds = 900;
 
+    @Option(names = "--previous", paramLabel = "REPORT.csv", description = "A file of the report that ends at --from, to "
+            + "check excuses against. Repeat it for each.")
+    private List<Path> previous = new ArrayList<>();
+
+    @Option(names = "--next", paramLabel = "REPORT.csv", description = "The same for the report that starts at --to.")
+    private List<Path> next = new ArrayList<>();
+
     @Mixin
     private ClusterOptions cluster;
 
     @Mixin
     private Output output;
 
+    private final List<Source> sources = new ArrayList<>();
     private final List<Difference> unprinted = new ArrayList<>();
     private final long[] counts = new long[Finding.values().length];
 
@@ -100,6 +110,12 @@ public final class ReconcileCommand implements Callable<Integer> {
             throw new CommandFailure("--from must be before --to, and --lateness not negative",
                     CommandLine.ExitCode.USAGE);
         }
+        if ((from == null && !previous.isEmpty()) || (to == null && !next.isEmpty())) {
+            throw new CommandFailure("--previous needs --from, and --next needs --to", CommandLine.ExitCode.USAGE);
+        }
+        files.forEach(file -> sources.add(new Source(file, Side.OWN)));
+        previous.forEach(file -> sources.add(new Source(file, Side.PREVIOUS)));
+        next.forEach(file -> sources.add(new Source(file, Side.NEXT)));
         Summary summary;
         boolean lacksProcessor;
         try (var keys = new PaymentKeys(
@@ -108,9 +124,9 @@ public final class ReconcileCommand implements Callable<Integer> {
                 var progress = new Progress(output.err(), "rows, transactions and payments")) {
             var run = new Reconciliation(cluster.client(),
                     new Reconciliation.Scope(from, to, Duration.ofSeconds(latenessSeconds), currencies, processor),
-                    this::add,
+                    sources, this::add,
                     progress);
-            run.run(files, keys);
+            run.run(keys);
             lacksProcessor = run.lacksProcessor();
             summary = new Summary(run.rows(), counts[Finding.MISSING_IN_LEDGER.ordinal()],
                     counts[Finding.MISSING_IN_REPORT.ordinal()], counts[Finding.DIFFERS.ordinal()],
@@ -129,7 +145,7 @@ public final class ReconcileCommand implements Callable<Integer> {
             describe(summary);
         Output.requireWritten(output.out());
         if (mismatch) return MISMATCH;
-        return summary.undecided > 0 ? CommandFailure.UNKNOWN : 0;
+        return summary.undecided + summary.excused > 0 ? CommandFailure.UNKNOWN : 0;
     }
 
     private synchronized void add(Difference difference) {
@@ -181,7 +197,8 @@ public final class ReconcileCommand implements Callable<Integer> {
         }
         if (summary.excused > 0) {
             output.out().printf(Locale.ROOT,
-                    "%,d are excused, as they may belong to a neighbouring period; check them against its report%n",
+                    "%,d are excused, as they may belong to a neighbouring period; to decide, give its report with "
+                            + "--previous or --next, or reconcile the periods in one run%n",
                     summary.excused);
         }
         if (summary.missingInReport > 0 && from == null && to == null)

@@ -36,6 +36,7 @@ import org.payledger.server.api.Syntax;
 import org.payledger.tools.cli.Progress;
 import org.payledger.tools.reconcile.Attribution.Booked;
 import org.payledger.tools.reconcile.Clue.Row;
+import org.payledger.tools.reconcile.Clue.Side;
 
 /** One run: reads the report and the feed for the period, and then judges each payment that either mentions. */
 final class Reconciliation {
@@ -51,6 +52,7 @@ final class Reconciliation {
     private final Instant earliest;
     private final Instant latest;
     private final boolean wholeLedger;
+    private final List<Source> sources;
     private final Judge judge;
     private final Consumer<Difference> found;
     private final Progress progress;
@@ -65,19 +67,26 @@ final class Reconciliation {
      * What a report covers.
      *
      * @param currencies empty for all. A payment in another is compared only if the report mentions it
-     * @param processor null for all. The same holds for the payments of others
+     * @param processor null for all. The same holds for wallet payments, while a row of another's card payment differs
      */
     record Scope(@Nullable Instant from, @Nullable Instant to, Duration lateness, Set<String> currencies,
             @Nullable String processor) {}
 
+    /** A file of one of the run's reports. */
+    record Source(Path file, Side side) {}
+
     /** {@code found} is called from many threads. */
-    Reconciliation(LedgerClient ledger, Scope scope, Consumer<Difference> found, Progress progress) {
+    Reconciliation(LedgerClient ledger, Scope scope, List<Source> sources, Consumer<Difference> found,
+            Progress progress) {
         Instant from = scope.from;
         Instant to = scope.to;
         currencies = scope.currencies;
         processor = scope.processor;
         this.ledger = ledger;
-        this.found = found;
+        // What is wrong with a neighbour's row is for its own period's run to say.
+        this.found = difference -> {
+            if (difference.places().stream().allMatch(place -> place.side() == Side.OWN)) found.accept(difference);
+        };
         this.progress = progress;
         Snapshot snapshot = ledger.snapshot();
         partitions = snapshot.partitions();
@@ -87,8 +96,9 @@ final class Reconciliation {
         earliest = Collections.max(List.of(Instant.EPOCH, this.from.minus(scope.lateness)));
         latest = Collections.min(List.of(now, end.plus(scope.lateness)));
         wholeLedger = from == null && to == null;
-        judge = new Judge(Clue.micros(this.from), end.equals(to) ? Clue.micros(end) : Period.NO_END,
-                scope.lateness.toNanos() / 1_000);
+        this.sources = sources;
+        judge = new Judge(new Period(Clue.micros(this.from), end.equals(to) ? Clue.micros(end) : Period.NO_END,
+                scope.lateness.toNanos() / 1_000, sources.stream().map(Source::side).collect(Collectors.toSet())));
     }
 
     long rows() {
@@ -105,7 +115,7 @@ final class Reconciliation {
         return skipped;
     }
 
-    void run(List<Path> files, PaymentKeys keys) throws IOException {
+    void run(PaymentKeys keys) throws IOException {
         try (var spill = new Spill<>(Codec.of(Clue.class), Clue::family, MAX_LOADED_CLUES);
                 var keyUses = new KeyUses(MAX_LOADED_CLUES, lookUps, this::timeline, spill::add, found);
                 var attribution = new Attribution(MAX_LOADED_CLUES, lookUps, this::timeline, spill::add, keyUses,
@@ -116,11 +126,16 @@ final class Reconciliation {
                 if (clue instanceof Clue.Learned fact) attribution.add(fact);
                 // A row at an edge may have its fact beyond that.
                 keyUses.add(clue);
-                if (!transaction.time().isBefore(from) && transaction.time().isBefore(end)) spill.add(clue);
+                if (judge.period().holds(Clue.micros(transaction.time()))
+                        || (clue instanceof Clue.Learned fact && judge.period().holds(judge.period().timeOf(fact)))) {
+                    spill.add(clue);
+                }
             })));
-            for (int number = 0; number < files.size(); number++) {
-                try (var report = new Report(files.get(number), number)) {
-                    readReport(report, keys, attribution);
+            for (int number = 0; number < sources.size(); number++) {
+                try (var report = new Report(sources.get(number).file, number)) {
+                    Side side = sources.get(number).side;
+                    readReport(report, side, keys, attribution);
+                    if (side != Side.OWN) continue;
                     report.skipped().forEach((category, count) -> skipped.merge(category, count, Long::sum));
                 }
             }
@@ -132,11 +147,11 @@ final class Reconciliation {
         }
     }
 
-    private void readReport(Report report, PaymentKeys keys, Attribution attribution) {
+    private void readReport(Report report, Side side, PaymentKeys keys, Attribution attribution) {
         MessageDigest sha256 = Hashes.sha256();
         var byKey = new Workers(KEY_LOOK_UPS);
         for (Report.Line line = report.next(); line != null; line = report.next()) {
-            Row row = line.row();
+            Row row = line.row().on(side);
             String key = line.key();
             if (row.payment().startsWith(Ids.HOLD)) {
                 byKey.run(() -> attribution
@@ -155,7 +170,7 @@ final class Reconciliation {
                                 Thread::startVirtualThread))
                         .thenAccept(attribution::add));
             }
-            rows++;
+            if (row.isOwn()) rows++;
             progress.add(1);
         }
         byKey.awaitAll();
@@ -181,6 +196,7 @@ final class Reconciliation {
 
     /** Rows whose id the feed lacks may name a payment that was lost, and belong with those of its replacement. */
     private void judgeFamily(List<Clue> family) {
+        if (family.stream().allMatch(Reconciliation::isNeighbours)) return;
         Map<String, List<Clue>> payments = new HashMap<>();
         family.forEach(clue -> payments.computeIfAbsent(clue.payment(), _ -> new ArrayList<>(3)).add(clue));
         List<String> unseen = payments.entrySet().stream()
@@ -203,7 +219,9 @@ final class Reconciliation {
     /** The feed of a period lacks what came before and after it, so doubtful payments are judged on their timeline. */
     private void judge(List<Clue> clues, Executor blocking) {
         progress.add(1);
-        if (isOutOfScope(clues) || clues.stream().anyMatch(Clue.Contested.class::isInstance)) return;
+        if (isOutOfScope(clues) || clues.stream().allMatch(Reconciliation::isNeighbours)
+                || clues.stream().anyMatch(Clue.Contested.class::isInstance))
+            return;
         List<Difference> differences = differences(clues);
         boolean sure = wholeLedger || (differences.isEmpty() && clues.stream().anyMatch(Clue.Made.class::isInstance)
                 && clues.stream().noneMatch(Reconciliation::mayDependOnLaterNews));
@@ -220,8 +238,14 @@ final class Reconciliation {
     }
 
     private List<Difference> differences(List<Clue> clues) {
-        if (lacksProcessor() && clues.stream().anyMatch(clue -> clue instanceof Clue.Made made && isOfProcessor(made)))
-            metProcessor = true;
+        for (Clue.Made made : Clue.only(Clue.Made.class, clues)) {
+            if (isOfProcessor(made)) {
+                metProcessor = true;
+            } else if (Accounts.isProcessor(made.payer())) {
+                return Clue.only(Row.class, clues).stream().filter(Row::isOwn)
+                        .map(row -> Difference.ofOtherProcessor(row, made.payer())).toList();
+            }
+        }
         return judge.judge(clues);
     }
 
@@ -231,8 +255,13 @@ final class Reconciliation {
                 || (clue instanceof Row row && row.category() == Clue.Category.REFUND_FAILURE);
     }
 
+    private static boolean isNeighbours(Clue clue) {
+        return clue instanceof Row row && !row.isOwn();
+    }
+
     private boolean isOutOfScope(List<Clue> clues) {
-        return (!currencies.isEmpty() || processor != null) && clues.stream().noneMatch(Row.class::isInstance)
+        return (!currencies.isEmpty() || processor != null)
+                && Clue.only(Row.class, clues).stream().noneMatch(Row::isOwn)
                 && clues.stream().anyMatch(clue -> clue instanceof Clue.Made made && !isCovered(made));
     }
 

@@ -44,9 +44,14 @@ final class Story {
     final Part part;
     final String subject;
     final List<Row> rows = new ArrayList<>(1);
+    /** Its rows in the neighbouring reports. */
+    final List<Row> neighbours = new ArrayList<>(0);
     final List<Step> steps = new ArrayList<>(1);
     /** The attempts that a charge's story tells of. */
     final List<Attempt> attempts = new ArrayList<>(1);
+    /** What made the first step of a charge's story. */
+    @Nullable
+    Learned opening;
     /** The refund's or dispute's amount. */
     long amount;
     /** Whether the ledger has been told anything of it. */
@@ -68,6 +73,10 @@ final class Story {
     Story(Part part, String subject) {
         this.part = part;
         this.subject = subject;
+    }
+
+    void add(Row row) {
+        (row.isOwn() ? rows : neighbours).add(row);
     }
 
     /** The net after so many steps. */

@@ -182,6 +182,21 @@ class ReconcileTest {
     }
 
     @Test
+    void anExcusePassesOnlyIfTheNeighbouringReportBearsItOut() throws IOException {
+        succeed(id);
+        Instant edge = now();
+        notify("refund.succeeded", "re_1", 300);
+        String row = "refund,re_1,-3.00,nok,#";
+        String first = " --currency NOK --from " + start + " --to " + edge;
+        String second = " --currency NOK --from " + edge + " --previous ";
+        assertThat(reconcile(file(CHARGE, row) + first + " --next " + file())).isEqualTo("0");
+        assertThat(reconcile(file() + second + file(CHARGE, row, "charge,ch_2,1.00,nok,stranger"))).isEqualTo("0");
+        assertThat(reconcile(file(CHARGE, row) + first + " --next " + file(row))).startsWith("3; excused");
+        assertThat(reconcile(file(CHARGE, row) + first + " --previous " + file())).startsWith("3; excused");
+        assertThat(reconcile(file() + second + file(CHARGE))).startsWith("3; excused");
+    }
+
+    @Test
     void aRefundAtThePeriodsEdgeIsNamedOrRefutedByItsDate() throws IOException {
         succeed(id);
         Instant edge = now();
@@ -189,8 +204,8 @@ class ReconcileTest {
         String row = "refund,re_1,-3.00,nok,#,";
         assertThat(until(edge, CHARGE)).isEqualTo("0");
         assertThat(since(edge, row)).isEqualTo("0");
-        assertThat(until(edge, CHARGE, row)).startsWith("0; excused refund: the ledger heard of it just after --to");
-        assertThat(since(edge)).startsWith("0; excused refund: the ledger heard of it just after --from");
+        assertThat(until(edge, CHARGE, row)).startsWith("3; excused refund: the ledger heard of it just after --to");
+        assertThat(since(edge)).startsWith("3; excused refund: the ledger heard of it just after --from");
         assertThat(until(edge, CHARGE, row + edge.plusSeconds(1))).startsWith("4; differs refund: a row was booked");
         assertThat(since(edge, row + edge.minusSeconds(2))).startsWith("4; differs refund: a row was booked");
     }
@@ -268,7 +283,7 @@ class ReconcileTest {
         stripe("charge.succeeded",
                 "'id':'ch_#','amount':10000,'captured':true,'amount_captured':10000,'status':'succeeded'");
         assertThat(since(start, "charge,ch_#,100.00,nok,")).isEqualTo("0");
-        assertThat(until(edge, "charge,ch_#,100.00,nok,")).startsWith("0; excused charge");
+        assertThat(until(edge, "charge,ch_#,100.00,nok,")).startsWith("3; excused charge");
         assertThat(since(start, "charge,ch_#,100.00,nok,pay_mistyped")).startsWith("4; missing_in_ledger charge");
         assertThat(since(start, "charge,ch_#,90.00,nok,")).isEqualTo("4; differs charge");
         assertThat(since(start, "charge,other,100.00,nok,")).startsWith("4; missing_in_ledger charge");
@@ -301,7 +316,8 @@ class ReconcileTest {
         succeed(id);
         String merchant = "m" + UUID.randomUUID();
         cluster.run("account", "create", merchant, "merchant", "NOK");
-        succeed(idOf("pay", "-", merchant, "500", "NOK", "--processor", "other", "--json"));
+        String others = idOf("pay", "-", merchant, "500", "NOK", "--processor", "other", "--json");
+        succeed(others);
         String hold = idOf("hold", "place", "-", merchant, "900", "NOK", "--processor", "acme", "--json");
         succeed(idOf("hold", "capture", hold, "700", "--json"));
 
@@ -309,6 +325,8 @@ class ReconcileTest {
         assertThat(reconcile(file() + scope)).isEqualTo("4; missing_in_report charge");
         assertThat(reconcile(file("charge,ch,7.00,nok," + hold) + scope)).isEqualTo("0");
         assertThat(reconcile(file("charge,ch,9.00,nok," + hold) + scope)).isEqualTo("4; differs charge");
+        assertThat(reconcile(file("charge,ch,7.00,nok," + hold, CHARGE, "charge,ch_2,5.00,nok," + others) + scope))
+                .isEqualTo("4; differs charge: the ledger has its money under processor:other:NOK");
     }
 
     @Test
@@ -321,8 +339,10 @@ class ReconcileTest {
 
         String run = file("charge,ch,5.00,nok," + reported) + " --from " + start + " --processor ";
         assertThat(reconcile(run + "acme")).isEqualTo("4; missing_in_report charge");
-        assertThat(reconcile(run + "amce")).isEqualTo("2");
-        assertThat(reconcile(run + "Acme")).isEqualTo("2");
+        assertThat(reconcile(run + "amce")).startsWith("4; differs charge");
+        assertThat(reconcile(run + "Acme")).startsWith("4; differs charge");
+        succeed(id);
+        assertThat(reconcile(file(CHARGE) + " --from " + start + " --processor amce")).isEqualTo("2");
     }
 
     @Test

@@ -331,7 +331,9 @@ class JudgeTest {
     @Test
     void aChargeThatCameBeforeItsPaymentMayBeInTheReportBefore() {
         assertThat(judge(NEW, collected(101))).as("it had waited for the payment").isEqualTo("charge excused");
-        assertThat(judge(NEW, charged(99, 105))).isEqualTo("charge excused");
+        assertThat(judge(NEW, charged(99, 105))).as("its own time puts it there").isEmpty();
+        assertThat(new Judge(0, 100, 10).judge(List.of(NEW, charged(99, 105)))).as("so that report cannot lack it")
+                .extracting(Difference::finding).containsExactly(Difference.Finding.EXCUSED);
         assertThat(judge(NEW, charged(99, 110))).isEqualTo("charge missing in report");
         assertThat(judge(NEW, charged(100, 101))).isEqualTo("charge missing in report");
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import org.payledger.tools.reconcile.Clue.News;
 import org.payledger.tools.reconcile.Clue.Part;
 import org.payledger.tools.reconcile.Clue.Place;
 import org.payledger.tools.reconcile.Clue.Row;
+import org.payledger.tools.reconcile.Clue.Side;
 
 /** The three verdicts, on random histories whose news comes late and out of order, cut into three periods at random. */
 class VerdictsTest {
@@ -113,8 +115,17 @@ class VerdictsTest {
         }
 
         Stream<Difference> apart(List<Row> report) {
-            return IntStream.range(0, 3).boxed().flatMap(period -> judge(
-                    new Period(edges[period] * SECOND, edges[period + 1] * SECOND, LATENESS * SECOND), report));
+            return IntStream.range(0, 3).boxed().flatMap(period -> judge(period(period, Set.of(Side.OWN)), report));
+        }
+
+        /** Each period has all that came before and after it as its neighbours. */
+        Stream<Difference> withNeighbours(List<Row> report) {
+            return IntStream.range(0, 3).boxed()
+                    .flatMap(period -> judge(period(period, Set.of(Side.values())), report));
+        }
+
+        private Period period(int number, Set<Side> reports) {
+            return new Period(edges[number] * SECOND, edges[number + 1] * SECOND, LATENESS * SECOND, reports);
         }
 
         Stream<Difference> together(List<Row> report) {
@@ -123,8 +134,13 @@ class VerdictsTest {
 
         /** The facts have no entries, so the total is left out. */
         private Stream<Difference> judge(Period period, List<Row> report) {
+            Stream<Row> given = report.stream()
+                    .map(row -> period.holds(row)
+                            ? row
+                            : row.on(row.booked() < period.from() ? Side.PREVIOUS : Side.NEXT))
+                    .filter(row -> period.reports().contains(row.place().side()));
             return new Judge(period)
-                    .judge(Stream.concat(facts.stream(), report.stream().filter(period::holds)).toList())
+                    .judge(Stream.concat(facts.stream(), given).toList())
                     .stream().filter(one -> one.part() != Part.TOTAL);
         }
 
@@ -168,5 +184,23 @@ class VerdictsTest {
     void oneRunOverAllPeriodsFindsEachWrongRow() {
         histories().forEach(books -> books.damaged().forEach(report -> assertThat(books.together(report))
                 .as("%s as %s", books, report).anyMatch(one -> one.finding().isMismatch())));
+    }
+
+    @Test
+    void noWrongRowPassesInAllPeriodsEvenWithTheirNeighbours() {
+        histories().limit(2000).forEach(books -> books.damaged().forEach(report -> {
+            assertThat(books.apart(report)).as("%s as %s", books, report).isNotEmpty();
+            assertThat(books.withNeighbours(report)).as("%s as %s", books, report).isNotEmpty();
+        }));
+    }
+
+    @Test
+    void neighboursBearOutMostExcusesOfRightReports() {
+        List<Books> excused = histories().limit(2000)
+                .filter(books -> books.apart(books.rows).map(Difference::finding).distinct()
+                        .toList().equals(List.of(Difference.Finding.EXCUSED)))
+                .toList();
+        long left = excused.stream().filter(books -> books.withNeighbours(books.rows).findAny().isPresent()).count();
+        assertThat(left).isLessThan(excused.size() / 2);
     }
 }
