@@ -13,13 +13,13 @@ public final class TimeRoutes {
 
     private TimeRoutes() {}
 
-    /** @param dateMicros this node's clock, which must agree with the operator's, since the move cannot be undone */
+    /** @param dateMicros the nodes' clocks, which must agree with the operator's, since the move cannot be undone */
     public static void addTo(Routes routes, LongSupplier dateMicros) {
         routes.post("/v1/cluster/time", Permission.ADMIN, request -> {
             Fields body = request.fields("to");
             long to = Times.parse(body.string("to"), "to");
             long date = dateMicros.getAsLong();
-            if (to > date + TOLERANCE_MICROS) throw body.invalid("to", "is ahead of this node's clock");
+            if (to > date + TOLERANCE_MICROS) throw body.invalid("to", "is ahead of the nodes' clocks");
             return request.gateway().advanceTime(Math.min(to, date)).thenApply(time -> Response.json(200,
                     json -> json.startObject().field("time", Times.format(time)).endObject()));
         });

@@ -84,7 +84,7 @@ public final class ClusterApi {
             nextSurvey = null;
         }
         ClusterMap map = node.maps().current();
-        long clockMicros = node.gossip().clockMicros();
+        long clockMicros = node.gossip().agreedMicros().orElse(ClusterStatus.NO_TIME);
         var statuses = shardStatuses();
         return reports(map)
                 .thenCompose(

@@ -3,6 +3,7 @@ package org.payledger.server.cluster;
 import static java.util.stream.Collectors.toMap;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -30,6 +31,9 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
         List<Shard> shards,
         @Nullable Long openExceptions, Traffic traffic, Audit audit, ArchiveStatus archive, List<String> problems,
         List<String> toDo) {
+    /** Stands for the cluster's time while too few clocks agree on one. */
+    static final long NO_TIME = Long.MIN_VALUE;
+
     private static final long WILD_CLOCK_MICROS = 5_000_000;
 
     /**
@@ -60,6 +64,7 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
         List<String> problems = new ArrayList<>();
         List<Node> nodes = map.present().stream()
                 .map(member -> node(map, member, byNode, clockMicros, problems)).toList();
+        if (clockMicros == NO_TIME) problems.addAll(differingClocks(reports));
         int[] slots = SlotMove.counts(map.slots(), map.placements().size());
         List<Shard> shards = IntStream.range(0, slots.length)
                 .mapToObj(shard -> shard(shard, map, slots[shard], byNode, problems)).toList();
@@ -107,6 +112,16 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
                         + ", so dropped events are not made up for while one of them leads shard 0.");
     }
 
+    private static List<String> differingClocks(List<NodeReport> reports) {
+        List<NodeReport> byClock = reports.stream().sorted(Comparator.comparingLong(NodeReport::clockMicros)).toList();
+        long apart = byClock.isEmpty() ? 0 : byClock.getLast().clockMicros() - byClock.getFirst().clockMicros();
+        if (apart <= WILD_CLOCK_MICROS) return List.of();
+        return List.of("Node " + byClock.getFirst().node() + "'s clock is " + apart / 1_000_000
+                + " s earlier than node "
+                + byClock.getLast().node() + "'s, and nothing shows which is right. Requests may get 503 until you"
+                + " correct the wrong one, or start the nodes that are down.");
+    }
+
     private static Node node(ClusterMap map, Member member, Map<Integer, NodeReport> reports, long clockMicros,
             List<String> problems) {
         NodeReport report = reports.get(member.id());
@@ -119,7 +134,7 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
             return new Node(member.id(), member.url(), member.zone(), "down", membership, null, null, 0, 0);
         }
         long ahead = report.clockMicros() - clockMicros;
-        if (Math.abs(ahead) > WILD_CLOCK_MICROS) {
+        if (clockMicros != NO_TIME && Math.abs(ahead) > WILD_CLOCK_MICROS) {
             problems.add("Node " + member.id() + "'s clock is " + Math.abs(ahead) / 1_000_000 + " s "
                     + (ahead > 0 ? "ahead." : "behind."));
         }

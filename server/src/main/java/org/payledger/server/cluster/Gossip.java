@@ -9,14 +9,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
+import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
 import org.payledger.runtime.Loop;
@@ -85,6 +88,7 @@ public final class Gossip {
     /** Has each ping's answer carry what the replicas' stopwatches have seen. */
     public void carry(Sightings ofReplicas) {
         sightings = ofReplicas;
+        clock.tieBreak.consult(ofReplicas::ledgerMicros);
         ofReplicas.askWith(node -> loop.execute(() -> pingAnew(node)));
     }
 
@@ -99,7 +103,7 @@ public final class Gossip {
         Supplier<byte[]> pong = () -> Codec.of(Pong.class)
                 .encode(new Pong(clock.ownMicros(), maps.current().version(), maps.statedVersion(),
                         fitToLead.get(), warmth.isWarm(), slowness.nanos(), sightings.own(), clock.jumpMicros(),
-                        hindrance.get()));
+                        hindrance.get(), clock.tieBreak.memoryOf(network.self())));
         network.serve(Service.CLUSTER, (from, request, responder) -> {
             switch (Codec.of(Question.class).decode(request)) {
                 case Question.Ping(long version) -> {
@@ -124,9 +128,48 @@ public final class Gossip {
         Chore.of(loop, "gossip", TICK, () -> tick(!fitToLead.get().isEmpty()));
     }
 
-    /** The median time of this node and those that it is in touch with, or its own while too few have answered. */
+    /**
+     * The time by this node's clock and those of the nodes that it is in touch with, or empty if one wrong clock could
+     * decide it. Only a node that may serve shard 0 alone goes by its own.
+     */
+    public OptionalLong agreedMicros() {
+        ClusterMap map = maps.current();
+        List<Integer> first = map.placements().getFirst().members();
+        boolean mayBeAlone = map.holdersOf(0).contains(network.self()) && (first.size() == 1 || map.era() != Era.FIRST);
+        return clock.microsAmong(witnesses, mayBeAlone ? 1 : 2);
+    }
+
+    /** The same for what cannot wait, such as a timer. No verdict may rest on it without {@link #tooFewClocks}. */
     public long clockMicros() {
-        return clock.microsAmong(witnesses, MedianClock.ENOUGH).orElseGet(clock::ownMicros);
+        return agreedMicros()
+                .orElseGet(
+                        () -> Objects.requireNonNullElseGet(clock.tieBreak.memoryOf(network.self()), clock::ownMicros));
+    }
+
+    /** The {@link #agreedMicros}, or else throws {@link Unavailable}. */
+    long requireMicros() {
+        return agreedMicros().orElseThrow(Gossip::clocksDisagree);
+    }
+
+    /** The same with any jump ahead that most clocks have made, even one that is still in doubt. */
+    public long requireDateMicros() {
+        long micros = requireMicros();
+        return micros + Math.max(0, doubtedMicros(micros));
+    }
+
+    /** Whether a time has passed. Throws {@link Unavailable} if a clock that may be wrong would decide. */
+    boolean hasPassed(long micros) {
+        boolean passed = requireMicros() > micros;
+        if (LongStream.concat(LongStream.of(requireDateMicros()), LongStream.of(tooFewClocks()))
+                .anyMatch(other -> (other > micros) != passed)) {
+            throw clocksDisagree();
+        }
+        return passed;
+    }
+
+    private static Unavailable clocksDisagree() {
+        return new Unavailable("too few of the nodes' clocks agree on the time; correct any that `payledger status`"
+                + " names, or start the nodes that are down", false);
     }
 
     /** How far those nodes' clocks are beyond a reading of {@link #clockMicros}, by jumps that are still in doubt. */
@@ -261,6 +304,7 @@ public final class Gossip {
         warmth.look(working);
         slowness.measure();
         followMap();
+        clock.remember(witnesses);
         boolean due = ++ticks % TICKS_PER_PING == 0;
         for (int node : neighbours) {
             if (due || !isAnswering(node)) ping(node);
@@ -318,6 +362,7 @@ public final class Gossip {
         maps.heardOf(node, pong.clusterVersion());
         // This comes first, since a new leader writes as soon as it knows a majority's clocks.
         if (pong.sightings() != null) sightings.heard(node, pong.sightings(), loop.nanoTime() - askedNanos);
+        clock.tieBreak.remember(node, pong.rememberedMicros());
         clock.heard(node, pong.clockMicros(), Objects.requireNonNullElse(pong.jumpMicros(), 0L),
                 loop.nanoTime() - askedNanos);
         contact.fitToLead = pong.fitToLead();

@@ -54,7 +54,7 @@ public record JoinTokens(ClusterContext node) {
         return node.register().latest().thenCompose(map -> {
             if (map.clusterVersion() < Gateway.VERSION_6)
                 throw new Refused("nodes join with tokens only once `payledger cluster finalize` has been run");
-            var terms = new Terms(Secrets.hash(token), node.gossip().clockMicros() + lifeMicros, map.era(),
+            var terms = new Terms(Secrets.hash(token), node.gossip().requireMicros() + lifeMicros, map.era(),
                     seal, false);
             return node.register().gateway
                     .call(ledger -> ledger.compareAndSet(registerOf(idOf(token)), 0, CODEC.encode(terms)))
@@ -113,7 +113,7 @@ public record JoinTokens(ClusterContext node) {
             }
             throw new Refused("the token has been used, by node " + earlier.id() + " at " + earlier.url());
         }
-        if (node.gossip().clockMicros() > terms.expiresMicros) throw new Refused("the token has expired");
+        if (node.gossip().hasPassed(terms.expiresMicros)) throw new Refused("the token has expired");
         if (map.era() != terms.era)
             throw new Refused("shard 0 has been forced since the token was made, and may have forgotten its use");
         if (!applicant.supports.includes(map.clusterVersion()))

@@ -9,9 +9,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The median of some nodes' clocks, or the earlier of two, so that one wild clock cannot move time ahead. A peer's
+ * The median of some nodes' clocks, or the {@linkplain TieBreak right one} of two, so that one wild clock cannot move time. A peer's
  * last reading is carried forward by this node's monotonic clock, which setting the date does not touch. Thread-safe.
  */
 public final class MedianClock {
@@ -33,7 +34,13 @@ public final class MedianClock {
         long askedNanos() {
             return heardNanos - delayMicros * 1000;
         }
+
+        long dateAt(long nowNanos) {
+            return micros + aheadMicros + (nowNanos - heardNanos) / 1000;
+        }
     }
+
+    final TieBreak tieBreak;
 
     private final int self;
     private final LongSupplier wallMicros;
@@ -47,6 +54,7 @@ public final class MedianClock {
         this.self = self;
         this.wallMicros = wallMicros;
         this.nanos = nanos;
+        tieBreak = new TieBreak(nanos);
         steady = new SteadyClock(wallMicros.getAsLong(), nanos.getAsLong() / 1000);
     }
 
@@ -78,7 +86,8 @@ public final class MedianClock {
     /**
      * The time for a shard's next log entry, which needs the clocks of a majority of its voters. The shard's other
      * nodes count too: with fewer voters than usual, one clock could drag the whole ledger ahead. Only a
-     * quorum that an operator has forced may go by one clock, and only while no other is known.
+     * quorum that an operator has forced may go by one clock, and only while no other is known. Until it has all its
+     * replicas again, it takes the earlier of two between which nothing decides.
      */
     public OptionalLong microsFor(ClusterMap map, int shard, List<Integer> voters, boolean forced) {
         if (shard >= map.placements().size()) return OptionalLong.empty();
@@ -86,8 +95,11 @@ public final class MedianClock {
         int majority = voters.size() / 2 + 1;
         if (voters.size() >= map.replicas()) return microsAmong(voters, majority);
         boolean young = !forced && placement.members().size() < map.replicas();
-        return microsAmong(Stream.concat(voters.stream(), placement.involved()).distinct().toList(),
-                young ? Math.max(2, majority) : majority);
+        List<Integer> nodes = Stream.concat(voters.stream(), placement.involved()).distinct().toList();
+        OptionalLong agreed = microsAmong(nodes, young ? Math.max(2, majority) : majority);
+        if (agreed.isPresent() || !forced) return agreed;
+        long[] times = tooFewAmong(nodes);
+        return times.length < majority ? agreed : OptionalLong.of(times[0]);
     }
 
     /**
@@ -115,7 +127,7 @@ public final class MedianClock {
         long life = ownAhead == 0 ? READING_LIFE_NANOS : Math.min(READING_LIFE_NANOS, now - aheadSinceNanos);
         long[] times = LongStream.concat(LongStream.of(own),
                 nodes.stream().map(readings::get).filter(peer -> peer != null && now - peer.askedNanos() < life)
-                        .mapToLong(peer -> peer.micros + peer.aheadMicros + (now - peer.heardNanos) / 1000))
+                        .mapToLong(peer -> peer.dateAt(now)))
                 .sorted().toArray();
         return (times.length > nodes.size() / 2 ? times[(times.length - 1) / 2] : own) - dateMicros;
     }
@@ -134,13 +146,43 @@ public final class MedianClock {
         return times.length < ENOUGH ? times : new long[0];
     }
 
-    /** The lower median of those of the nodes' clocks that are known, or empty if fewer than {@code needed} are. */
+    /**
+     * The lower median of those of the nodes' clocks that are known. Empty if fewer than {@code needed} are, or if two
+     * disagree and nothing shows which is right.
+     */
     OptionalLong microsAmong(List<Integer> nodes, int needed) {
         long own = ownMicros();
         long[] times = known(nodes, own);
-        if (times.length < needed) return OptionalLong.empty();
+        return times.length < needed ? OptionalLong.empty() : decide(nodes, times, own);
+    }
+
+    /** Remembers the time that these nodes' clocks agree on. In a tie, a node that remembers none takes the outcome. */
+    void remember(List<Integer> nodes) {
+        long own = ownMicros();
+        long[] times = known(nodes, own);
+        if (times.length > 1 && (!isTie(times) || tieBreak.memoryOf(self) == null))
+            decide(nodes, times, own).ifPresent(micros -> tieBreak.remember(self, micros));
+    }
+
+    private OptionalLong decide(List<Integer> nodes, long[] times, long own) {
+        if (isTie(times)) {
+            long now = nanos.getAsLong();
+            List<Integer> heard = nodes.stream().filter(node -> node == self || isFresh(readings.get(node), now))
+                    .toList();
+            long earliestDate = heard.stream().map(readings::get)
+                    .mapToLong(peer -> peer == null ? dateMicros() : peer.dateAt(now)).min().orElse(times[0]);
+            return tieBreak.between(heard, times[0], times[1], earliestDate);
+        }
         long median = times[(times.length - 1) / 2];
         return OptionalLong.of(Math.abs(own - median) <= TOLERANCE_MICROS ? own : median);
+    }
+
+    private static boolean isTie(long[] times) {
+        return times.length == 2 && times[1] - times[0] > TieBreak.AGREEMENT_MICROS;
+    }
+
+    private static boolean isFresh(@Nullable Reading reading, long nowNanos) {
+        return reading != null && nowNanos - reading.heardNanos < READING_LIFE_NANOS;
     }
 
     /** In order. */
@@ -152,7 +194,7 @@ public final class MedianClock {
             Reading reading = readings.get(node);
             if (node == self) {
                 times[known++] = own;
-            } else if (reading != null && now - reading.heardNanos() < READING_LIFE_NANOS) {
+            } else if (reading != null && isFresh(reading, now)) {
                 long earliest = reading.micros() + (now - reading.heardNanos()) / 1000;
                 // An answer that was held up is no evidence that its sender's clock is behind.
                 times[known++] = earliest <= own && own <= earliest + reading.delayMicros() ? own : earliest;

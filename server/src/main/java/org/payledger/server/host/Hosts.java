@@ -106,6 +106,11 @@ public final class Hosts implements Sightings {
     }
 
     @Override
+    public long ledgerMicros() {
+        return all().stream().mapToLong(ShardHost::reachedMicros).max().orElse(0);
+    }
+
+    @Override
     public void askWith(IntConsumer asker) {
         sightingAsker = asker;
     }

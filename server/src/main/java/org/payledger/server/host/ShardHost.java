@@ -206,6 +206,10 @@ public final class ShardHost {
                 .orElse(new StoreUsage(0, 0, 0, 0, 0));
     }
 
+    long reachedMicros() {
+        return batches.reachedMicros();
+    }
+
     /** See {@link Shard#lagMicros}. */
     public long lagMicros() {
         return lagMicros;

@@ -3,7 +3,6 @@ package org.payledger.server.process;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.payledger.runtime.Loop;
 import org.payledger.server.auth.ApiKey;
 import org.payledger.server.auth.KeyCluster;
@@ -73,8 +72,7 @@ final class KeySite implements KeyCluster {
         return CompletableFuture.completedFuture(node.loop())
                 .thenComposeAsync(loop -> loop.offload(Loop.Workers.BACKGROUND, () -> {
                     ConfigFiles.writePrivately(file, secret + "\n");
-                    return new ApiKey(hash, name, Permission.ADMIN,
-                            TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
+                    return new ApiKey(hash, name, Permission.ADMIN, node.gossip().clockMicros());
                 }), node.loop());
     }
 

@@ -217,7 +217,7 @@ public final class Server implements AutoCloseable {
         ArchiveRoutes.addTo(routes, node.archiver(), cluster, node.cluster().maps(), node.background());
         new JoinRoutes(node.cluster(), directory, config).addTo(routes);
         new LeaderRoutes(node.cluster(), node.hosts(), Loops.forCallers(tuning.loopCount())).addTo(routes);
-        TimeRoutes.addTo(routes, node.clock()::dateMicros);
+        TimeRoutes.addTo(routes, node.cluster().gossip()::requireDateMicros);
         auditor.addTo(routes);
         var cuts = new Cuts(directory.cuts());
         keep(new Chore(loop, "delete finished backups' links", Duration.ofSeconds(1),

@@ -103,4 +103,12 @@ class ClusterStatusTest {
         Contract.validate("/components/responses/ClusterMap/content/application~1json/schema",
                 ConfigFiles.MAPPER.valueToTree(MAP));
     }
+
+    @Test
+    void blamesNeitherOfTwoClocksWhileNothingShowsWhichIsRight() {
+        List<NodeReport> reports = List.of(Clusters.report(0, 0, List.of()), Clusters.report(1, 60_000_000, List.of()));
+        assertThat(ClusterStatus.of(MAP, LEADER, ClusterStatus.NO_TIME, reports, null).problems())
+                .filteredOn(problem -> problem.contains("clock")).singleElement().asString()
+                .startsWith("Node 0's clock is 60 s earlier than node 1's");
+    }
 }

@@ -109,6 +109,9 @@ class MedianClockTest {
     @Test
     void neverRunsAheadWhenOnlyTwoClocksAreKnown() {
         clock.heard(1, NOW + YEAR, 0, 0);
+        assertThat(clock.microsFor(MAP, 0, THREE, false)).as("nothing shows which is right").isEmpty();
+        agree();
+        clock.heard(1, NOW + YEAR, 0, 0);
         assertThat(clock.microsFor(MAP, 0, THREE, false)).hasValue(NOW);
         clock.heard(1, NOW, 0, 0);
         wallMicros += YEAR;
@@ -117,6 +120,7 @@ class MedianClockTest {
 
     @Test
     void forgetsTheWildClockOfANodeThatIsGone() {
+        agree();
         clock.heard(1, NOW + YEAR, 0, 0);
         nanos += TimeUnit.MINUTES.toNanos(1);
         clock.heard(2, NOW + YEAR, 0, 0);
@@ -139,5 +143,27 @@ class MedianClockTest {
         wallMicros += YEAR;
         clock.heard(2, NOW, 0, 0);
         assertThat(clock.microsFor(MAP, 0, List.of(0), false)).hasValue(NOW);
+    }
+
+    /** Its monotonic clock has gone as wrong as its date. */
+    @Test
+    void aMachineThatRemembersItsOwnWrongTimeOutvotesNobody() {
+        agree();
+        clock.heard(1, NOW + YEAR, 0, 0);
+        clock.tieBreak.remember(1, NOW + YEAR);
+        assertThat(clock.microsFor(MAP, 0, THREE, false)).isEmpty();
+    }
+
+    @Test
+    void twoClocksThatHaveDriftedSecondsApartStopNothing() {
+        agree();
+        clock.heard(1, NOW + 30_000_000, 0, 0);
+        clock.tieBreak.remember(1, NOW + 30_000_000);
+        assertThat(clock.microsFor(MAP, 0, THREE, false)).hasValue(NOW);
+    }
+
+    private void agree() {
+        clock.heard(1, NOW, 0, 0);
+        clock.remember(THREE);
     }
 }

@@ -137,4 +137,14 @@ abstract class LedgerTimeScript {
         cluster.demand("an answer", answer::isDone);
         return answer.join();
     }
+
+    /** Node 1 has a wrong clock, and node 2 has been down for so long that its own is forgotten. The accounts are open. */
+    Cluster withTwoClocksApartBy(Duration error) {
+        var cluster = new Cluster(simulation, Plan.calm(), diary);
+        cluster.machine(1).shiftClock(error);
+        openAccounts(started(cluster));
+        cluster.machine(2).kill();
+        cluster.scheduler.runFor(Duration.ofSeconds(35));
+        return cluster;
+    }
 }

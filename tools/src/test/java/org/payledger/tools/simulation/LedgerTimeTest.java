@@ -127,7 +127,7 @@ final class LedgerTimeTest extends LedgerTimeScript {
         assertThat(cluster.machine(0).wallMicros() - time).isBetween(-100_000L, 100_000L);
     }
 
-    /** Ledger time has missed two stops of 4 s, and so the hold's expiry time is as much too early. */
+    /** The earlier clock would have ledger time miss two stops of 4 s, and the hold's expiry time be as much too early. */
     @Test
     void aHoldKeepsItsLifeWhenTheThirdClockProvesTheLaterOneRight() {
         Cluster cluster = withTwoClocksApartBy(Duration.ofHours(-1));
@@ -234,16 +234,6 @@ final class LedgerTimeTest extends LedgerTimeScript {
         cluster.demand("a cluster that is well", cluster::isWell);
         assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("capture", capture)))
                 .hasMessage(IN_DOUBT);
-    }
-
-    /** Node 1 has a wrong clock, and node 2 has been down for so long that its own is forgotten. The accounts are open. */
-    private Cluster withTwoClocksApartBy(Duration error) {
-        var cluster = new Cluster(simulation, Plan.calm(), diary);
-        cluster.machine(1).shiftClock(error);
-        openAccounts(started(cluster));
-        cluster.machine(2).kill();
-        cluster.scheduler.runFor(Duration.ofSeconds(35));
-        return cluster;
     }
 
     private static List<Integer> followersOf(Cluster cluster) {

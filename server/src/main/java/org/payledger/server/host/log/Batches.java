@@ -30,6 +30,7 @@ public final class Batches {
     private final IntSupplier clusterVersion;
     private final Timekeeper timekeeper;
     private final Supplier<ReplicaStatus> status;
+    private volatile long reachedMicros;
 
     public Batches(int number, int self, Loop loop, ShardState state, EntryClock clock, IntSupplier clusterVersion,
             Timekeeper timekeeper, Supplier<ReplicaStatus> status) {
@@ -106,7 +107,13 @@ public final class Batches {
 
     public Optional<EntryDate> dateFor(ReplicaStatus replica) {
         ShardState.Open open = state.ifOpen();
+        if (open != null) reachedMicros = open.shard().clock();
         return clock.dateFor(number, replica.members(), replica.forcedQuorums() > 0,
                 open != null && open.shard().clock() == 0);
+    }
+
+    /** The shard's time when an entry last needed a date, or 0. Any thread may ask. */
+    public long reachedMicros() {
+        return reachedMicros;
     }
 }

@@ -17,6 +17,11 @@ public interface Sightings {
 
         @Override
         public void askWith(IntConsumer asker) {}
+
+        @Override
+        public long ledgerMicros() {
+            return 0;
+        }
     };
 
     List<Sighting> own();
@@ -25,4 +30,7 @@ public interface Sightings {
 
     /** Gives the replicas a way to have a node asked at once, from any thread. */
     void askWith(IntConsumer asker);
+
+    /** The latest time that a shard is known to have reached, or 0. Any thread may ask. */
+    long ledgerMicros();
 }

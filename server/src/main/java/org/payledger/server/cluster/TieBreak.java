@@ -1,0 +1,67 @@
+package org.payledger.server.cluster;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells which of two clocks is right while no third is heard. Each node <b>remembers</b> the last time that enough clocks
+ * agreed on, and carries it forward by its monotonic clock. That stands in for the third. Thread-safe.
+ */
+final class TieBreak {
+    /** Clocks that are this close agree. */
+    static final long AGREEMENT_MICROS = TimeUnit.SECONDS.toMicros(1);
+    /** If nothing decides, the earlier clock stands only if it cannot be further behind than this. */
+    private static final long HARMLESS_MICROS = TimeUnit.SECONDS.toMicros(10);
+    /** A machine's monotonic clock drifts with its date, so two that drift apart each remember their own. */
+    private static final long DRIFT_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+    private final LongSupplier nanos;
+    /** What each node remembers, less this node's monotonic clock. */
+    private final Map<Integer, Long> memories = new ConcurrentHashMap<>();
+    private volatile LongSupplier ledgerMicros = () -> 0;
+
+    TieBreak(LongSupplier nanos) {
+        this.nanos = nanos;
+    }
+
+    /** Takes a time that the ledger has reached, which outlives a restart. */
+    void consult(LongSupplier reachedMicros) {
+        ledgerMicros = reachedMicros;
+    }
+
+    /** @param micros null if the node remembers nothing, as after its start */
+    void remember(int node, @Nullable Long micros) {
+        memories.compute(node, (_, _) -> micros == null ? null : micros - nanos.getAsLong() / 1000);
+    }
+
+    @Nullable
+    Long memoryOf(int node) {
+        Long offset = memories.get(node);
+        return offset == null ? null : offset + nanos.getAsLong() / 1000;
+    }
+
+    /**
+     * One of two times, or empty if either may be far wrong.
+     *
+     * @param earliestDate the earlier of the two clocks as they are set, with any jump that is still in doubt
+     */
+    OptionalLong between(List<Integer> nodes, long early, long late, long earliestDate) {
+        long apart = late - early;
+        List<Boolean> forLate = nodes.stream().map(this::memoryOf).filter(Objects::nonNull)
+                .map(memory -> late - memory <= Math.min(apart / 2, DRIFT_MICROS)).distinct().toList();
+        if (forLate.size() == 1) return OptionalLong.of(forLate.getFirst() ? late : early);
+        long reached = ledgerMicros.getAsLong() - AGREEMENT_MICROS;
+        boolean earlyIsPast = early < reached && reached <= late;
+        boolean earlyIsCorrected = Math.abs(late - earliestDate) <= HARMLESS_MICROS && apart > HARMLESS_MICROS;
+        if (earlyIsPast || earlyIsCorrected) return OptionalLong.of(late);
+        return apart <= (forLate.isEmpty() ? HARMLESS_MICROS : DRIFT_MICROS)
+                ? OptionalLong.of(early)
+                : OptionalLong.empty();
+    }
+}

@@ -1,0 +1,115 @@
+package org.payledger.tools.simulation;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.model.Order;
+
+/** Node 2 is dead, and node 1's clock is wrong. */
+final class TwoClocksTest extends LedgerTimeScript {
+    @ParameterizedTest
+    @CsvSource({"-1,0", "-1,1", "1,0", "1,1"})
+    void ledgerTimeIsRightAfterOutagesThatOneNodeRanThrough(int hours, int first) {
+        Cluster cluster = withTwoClocksApartBy(Duration.ofHours(hours));
+        restart(cluster, 70, List.of(first));
+        assertLedgerTimeIsRight(cluster);
+        restart(cluster, 70, List.of(1 - first));
+        assertLedgerTimeIsRight(cluster);
+    }
+
+    @Test
+    void afterAFullStopAClockThatIsBehindLedgerTimeIsTheWrongOne() {
+        Cluster cluster = withTwoClocksApartBy(Duration.ofHours(-1));
+        restartBothAroundAnOutage(cluster);
+        assertLedgerTimeIsRight(cluster);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-40,true", "-40,false", "3600,true", "3600,false"})
+    void ifNothingShowsWhichClockIsRightRequestsWaitForItsCorrectionOrAThirdNode(int seconds, boolean corrects) {
+        Cluster cluster = withTwoClocksApartBy(Duration.ofSeconds(seconds));
+        restartBothAroundAnOutage(cluster);
+        assertThatThrownBy(() -> call(cluster, gateway -> gateway.tick(0))).isInstanceOf(Unavailable.class);
+
+        if (corrects) cluster.machine(1).shiftClock(Duration.ofSeconds(-seconds));
+        if (!corrects) cluster.start(2);
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+        assertLedgerTimeIsRight(cluster);
+    }
+
+    @Test
+    void aSlowClockAddsNothingToAHoldsAgeInAFullStop() {
+        Cluster cluster = withTwoClocksApartBy(Duration.ofDays(-8));
+        Order capture = captureOf(cluster, "hold", 3600);
+        restart(cluster, 4, List.of(0, 1));
+        cluster.start(2);
+        cluster.demand("a cluster that is well", cluster::isWell);
+        assertApplied(cluster, "capture", capture);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-2, 365})
+    void aWrongClockDecidesNothingAboutAToken(int days) {
+        Cluster cluster = withTwoClocksApartBy(Duration.ofDays(days));
+        done(cluster, node(cluster, 0).tokens().issue("token", days < 0 ? 1 : HOURS.toMicros(1), "")).join();
+        var admitted = done(cluster, node(cluster, 1).tokens().admit("token", cluster.applicant(3, true)));
+        assertThatThrownBy(admitted::join).isInstanceOf(Unavailable.class).hasMessageContaining("clock");
+
+        long expires = done(cluster, node(cluster, 1).tokens().issue("new", HOURS.toMicros(1), "")).join();
+        assertThat(expires - HOURS.toMicros(1) - cluster.machine(0).wallMicros()).isBetween(-1_000_000L, 1_000_000L);
+
+        cluster.machine(1).shiftClock(Duration.ofDays(-days));
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(done(cluster, node(cluster, 1).tokens().admit("new", cluster.applicant(3, true)))).isCompleted();
+    }
+
+    /** Healing and {@code status} go by it. */
+    @ParameterizedTest
+    @ValueSource(ints = {-2, 2})
+    void theClustersTimeIsTheRightClocksOnBothNodes(int hours) {
+        Cluster cluster = withTwoClocksApartBy(Duration.ofHours(hours));
+        for (NodeProcess node : cluster.running()) {
+            assertThat(node.node().cluster().gossip().clockMicros() - cluster.machine(0).wallMicros())
+                    .isBetween(-100_000L, 100_000L);
+        }
+    }
+
+    private static NodeProcess node(Cluster cluster, int id) {
+        return cluster.running().get(id);
+    }
+
+    private static <T> CompletableFuture<T> done(Cluster cluster, CompletableFuture<T> answer) {
+        cluster.demand("the answer", answer::isDone);
+        return answer;
+    }
+
+    /** One stop is brief, since two nodes that were both down for long would wait for the third anyway. */
+    private static void restartBothAroundAnOutage(Cluster cluster) {
+        cluster.machine(0).kill();
+        cluster.scheduler.runFor(Duration.ofSeconds(55));
+        restart(cluster, 1, List.of(1));
+        cluster.start(0);
+        cluster.scheduler.runFor(Duration.ofSeconds(15));
+    }
+
+    private static void restart(Cluster cluster, int afterSeconds, List<Integer> nodes) {
+        nodes.forEach(id -> cluster.machine(id).kill());
+        cluster.scheduler.runFor(Duration.ofSeconds(afterSeconds));
+        nodes.forEach(cluster::start);
+        cluster.scheduler.runFor(Duration.ofSeconds(15));
+    }
+
+    private void assertLedgerTimeIsRight(Cluster cluster) {
+        long time = call(cluster, gateway -> gateway.tick(0));
+        assertThat(cluster.machine(0).wallMicros() - time).isBetween(-100_000L, 100_000L);
+    }
+}
