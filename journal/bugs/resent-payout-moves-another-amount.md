@@ -15,3 +15,7 @@ would refuse new payouts, and nothing says when the resending is over.
 the part of an `allow_owed` debit that is borrowed, depend on what came before, but the payment's totals and the account's net depend only on the set of facts. A lost hold's `expires_in` counts from the resending, which is what lets its lost capture be sent again.
 
 **Tests.** `LostMajorityTest`, `UpToTest` and `LostClaimsTest.everyKindOfCardOrderIsReplayedAfterItsClaimIsLost`.
+
+**Still open** for a caller who sends the body unchanged (`LostMajorityTest.anUpToPayoutThatIsSentAgainUnchangedMovesNoOtherAmount`, which is expected to fail). This design has been read through and not built. A shard sets a row
+when it is forced or restored, and hands it on with any slots. While it is set, an `up_to` with no `exactly` and no result gets 503. An operator's command clears it, `status` lists that as a step, and the command is dated so that a late
+one cannot end a later loss. The same row could keep a refusal for funds from being final.

@@ -51,7 +51,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Timeout(180)
 class EarlierReleasesTest {
     /** The one release that needs no full stop. */
-    private static final String ROLLING = "0.5.0";
+    private static final Map<String, Integer> ROLLING = Map.of("0.5.0", 5, "0.6.0", 6);
 
     @TempDir
     Path root;
@@ -74,8 +74,9 @@ class EarlierReleasesTest {
             if (file.getFileName().toString().matches("0\\.[34]\\.0-stopped.zip"))
                 turnKeysOnAfterAnOldForcedQuorum(cluster, urls, archive);
             assertHolds(urls, archive.apiKey(), archive);
-            if (file.getFileName().toString().startsWith(ROLLING)) {
-                assertThat(versionOf(urls, cluster)).as("it can still go back").isEqualTo(5);
+            Integer before = ROLLING.get(file.getFileName().toString().replaceFirst("-.*", ""));
+            if (before != null) {
+                assertThat(versionOf(urls, cluster)).as("it can still go back").isEqualTo(before);
                 TestCluster.Run finalized = TestCluster.command("cluster", "finalize", "--url",
                         urls.getFirst().toString(),
                         "--dir", cluster.root().toString());

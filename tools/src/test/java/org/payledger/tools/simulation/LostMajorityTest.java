@@ -81,6 +81,33 @@ final class LostMajorityTest {
         assertThat(found.join()).containsInstanceOf(Outcome.Applied.class);
     }
 
+    @Test
+    @KnownIssue(symptom = "what the payout left.* 0L to be in")
+    void anUpToPayoutThatIsSentAgainUnchangedMovesNoOtherAmount() {
+        payOut200AndLoseIt();
+        script.callers.await(deposit("lost"));
+        script.callers.await(deposit("later"));
+        script.callers.await(payout(null));
+        assertThat(script.balance("shop")).as("what the payout left").isIn(100L, 300L);
+    }
+
+    @Test
+    @KnownIssue(symptom = "the payout's status.* 402 not to be equal")
+    void aPayoutThatHadSucceededIsNotRefusedForGoodIfItIsSentAgainBeforeItsFunds() {
+        payOut200AndLoseIt();
+        assertThat(script.callers.await(payout(200L)).status()).as("the payout's status").isNotEqualTo(402);
+    }
+
+    @Test
+    @KnownIssue(symptom = "the refused key has paid.* false but was true")
+    void aKeyWhoseRefusalWasLostDoesNotPay() {
+        var payout = new Transfer("payout", "shop", "funding:USD", 200, "USD");
+        assertThat(script.callers.await(payout).status()).isEqualTo(402);
+        loseAndForce();
+        script.callers.await(deposit("later"));
+        assertThat(script.callers.await(payout).succeeded()).as("the refused key has paid").isFalse();
+    }
+
     private void payOut200AndLoseIt() {
         script.callers.await(deposit("lost"));
         script.callers.await(payout(null));

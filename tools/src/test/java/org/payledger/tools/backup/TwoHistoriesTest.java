@@ -1,0 +1,80 @@
+package org.payledger.tools.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.client.Outcome;
+import org.payledger.client.model.NewTransfer;
+import org.payledger.storage.files.Disk;
+import org.payledger.testkit.KnownIssue;
+import org.payledger.tools.cluster.LocalCluster;
+import org.payledger.tools.cluster.TestCluster;
+
+/** Two histories of one ledger reach the same archive, and each is asked for all that Ann has. */
+@Timeout(240)
+class TwoHistoriesTest {
+    private static final String PAID_TWICE = "the payouts.* Expecting .*true, true";
+
+    private final SmallLedgers ledgers;
+
+    TwoHistoriesTest(@TempDir Path root) {
+        ledgers = new SmallLedgers(root);
+    }
+
+    @Test
+    @KnownIssue(symptom = PAID_TWICE)
+    void aClusterStopsPayingOnceItHasBeenRestoredElsewhere() throws Exception {
+        try (TestCluster old = ledgers.startNew("old")) {
+            SmallLedgers.open(old, "ann");
+            SmallLedgers.await(old, "restorable_until");
+            try (TestCluster restored = ledgers.startRestored("new", "--from", ledgers.archive(), "--archive",
+                    ledgers.archive())) {
+                assertThat(List.of(paysOut(restored, "first"), paysOut(old, "second"))).as("the payouts")
+                        .contains(false);
+            }
+        }
+    }
+
+    @Test
+    @KnownIssue(symptom = PAID_TWICE)
+    void disksThatWentBackPayNothingWhileTheArchiveIsAhead() throws Exception {
+        try (LocalCluster nodes = ledgers.startNew("only").nodes()) {
+            SmallLedgers.open(new TestCluster(nodes), "ann");
+        }
+        Path data = ledgers.root().resolve("only/node-0/data");
+        Path earlier = copyOf(data);
+        boolean first;
+        try (LocalCluster nodes = ledgers.start("only").nodes()) {
+            var cluster = new TestCluster(nodes);
+            first = paysOut(cluster, "first");
+            SmallLedgers.await(cluster, "restorable_until");
+        }
+        Disk.deleteTree(data);
+        Files.move(earlier, data);
+        try (TestCluster cluster = ledgers.start("only")) {
+            assertThat(List.of(first, paysOut(cluster, "second"))).as("the payouts").contains(false);
+        }
+    }
+
+    private Path copyOf(Path directory) throws IOException {
+        Path copy = ledgers.root().resolve("copy");
+        for (Path file : Disk.filesUnder(directory)) {
+            Path target = copy.resolve(directory.relativize(file));
+            Files.createDirectories(target.resolveSibling(""));
+            Files.copy(file, target);
+        }
+        return copy;
+    }
+
+    private static boolean paysOut(TestCluster cluster, String key) {
+        return cluster.client().timeout(Duration.ofMinutes(1)).build()
+                .transfer(key, new NewTransfer("ann", "funding:USD", 700, "USD")).join() instanceof Outcome.Applied;
+    }
+}
