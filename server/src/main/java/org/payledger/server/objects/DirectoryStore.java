@@ -69,7 +69,7 @@ public record DirectoryStore(Path root) implements ObjectStore {
         Path file = root.resolve(name);
         Path draft = draftOf(file);
         try (InputStream contents = Files.newInputStream(source)) {
-            FileFailures.naming(source, () -> Disk.writeGradually(draft, contents));
+            FileFailures.naming(source, "reading it", () -> Disk.writeGradually(draft, contents));
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(draft);

@@ -26,7 +26,7 @@ public final class PidFile {
             throw new IOException("a node is already running in " + directory.root());
         }
         byte[] pid = (ProcessHandle.current().pid() + "\n").getBytes(US_ASCII);
-        FileFailures.naming(directory.pid(), () -> file.write(ByteBuffer.wrap(pid)));
+        FileFailures.naming(directory.pid(), "writing it", () -> file.write(ByteBuffer.wrap(pid)));
         file.truncate(pid.length);
         return file;
     }

@@ -30,7 +30,7 @@ public final class Disk {
         try {
             return Files.readAllBytes(file);
         } catch (IOException e) {
-            throw FileFailures.named(file, e);
+            throw FileFailures.named(file, "reading it", e);
         }
     }
 
@@ -38,12 +38,12 @@ public final class Disk {
         try {
             return Files.readString(file);
         } catch (IOException e) {
-            throw FileFailures.named(file, e);
+            throw FileFailures.named(file, "reading it", e);
         }
     }
 
     public static void writeText(Path file, CharSequence text) throws IOException {
-        FileFailures.naming(file, () -> Files.writeString(file, text));
+        FileFailures.naming(file, "writing it", () -> Files.writeString(file, text));
     }
 
     /**
@@ -74,7 +74,7 @@ public final class Disk {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         } catch (IOException e) {
-            throw FileFailures.named(path, e);
+            throw FileFailures.named(path, Files.isDirectory(path) ? "syncing that directory" : "syncing it", e);
         }
     }
 
@@ -119,7 +119,7 @@ public final class Disk {
     /** Writes a file so that a crash leaves either its old contents or its new ones. */
     public static void replace(Path file, byte[] contents) throws IOException {
         Path draft = file.resolveSibling(file.getFileName() + ".draft");
-        FileFailures.naming(draft, () -> Files.write(draft, contents));
+        FileFailures.naming(draft, "writing it", () -> Files.write(draft, contents));
         sync(draft);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         sync(file.toAbsolutePath().resolveSibling("."));

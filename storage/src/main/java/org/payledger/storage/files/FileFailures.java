@@ -24,25 +24,33 @@ public final class FileFailures {
 
     private FileFailures() {}
 
-    /** Runs an action whose failure would not name the file. */
-    public static void naming(Path file, Action action) throws IOException {
+    /**
+     * Runs an action whose failure would not name the file.
+     *
+     * @param operation continues "while", as does "writing it"
+     */
+    public static void naming(Path file, String operation, Action action) throws IOException {
         try {
             action.run();
         } catch (IOException e) {
-            throw named(file, e);
+            throw named(file, operation, e);
         }
     }
 
-    /** The failure with its file's name. One of a kind that a caller may tell apart stays as it is. */
-    public static IOException named(Path file, IOException failure) {
+    /** The failure with its file's name and the operation. One of a kind that a caller may tell apart stays as it is. */
+    public static IOException named(Path file, String operation, IOException failure) {
         return failure.getClass() == IOException.class || failure instanceof CharacterCodingException
-                ? of(file, failure)
+                ? of(file, cause(failure) + ", while " + operation, failure)
                 : failure;
     }
 
     /** The failure as one of this file, though it may be that of its draft. */
     public static IOException of(Path file, IOException failure) {
-        var named = new FileSystemException(file.toString(), null, cause(failure));
+        return of(file, cause(failure), failure);
+    }
+
+    private static IOException of(Path file, String reason, IOException failure) {
+        var named = new FileSystemException(file.toString(), null, reason);
         named.initCause(failure);
         return named;
     }

@@ -17,16 +17,16 @@ public final class NamedOutputStream extends OutputStream {
 
     @Override
     public void write(int next) throws IOException {
-        FileFailures.naming(file, () -> out.write(next));
+        FileFailures.naming(file, "writing it", () -> out.write(next));
     }
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
-        FileFailures.naming(file, () -> out.write(bytes, offset, length));
+        FileFailures.naming(file, "writing it", () -> out.write(bytes, offset, length));
     }
 
     @Override
     public void close() throws IOException {
-        FileFailures.naming(file, out::close);
+        FileFailures.naming(file, "writing it", out::close);
     }
 }

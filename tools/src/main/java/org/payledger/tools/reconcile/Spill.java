@@ -116,7 +116,8 @@ final class Spill<T> implements AutoCloseable {
 
     /** The files have no names once they are open. */
     private static UncheckedIOException failure(IOException cause) {
-        return new UncheckedIOException(FileFailures.named(Path.of(System.getProperty("java.io.tmpdir")), cause));
+        return new UncheckedIOException(
+                FileFailures.named(Path.of(System.getProperty("java.io.tmpdir")), "using a temporary file", cause));
     }
 
     @Override

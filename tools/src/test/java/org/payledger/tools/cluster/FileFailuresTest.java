@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,6 +62,14 @@ class FileFailuresTest {
         Path file = Files.writeString(dir.resolve("cluster.json"), json.replace('/', '\n'));
         String said = TestCluster.command("status", "--dir", dir.toString()).err();
         assertThat(said).contains(file.toString(), cause).doesNotContain("secret");
+    }
+
+    /** Like some network shares, {@code /proc} cannot sync a directory. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aFailureNamesItsOperation() {
+        assertThatThrownBy(() -> Disk.sync(Path.of("/proc"))).hasMessageEndingWith(", while syncing that directory");
+        assertThatThrownBy(() -> Disk.read(dir)).hasMessage(dir + ": Is a directory, while reading it");
     }
 
     @Test
