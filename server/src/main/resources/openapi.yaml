@@ -952,13 +952,27 @@ paths:
     get:
       operationId: checkStop
       summary: Say whether some nodes can stop together while every shard serves on
-      description: Give either `nodes` or `zone`. It reserves nothing, so ask again for each stop.
+      description: Give either `nodes` or `zone`. It judges only the present status, so ask with POST before a stop.
       parameters:
         - {name: nodes, in: query, schema: {type: string, examples: ['0,3']}}
         - {name: zone, in: query, schema: {type: string}}
       responses:
         '200':
           description: The verdict, whether or not it is safe.
+          content: {application/json: {schema: {$ref: '#/components/schemas/StopCheck'}}}
+        default: {$ref: '#/components/responses/Problem'}
+    post:
+      operationId: reserveStop
+      summary: Reserve the stop of some nodes, if every shard would serve on
+      description: >-
+        Give either `nodes` or `zone`. If the answer is safe, later requests count those nodes as down until they have
+        restarted, or for ten minutes.
+      parameters:
+        - {name: nodes, in: query, schema: {type: string, examples: ['0,3']}}
+        - {name: zone, in: query, schema: {type: string}}
+      responses:
+        '200':
+          description: The verdict. Nothing is reserved unless it is safe.
           content: {application/json: {schema: {$ref: '#/components/schemas/StopCheck'}}}
         default: {$ref: '#/components/responses/Problem'}
   /v1/cluster/tokens:

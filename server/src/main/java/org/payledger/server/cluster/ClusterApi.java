@@ -3,12 +3,10 @@ package org.payledger.server.cluster;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.ShardStatus;
@@ -21,7 +19,6 @@ import org.payledger.server.http.Fields;
 import org.payledger.server.http.Lane;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
-import org.payledger.server.http.Query;
 import org.payledger.server.http.Request;
 import org.payledger.server.http.Response;
 import org.payledger.server.http.Routes;
@@ -52,7 +49,7 @@ public final class ClusterApi {
             request.query(Authenticator.VOUCHER);
             return status().thenApply(status -> Response.of(200, status));
         });
-        routes.get("/v1/cluster/can-stop", Permission.READ, _ -> Lane.OPERATIONS, this::canStop);
+        new StopRoutes(node, census, this::status).addTo(routes);
         routes.get("/v1/cluster", Permission.ADMIN, request -> {
             request.query();
             return change(map -> map);
@@ -104,22 +101,6 @@ public final class ClusterApi {
         return gateway.call(Gateway::statuses).handle((shards, _) -> Optional.ofNullable(shards))
                 .applyToEither(node.loop().after(MILLISECONDS.toNanos(EXCEPTIONS_WAIT_MILLIS))
                         .thenApply(_ -> Optional.empty()), Function.identity());
-    }
-
-    private CompletableFuture<Response> canStop(Request request) {
-        Query query = request.query("nodes", "zone");
-        String nodes = query.get("nodes");
-        String zone = Objects.requireNonNullElse(query.get("zone"), "");
-        List<Integer> named = nodes == null
-                ? List.of()
-                : Stream.of(nodes.split(",", -1)).map(id -> Query.integer("nodes", id, 0, Integer.MAX_VALUE)).toList();
-        return status().thenApply(status -> {
-            try {
-                return Response.of(200, StopCheck.of(status.nodes(), status.shards(), named, zone));
-            } catch (IllegalArgumentException e) {
-                throw Problem.invalid(String.valueOf(e.getMessage()));
-            }
-        });
     }
 
     private CompletableFuture<Response> add(Request request) {

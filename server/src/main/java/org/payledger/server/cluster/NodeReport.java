@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Since;
@@ -22,6 +23,7 @@ import org.payledger.server.host.log.ClusterVersions;
  * @param replicaRoom see {@link HeapRoom}
  * @param eventLists the names of those that it heals from while it leads shard 0
  * @param hindrance a sentence for an operator, if its machine is far slower than a neighbour's
+ * @param process random, and new after each restart
  */
 public record NodeReport(int node, String version, ClusterVersions supports, boolean ready, long clockMicros,
         long paymentsPerSecond, long p50Micros, long p99Micros, List<Replica> replicas, AuditStatus audit,
@@ -32,31 +34,34 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
         @Since(value = 5, ignorable = true) @Nullable Integer replicaRoom,
         @Since(value = 5, ignorable = true) @Nullable List<String> eventLists,
         @Since(value = 6, ignorable = true) @Nullable ArchiveReport archive,
-        @Since(value = 6, ignorable = true) @Nullable String hindrance) {
+        @Since(value = 6, ignorable = true) @Nullable String hindrance,
+        @Since(value = 7, ignorable = true) @Nullable Long process) {
+    private static final long THIS_PROCESS = UUID.randomUUID().getLeastSignificantBits();
+
     /** The report of a node that runs this release. */
     public NodeReport(int node, String version, boolean ready, long clockMicros, long paymentsPerSecond, long p50Micros,
             long p99Micros, List<Replica> replicas, AuditStatus audit, List<String> problems) {
         this(node, version, ClusterVersions.THIS_RELEASE, ready, clockMicros, paymentsPerSecond, p50Micros, p99Micros,
-                replicas, audit, problems, null, 0L, 0L, null, HeapRoom.ofThisNode(), null, null, null);
+                replicas, audit, problems, null, 0L, 0L, null, HeapRoom.ofThisNode(), null, null, null, THIS_PROCESS);
     }
 
     public NodeReport withCluster(List<String> more, long saved, long known, @Nullable ArchiveReport archived,
             @Nullable String hindered) {
         return new NodeReport(node, version, supports, ready, clockMicros, paymentsPerSecond, p50Micros, p99Micros,
                 replicas, audit, Stream.concat(problems.stream(), more.stream()).toList(), keys, saved, known,
-                origin, replicaRoom, eventLists, archived, hindered);
+                origin, replicaRoom, eventLists, archived, hindered, process);
     }
 
     public NodeReport withRootRevocation(boolean saved) {
         return new NodeReport(node, version, supports, ready, clockMicros, paymentsPerSecond, p50Micros, p99Micros,
                 replicas, audit, problems, new SavedKeys(saved), savedMapVersion, knownMapVersion, origin, replicaRoom,
-                eventLists, archive, hindrance);
+                eventLists, archive, hindrance, process);
     }
 
     public NodeReport withEventLists(List<String> names) {
         return new NodeReport(node, version, supports, ready, clockMicros, paymentsPerSecond, p50Micros, p99Micros,
                 replicas, audit, problems, keys, savedMapVersion, knownMapVersion, origin, replicaRoom, names, archive,
-                hindrance);
+                hindrance, process);
     }
 
     /** Whether it still knows what each {@link RollCall} told it. */

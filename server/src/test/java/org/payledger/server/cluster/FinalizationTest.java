@@ -23,7 +23,7 @@ class FinalizationTest {
 
     @Test
     void waitsForANodeThatWasAddedAfterTheOthersAnswered() {
-        assertThatThrownBy(() -> Finalization.to(NOW + 1, Clusters.joined(MAP, "", null), UPGRADED))
+        assertThatThrownBy(() -> Finalization.to(NOW + 1, Clusters.joined(MAP, "zone-0", null), UPGRADED))
                 .hasMessageEndingWith("but node 3 does not answer");
     }
 
@@ -63,6 +63,6 @@ class FinalizationTest {
 
     private static NodeReport report(int node, int newest) {
         return new NodeReport(node, "", new ClusterVersions(Math.min(NOW, newest), newest), true, 0, 0, 0, 0, List.of(),
-                new AuditStatus(0, List.of()), List.of(), null, null, null, null, null, null, null, null);
+                new AuditStatus(0, List.of()), List.of(), null, null, null, null, null, null, null, null, null);
     }
 }

@@ -42,6 +42,6 @@ final class HeapRoomTest {
 
     private static NodeReport report(int node, int room) {
         return new NodeReport(node, "", ClusterVersions.THIS_RELEASE, true, 0, 0, 0, 0, List.of(),
-                new AuditStatus(0, List.of()), List.of(), null, null, null, null, room, null, null, null);
+                new AuditStatus(0, List.of()), List.of(), null, null, null, null, room, null, null, null, null);
     }
 }

@@ -36,6 +36,22 @@ class StopCheckTest {
     }
 
     @Test
+    void aNodeThatMayStopCountsAsDownUntilItHasRestartedOrItsTimeIsUp() {
+        List<NodeReport> reports = reports(THREE);
+        ClusterStatus status = status(THREE, reports);
+        assertThat(StopCheck.of(status.nodes(), status.shards(), List.of(1), "", List.of(2)).reasons()).singleElement()
+                .asString().contains("the nodes [2] have been told that they can stop");
+        assertThat(StopCheck.of(status.nodes(), status.shards(), List.of(2), "", List.of(2)).safe()).isTrue();
+
+        StopReservation leave = StopReservation.of(2, reports, 0);
+        assertThat(leave.holds(reports, time -> time < 599_000_000)).isTrue();
+        assertThat(leave.holds(reports, time -> time < 601_000_000)).isFalse();
+        assertThat(leave.holds(List.of(), _ -> false)).as("while it is silent").isTrue();
+        assertThat(StopReservation.of(2, List.of(), 0).holds(reports, _ -> false)).as("if it was silent").isTrue();
+        assertThat(new StopReservation(2, 1L, 0).holds(reports, _ -> false)).as("in another process").isFalse();
+    }
+
+    @Test
     void aCopyThatHasNotBeenComparedCountsForNothingEvenIfItLeads() {
         assertThat(check(with(2, Replica::asUncomparedCopy), 1).safe()).isFalse();
         assertThat(check(with(0, Replica::asUncomparedCopy), 1).safe()).isFalse();

@@ -32,7 +32,7 @@ final class VouchersTest {
         return new Vouchers(MAP.with(1, new Placement(List.of(), null, founders)), 2,
                 IntStream.of(nodes).mapToObj(node -> new NodeReport(node, "0.4.0", ClusterVersions.THIS_RELEASE, true,
                         0, 0, 0, 0, List.of(), new AuditStatus(0, List.of()), List.of(), null, null, null, null, null,
-                        null, null, null))
+                        null, null, null, null))
                         .toList())
                 .speakFor(1);
     }

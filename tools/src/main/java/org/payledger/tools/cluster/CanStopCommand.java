@@ -1,8 +1,12 @@
 package org.payledger.tools.cluster;
 
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
 import org.payledger.server.cluster.ClusterStatus;
@@ -18,8 +22,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** {@code payledger cluster can-stop}. It judges the status itself, so that it also serves while nodes run the release before. */
-@Command(name = "can-stop", description = "Say whether some nodes can stop while every shard serves on. Exits with 1 if not.")
+/** {@code payledger cluster can-stop}. Until an upgrade is finalized, a node may be unable to reserve a stop, so it judges the status itself. */
+@Command(name = "can-stop", description = "Say whether some nodes can stop while every shard serves on, and reserve that. Exits with 1 if not.")
 final class CanStopCommand implements Callable<Integer> {
     private static final Duration POLL = Duration.ofMillis(500);
 
@@ -58,7 +62,18 @@ final class CanStopCommand implements Callable<Integer> {
 
     private StopCheck ask(LedgerClient client) {
         try {
-            return judge(client.get("/v1/status", "nodes", "shards"), nodes, zone);
+            JsonNode status = client.get("/v1/status", "nodes", "shards");
+            StopCheck check = judge(status, nodes, zone);
+            if (!check.safe()) return check;
+            if (status.path("cluster_version").asInt() < StopCheck.FIRST_RESERVING_VERSION) {
+                output.err().println(
+                        "Nothing is reserved until the upgrade is finalized, so stop only one wave at a time.");
+                return check;
+            }
+            String wave = zone.isEmpty()
+                    ? "nodes=" + check.nodes().stream().map(String::valueOf).collect(Collectors.joining(","))
+                    : "zone=" + URLEncoder.encode(zone, StandardCharsets.UTF_8);
+            return Json.MAPPER.treeToValue(client.post(StopCheck.PATH + "?" + wave, Map.of(), "safe"), StopCheck.class);
         } catch (IllegalArgumentException e) {
             throw new CommandFailure(String.valueOf(e.getMessage()), 2);
         }

@@ -155,7 +155,7 @@ final class NodeProcess {
     NodeReport report() {
         return node().complete(new NodeReport(id, Node.VERSION, ClusterVersions.THIS_RELEASE, isHealthy(),
                 node().clock().dateMicros(), 0, 0, 0, node().replicas(), new AuditStatus(0, List.of()), List.of(), null,
-                0L, 0L, null, replicaRoom, null, null, null));
+                0L, 0L, null, replicaRoom, null, null, null, null));
     }
 
     CompletableFuture<ArchiveStatus.Survey> surveyArchive(List<NodeReport> reports) {
