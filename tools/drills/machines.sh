@@ -6,7 +6,7 @@
 #   machines.sh kit KIT [CHECKOUT]                               packs a build, of this checkout or another, with this script
 #   machines.sh rehearse NODES 'INIT OPTIONS' 'BENCH OPTIONS'    runs a cluster and two generators on this machine
 # From the kit:
-#   machines.sh plan PLAN 'INIT OPTIONS' HOST[:PORT]...          once; each third of the hosts is a zone
+#   machines.sh plan PLAN 'INIT OPTIONS' HOST[:PORT]...          once, with --archive; each third of the hosts is a zone
 #   machines.sh node PLAN DATA HOST[:PORT]                       on that host, until it is stopped; DATA is on its own disk
 #   machines.sh load PLAN RUN I N 'BENCH OPTIONS'                on generator I of N; each RUN needs a new name
 #   machines.sh peak|faults|top|alone PLAN I N ['BENCH OPTIONS'] the same, with one of the loads below

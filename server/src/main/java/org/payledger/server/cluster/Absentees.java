@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class Absentees {
     private static final Logger LOG = LoggerFactory.getLogger(Absentees.class);
     /** The least that a node which has used a token is given to start. */
-    private static final Duration TIME_TO_START = Duration.ofMinutes(10);
+    public static final Duration TIME_TO_START = Duration.ofMinutes(10);
     private static final Duration LONGEST_PERIOD = Duration.ofSeconds(10);
 
     private record Silence(State state, long sinceNanos) {}

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -218,6 +219,8 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         }
         require(replaces == null || member(replaces).state() != State.REMOVED,
                 "node " + replaces + " has been removed");
+        require(replaces == null || member(replaces).takesReplicas(), "node " + replaces
+                + " only takes callers: let the new one join with a token and --no-replicas, and drain the old one");
         return appending(added, List.of());
     }
 
@@ -226,16 +229,27 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         var added = new Member(members.size(), url, peer, zone, State.JOINING, Member.NO_CELL, null, admission);
         require(peer.isLoopback() == members.getFirst().peer().isLoopback(),
                 "a cluster's nodes are all on loopback, or none is");
-        require(!zone.isEmpty() || present().stream().anyMatch(other -> other.zone().isEmpty()),
-                "every node has a zone, so give the new one's");
         return appending(added, silent);
     }
 
+    /** Why no node could serve at these addresses, if that is so. */
+    public static Optional<String> faultOfSite(String url, Address peer) {
+        var node = new Member(0, url, peer, "", State.JOINING, Member.NO_CELL, null);
+        if (node.http().equals(peer)) return Optional.of("a node needs one port for clients and another for its peers");
+        return url.startsWith("https") && node.addresses().stream().anyMatch(address -> address.host().endsWith("."))
+                ? Optional
+                        .of("no certificate can name a host that ends with a dot, as in " + url + ": leave the dot out")
+                : Optional.empty();
+    }
+
     private ClusterMap appending(Member added, List<Integer> gone) {
-        require(!added.http().equals(added.peer()), "a node needs one port for clients and another for its peers");
-        require(!added.url().startsWith("https")
-                || added.addresses().stream().noneMatch(address -> address.host().endsWith(".")),
-                "no certificate can name a host that ends with a dot, as in " + added.url() + ": leave the dot out");
+        faultOfSite(added.url(), added.peer()).ifPresent(fault -> {
+            throw new IllegalArgumentException(fault);
+        });
+        // A node with no zone shares one with no other, so it could be given a second replica in its true zone.
+        require(!added.zone().isEmpty() || members.isEmpty()
+                || present().stream().anyMatch(other -> other.zone().isEmpty()),
+                "every node has a zone, so give the new one's, as HOST@ZONE or, with a token, --zone");
         for (Member other : present()) {
             for (Address address : added.addresses()) {
                 require(!other.listensAt(address) || gone.contains(other.id()),
@@ -308,7 +322,8 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         Member member = member(node);
         if (member.state() == State.DRAINING || member.state() == State.REMOVED) return this;
         var next = with(member.with(State.DRAINING));
-        require(!member.takesReplicas() || next.active().size() >= replicas,
+        boolean neverCounted = !member.takesReplicas() || (member.state() == State.JOINING && !involves(node));
+        require(neverCounted || next.active().size() >= replicas,
                 "draining node " + node + " would leave fewer than " + replicas
                         + " active nodes: add one first");
         return Planner.plan(next);

@@ -5,8 +5,8 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.payledger.net.PemKeys;
 import org.payledger.net.Tls;
 import org.payledger.server.config.NodeConfig;
 import org.payledger.server.config.NodeDirectory;
@@ -21,8 +21,8 @@ record Certificates(@Nullable Tls peers, @Nullable SslContext clients, Certifica
         Path key = directory.root().resolve(files.key());
         Path authority = directory.root().resolve(files.authority());
         // Netty says of a file that it cannot read only that it holds no valid certificate or key.
-        for (Path file : List.of(certificate, key, authority))
-            Disk.read(file);
+        Disk.read(authority);
+        PemKeys.requirePair(key, Disk.read(key), certificate, Disk.read(certificate));
         try {
             return new Certificates(Tls.load(authority, certificate, key),
                     SslContextBuilder.forServer(certificate.toFile(), key.toFile()).protocols("TLSv1.3", "TLSv1.2")

@@ -3,6 +3,7 @@ package org.payledger.server.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +23,31 @@ class ClusterMapTest {
     void refusesANodeThatCouldNotServe(String url, String peer, String message) {
         assertThatThrownBy(() -> MAP.adding(url, Address.parse(peer), "", null))
                 .isInstanceOf(IllegalArgumentException.class).hasMessageContaining(message);
+    }
+
+    @Test
+    void whereEveryNodeHasAZoneANewOneNeedsOneToo() {
+        ClusterMap zoned = Clusters.founded(4, 3, 3, 3);
+        assertThatThrownBy(() -> Clusters.adding(zoned, "", 3)).hasMessageContaining("HOST@ZONE");
+        assertThatThrownBy(() -> Clusters.adding(zoned, "", null)).hasMessageContaining("HOST@ZONE");
+        ClusterMap next = Clusters.settled(Clusters.joined(zoned, "zone-0", 3));
+        assertThat(next.placements()).allSatisfy(
+                shard -> assertThat(shard.members()).map(node -> next.member(node).zone()).doesNotHaveDuplicates());
+    }
+
+    @Test
+    void aNodeThatOnlyTakesCallersGetsNoHeirThatTakesReplicas() {
+        ClusterMap map = MAP.admitting("http://front:1", new Address("front", 2), "",
+                new Member.Admission("token", "attempt", false), List.of()).started(3);
+        assertThatThrownBy(() -> Clusters.adding(map, "", 3)).hasMessageContaining("--no-replicas");
+        assertThat(map.draining(3).published().present()).hasSize(3);
+    }
+
+    @Test
+    void aMistypedNodeCanBeDrainedBesideADeadOne() {
+        ClusterMap map = Clusters.adding(MAP.dead(2), "", 2);
+        assertThat(map.draining(3).published().present()).map(Member::id).containsExactly(0, 1, 2);
+        assertThatThrownBy(() -> map.draining(1)).hasMessageContaining("fewer than 3 active nodes");
     }
 
     @Test

@@ -75,6 +75,7 @@ public final class RestoreCommand implements Callable<Integer> {
         List<Site> sites = nodes.sites();
         PrintWriter out = spec.commandLine().getOut();
         PrintWriter err = spec.commandLine().getErr();
+        archive.requireChoiceFor(sites);
         ArchiveSettings settings = archive.settings(null);
         RestoreSource.Found found = RestoreSource.find(from, asOf == null ? null : microsOf(asOf), err::println);
         RestorePoint point = found.point();

@@ -1,5 +1,6 @@
 package org.payledger.tools.cluster;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ public final class ArchiveOptions {
             + " `payledger cluster archive LOCATION` sets one.";
 
     @Option(names = "--archive", paramLabel = "LOCATION", description = LOCATION
-            + " Default: none; for `up`, D/archive")
+            + " Required beyond loopback. Default: none; for `up`, D/archive")
     private @Nullable String location;
 
     @Option(names = "--restore-days", paramLabel = "N", description = DAYS + " Default: 30")
@@ -44,6 +45,14 @@ public final class ArchiveOptions {
                 ? null
                 : new ArchiveSettings(chosen, Objects.requireNonNullElse(days, ArchiveSettings.DEFAULT_RESTORE_DAYS),
                         hot == null ? null : hotDaysOf(hot));
+    }
+
+    /** A cluster that may hold real money goes without an archive only if its operator says so. */
+    public void requireChoiceFor(List<Site> sites) {
+        if (location == null && !sites.getFirst().http().isLoopback()) {
+            throw new CommandFailure("give --archive LOCATION, or `--archive none` if losing the cluster may lose"
+                    + " everything since the last backup", ExitCode.USAGE);
+        }
     }
 
     /** Refuses options that an existing cluster contradicts. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -25,8 +26,8 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
-import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
@@ -35,6 +36,7 @@ import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.payledger.net.PemKeys;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.storage.files.Disk;
 
@@ -44,8 +46,12 @@ final class Authority {
     record Identity(String certificate, String key) {
         /** Reads a host's files from a directory of the user's own. */
         static Identity in(Path certificates, String host) throws IOException {
-            return new Identity(Disk.readText(certificates.resolve(host + ".pem")),
-                    Disk.readText(certificates.resolve(host + ".key")));
+            Path chain = certificates.resolve(host + ".pem");
+            Path key = certificates.resolve(host + ".key");
+            var identity = new Identity(Disk.readText(chain), Disk.readText(key));
+            PemKeys.requirePair(key, identity.key.getBytes(StandardCharsets.UTF_8), chain,
+                    identity.certificate.getBytes(StandardCharsets.UTF_8));
+            return identity;
         }
     }
 
@@ -73,8 +79,12 @@ final class Authority {
     /** Makes a certificate with which a host can both accept and open connections. */
     static Identity issue(Path certificateFile, Path keyFile, String host) throws IOException {
         try {
-            var authority = read(certificateFile, X509CertificateHolder.class);
-            PrivateKey signer = new JcaPEMKeyConverter().getPrivateKey(read(keyFile, PrivateKeyInfo.class));
+            PrivateKey signer = new JcaPEMKeyConverter().getPrivateKey(readKey(keyFile));
+            // The file has several while the authority is being changed.
+            var authority = new JcaX509CertificateHolder(
+                    PemKeys.certificateOf(Disk.readText(keyFile), Disk.readText(certificateFile))
+                            .orElseThrow(() -> new IOException(keyFile + " is the key of no authority in "
+                                    + certificateFile + ": give --certificates")));
             KeyPair keys = newKeys();
             boolean numeric = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
             var certificate = draft(authority.getSubject(), new X500Name("CN=payledger node"), keys.getPublic())
@@ -127,12 +137,10 @@ final class Authority {
         return text.toString();
     }
 
-    private static <T> T read(Path file, Class<T> type) throws IOException {
+    private static PrivateKeyInfo readKey(Path file) throws IOException {
         try (var parser = new PEMParser(new StringReader(Disk.readText(file)))) {
-            Object value = parser.readObject();
-            if (!type.isInstance(value))
-                throw new IOException(file + " is not the PEM file that `payledger init` wrote");
-            return type.cast(value);
+            if (parser.readObject() instanceof PrivateKeyInfo key) return key;
+            throw new IOException(file + " is not the PEM file that `payledger init` wrote");
         }
     }
 }

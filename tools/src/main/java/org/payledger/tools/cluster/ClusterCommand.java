@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -227,12 +228,19 @@ public final class ClusterCommand {
             identities.add(tls ? directory.identityOf(site.http().host(), certificates) : null);
         }
         LedgerClient client = cluster.client();
-        if (!MapAnswers.parse(client.get("/v1/cluster", "members")).cluster()
-                .equals(Maps.load(directory.model()).current().cluster())) {
+        ClusterMap before = MapAnswers.parse(client.get("/v1/cluster", "members"));
+        if (!before.cluster().equals(Maps.load(directory.model()).current().cluster())) {
             throw new CommandFailure(directory.model().root() + " belongs to another cluster");
         }
         for (int i = 0; i < sites.size(); i++) {
             Site site = sites.get(i);
+            // A command that was interrupted is given again, and its first nodes may be running by then.
+            Optional<Member> started = before.present().stream().filter(node -> node.state() == Member.State.ACTIVE
+                    && site.equals(new Site(node.http(), node.peer(), node.zone()))).findAny();
+            if (started.isPresent() && i < sites.size() - 1) {
+                say("Node " + started.get().id() + " has started already, at " + site.http() + ".");
+                continue;
+            }
             Map<String, Object> body = new HashMap<>(
                     Map.of("url", site.url(tls), "peer", site.peer().toString(), "zone", site.zone()));
             if (replaces != null) body.put("replaces", replaces);
@@ -271,11 +279,8 @@ public final class ClusterCommand {
 
     private void publishUrls(ClusterOptions cluster, ClusterMap map) {
         var directory = new ClusterDirectory(cluster.directory());
-        // Two clusters can have one API key, so the directory must also have taken this cluster's map.
-        if (warned || !directory.holdsCluster()) return;
-        keepUrls(map, () -> {
-            if (directory.access().apiKey().equals(cluster.apiKey())) directory.publishUrls(map);
-        });
+        // Only a directory that has taken this cluster's map is known to be its own.
+        if (!warned && directory.holdsCluster()) keepUrls(map, () -> directory.publishUrls(map));
     }
 
     private void keepUrls(ClusterMap map, FileFailures.Action publish) {

@@ -40,7 +40,9 @@ public final class InitCommand implements Callable<Integer> {
         if (demand.isStated() && ledger.statesShards())
             throw new CommandFailure("give --shards, or --rate and --keys from which it follows, not both");
         int shards = demand.shards(sites.size());
-        ClusterMap map = directory.found(ledger.newMap(sites.size(), shards), sites, nodes.security(),
+        ClusterMap empty = ledger.newMap(sites.size(), shards);
+        ledger.archive().requireChoiceFor(sites);
+        ClusterMap map = directory.found(empty, sites, nodes.security(),
                 JvmOptions.forSites(sites), null);
         report(spec.commandLine().getOut(), directory, map, nodes.security());
         return 0;

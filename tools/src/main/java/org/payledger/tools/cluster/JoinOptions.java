@@ -11,10 +11,13 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.auth.Secrets;
+import org.payledger.server.cluster.Absentees;
+import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.JoinRoutes.Welcome;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.host.log.ClusterVersions;
+import org.payledger.server.objects.Location;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.HttpClients;
@@ -63,11 +66,16 @@ final class JoinOptions {
             if (lock == null || Files.exists(directory.config()))
                 throw new CommandFailure("another command is joining from " + directory.root());
             Welcome welcome = apply(directory, token, site, own != null || token.identity() != null, say);
+            requireSameArchive(directory, welcome.map());
             TokenFile.SealedIdentity sealed = token.identity();
             new NodeFiles(welcome.map(), welcome.settings(), welcome.jvmOptions(), welcome.authority()).write(directory,
                     welcome.node(), site, own != null || sealed == null ? own : sealed.open(welcome.seal()));
             Files.delete(directory.joinAttempt());
             say.accept("Joined as node " + welcome.node() + ", in " + directory.root() + ".");
+            if (only) {
+                say.accept("Start it within " + Absentees.TIME_TO_START.toMinutes()
+                        + " minutes, or the cluster may take its machine for lost and remove it.");
+            }
         }
     }
 
@@ -84,6 +92,15 @@ final class JoinOptions {
                 ClusterVersions.THIS_RELEASE.newest());
         try (var http = HttpClients.direct(trusted == null ? null : authority)) {
             return new JoinCall(http, urls, say).send(application);
+        }
+    }
+
+    /** The archive of {@code up} is named relative to each node's directory. */
+    private static void requireSameArchive(NodeDirectory directory, ClusterMap map) throws IOException {
+        Path archive = map.archive() == null ? null : new Location(map.archive().location()).directory();
+        if (archive != null && !archive.isAbsolute() && OperatorsMap.find(directory, map, null).isEmpty()) {
+            throw new CommandFailure("this cluster's nodes find their archive at " + archive + ", so move "
+                    + directory.root() + " to beside the others, and give this command again with that --dir");
         }
     }
 

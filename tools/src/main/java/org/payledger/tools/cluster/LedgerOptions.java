@@ -34,6 +34,10 @@ public final class LedgerOptions {
         return options;
     }
 
+    ArchiveOptions archive() {
+        return archive;
+    }
+
     boolean statesShards() {
         return shards != null;
     }

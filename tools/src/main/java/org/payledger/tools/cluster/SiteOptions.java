@@ -3,6 +3,7 @@ package org.payledger.tools.cluster;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.payledger.server.cluster.ClusterMap;
 import org.payledger.tools.cli.CommandFailure;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,13 +27,21 @@ public final class SiteOptions {
         if (sites.stream().map(site -> site.http().isLoopback()).distinct().count() > 1) {
             throw new CommandFailure("other machines cannot reach a node on loopback: give every node its own address");
         }
+        if (sites.stream().map(site -> site.zone().isEmpty()).distinct().count() > 1)
+            throw new CommandFailure("give every node a zone, as HOST@ZONE, or none of them");
+        sites.forEach(site -> ClusterMap.faultOfSite(site.url(usesTls(site)), site.peer()).ifPresent(fault -> {
+            throw new CommandFailure(fault);
+        }));
         return sites;
     }
 
     public ClusterDirectory.Security security() {
         if (certificates != null && Boolean.FALSE.equals(tls))
             throw new CommandFailure("give --certificates or --no-tls, not both");
-        return new ClusterDirectory.Security(
-                tls != null ? tls : certificates != null || !sites().getFirst().http().isLoopback(), certificates);
+        return new ClusterDirectory.Security(usesTls(sites().getFirst()), certificates);
+    }
+
+    private boolean usesTls(Site site) {
+        return tls != null ? tls : certificates != null || !site.http().isLoopback();
     }
 }

@@ -79,6 +79,28 @@ class AuthorityTest {
         assertThat(expiry.problems(late.plus(Duration.ofDays(11)))).singleElement().asString().contains("expired");
     }
 
+    @Test
+    void whileTheAuthorityIsBeingChangedTheOneWhoseKeyIsHereSigns() throws IOException {
+        Tls running = identity("ours", HOST);
+        Authority.create(dir.resolve("next.pem"), dir.resolve("next.key"));
+        String next = Files.readString(dir.resolve("next.pem"));
+        Files.writeString(dir.resolve("ours.pem"), next + Files.readString(dir.resolve("ours.pem")));
+        assertThat(call(identity("ours", HOST), running)).containsExactly(42);
+
+        Files.writeString(dir.resolve("ours.pem"), next);
+        assertThatThrownBy(() -> identity("ours", HOST)).hasMessageContaining("give --certificates");
+    }
+
+    @Test
+    void aNodeDoesNotStartWithAKeyThatIsNotItsCertificates() throws Exception {
+        LocalCluster.found(dir, 1, LedgerOptions.withShards(1), 0, true);
+        Files.writeString(dir.resolve("node-0/node.key"), Files.readString(dir.resolve("ca.key")));
+        try (var cluster = new LocalCluster(dir)) {
+            assertThat(cluster.start(0).waitFor(Duration.ofMinutes(1))).isTrue();
+            assertThat(cluster.log(0)).content().contains("node.key is not the key of");
+        }
+    }
+
     private void assertRefused(@Nullable Tls calling, Tls answering) {
         assertThatThrownBy(() -> call(calling, answering)).isInstanceOfSatisfying(CallFailed.class,
                 failure -> assertThat(failure.reason()).isEqualTo(CallFailed.Reason.UNREACHABLE));

@@ -24,7 +24,7 @@ import org.payledger.storage.files.Disk;
 
 /** These write files only. No node is started, and no address is dialled. */
 class InitCommandTest {
-    private static final String MACHINES = "a.example@one,b.example:8443@two [2001:db8::1]@three";
+    private static final String MACHINES = "--archive none a.example@one,b.example:8443@two [2001:db8::1]@three";
 
     @TempDir
     private Path dir;
@@ -87,11 +87,17 @@ class InitCommandTest {
         var identity = Authority.issue(own.resolve("ca.pem"), own.resolve("ca.key"), "a.example");
         Files.writeString(own.resolve("a.example.pem"), identity.certificate());
         Path root = dir.resolve("cluster");
-        assertThat(init(root, "--certificates " + own + " a.example").err()).contains("a.example.key");
+        assertThat(init(root, "--archive none --certificates " + own + " a.example").err()).contains("a.example.key");
+        assertThat(root).isEmptyDirectory();
+
+        Files.copy(own.resolve("ca.key"), own.resolve("a.example.key"));
+        assertThat(init(root, "--archive none --certificates " + own + " a.example").err())
+                .contains("a.example.key is not the key of");
         assertThat(root).isEmptyDirectory();
 
         Files.writeString(own.resolve("a.example.key"), identity.key());
-        assertThat(init(root, "--certificates " + own + " a.example").out()).contains("for development only");
+        assertThat(init(root, "--archive none --certificates " + own + " a.example").out())
+                .contains("for development only");
         assertThat(root.resolve("node-0/node.pem")).hasContent(identity.certificate());
         assertThat(root.resolve("ca.key")).doesNotExist();
     }
@@ -102,7 +108,7 @@ class InitCommandTest {
         Files.writeString(own.resolve("ca.pem"), "the old authority and the new");
         var cluster = new ClusterDirectory(dir);
         Site site = Site.parse("d.example");
-        ClusterMap map = Maps.load(cluster.node(0)).current().adding(site.url(true), site.peer(), "", null);
+        ClusterMap map = Maps.load(cluster.node(0)).current().adding(site.url(true), site.peer(), "one", null);
         cluster.join(map, 3, site, new Authority.Identity("certificate", "key"), own);
         assertThat(dir.resolve("node-3/ca.pem")).hasSameTextualContentAs(own.resolve("ca.pem"));
     }
@@ -173,6 +179,14 @@ class InitCommandTest {
     }
 
     @Test
+    void aRestoreBeyondLoopbackDemandsAChoiceOfArchiveToo() {
+        TestCluster.Run run = TestCluster.command("restore", "--from", dir.toString(), "--dir",
+                dir.resolve("new").toString(), "a.example");
+        assertThat(run.status()).isEqualTo(2);
+        assertThat(run.err()).contains("--archive none");
+    }
+
+    @Test
     void neverOverwritesACluster() throws IOException {
         init(dir, "localhost");
         String before = Files.readString(dir.resolve("cluster.json"));
@@ -183,7 +197,11 @@ class InitCommandTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             a b                     | 3 replicas need at least 3 nodes
-            a:7400 a:7401 b         | a:7401 is used twice
+            a b c                   | give --archive LOCATION, or `--archive none`
+            a@x b@y c               | give every node a zone
+            a b@y c@z               | give every node a zone
+            a. b. c.                | leave the dot out
+            --archive none a:1 a:2 b| a:2 is used twice
             a b localhost           | cannot reach a node on loopback
             a b c:99999             | is not HOST
             a b https://c           | is not HOST

@@ -25,6 +25,21 @@ class JoinTest {
     private Path dir;
 
     @Test
+    void aNodeJoinsAClusterOfUpOnlyWhereItFindsTheSameArchive(@TempDir Path outside) throws Exception {
+        Path root = outside.resolve("up");
+        try (var cluster = TestCluster.start(root, 1, 1)) {
+            cluster.run("cluster", "token", file("token"));
+            String url = cluster.nodes().urls().getFirst().toString();
+            String address = "127.0.0.1:" + LocalCluster.freePorts(2);
+            assertThat(join(url, "token", outside.resolve("node"), "--address", address).err())
+                    .contains("to beside the others");
+            Path moved = Files.move(outside.resolve("node"), root.resolve("node-1"));
+            assertThat(join(url, "token", moved, "--address", address).out()).contains("Joined as node 1",
+                    "Start it within 10 minutes");
+        }
+    }
+
+    @Test
     void aMachineAtADeadNodesAddressTakesItsReplicasUnderLoadAndAnotherOnlyTakesCallers() throws Exception {
         int port = LocalCluster.freePorts(8);
         Path root = init("cluster", "127.0.0.1:" + port + "@a", "127.0.0.1:" + (port + 2) + "@b",

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,7 +18,8 @@ import org.payledger.server.cluster.Maps;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.storage.files.Disk;
 
-/** What the commands keep in a cluster's directory. No address in a map is dialled. */
+/** What the commands keep in a cluster's directory. */
+@Timeout(240)
 class OperatorsMapTest {
     @Test
     void theMapIsWrittenIfItCameFromThatFilesNodes(@TempDir Path dir) throws IOException {
@@ -69,6 +71,20 @@ class OperatorsMapTest {
     }
 
     @Test
+    void anAddThatIsRepeatedGoesOnPastANodeThatHasStarted(@TempDir Path dir) throws Exception {
+        try (TestCluster cluster = TestCluster.start(dir, 1, 1)) {
+            String first = "127.0.0.1:" + LocalCluster.freePorts(2);
+            cluster.run("cluster", "add", first);
+            cluster.nodes().start(1);
+            cluster.run("cluster", "wait");
+            assertThat(cluster.run("cluster", "add", first, "127.0.0.1:" + LocalCluster.freePorts(2)))
+                    .contains("Node 1 has started already", "Node 2: copy");
+            assertThat(TestCluster.command("cluster", "add", first, "--dir", dir.toString()).err())
+                    .contains("node 1 already has the address");
+        }
+    }
+
+    @Test
     void aClusterFileWhoseUrlsAreRightIsLeftAlone(@TempDir Path dir) throws IOException {
         assertThat(TestCluster.command("init", "--dir", dir.toString(), "127.0.0.1:7400").status()).isZero();
         var directory = new ClusterDirectory(dir);
@@ -79,8 +95,8 @@ class OperatorsMapTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"own, 7600", "other, 7400"})
-    void waitTakesItsUrlsOnlyFromTheDirectorysOwnCluster(String answering, int port, @TempDir Path dir)
+    @CsvSource({"own, '', 7600", "own, another-admin-key, 7600", "other, '', 7400"})
+    void waitTakesItsUrlsOnlyFromTheDirectorysOwnCluster(String answering, String key, int port, @TempDir Path dir)
             throws IOException {
         Path own = dir.resolve("own");
         for (String name : List.of("own", "other"))
@@ -88,7 +104,8 @@ class OperatorsMapTest {
                     .isZero();
         String map = Files.readString(dir.resolve(answering).resolve(OperatorsMap.FILE_NAME)).replace(":7400", ":7600");
         try (var node = new CannedNode(Map.of("/v1/cluster", map, "/v1/status", "{\"nodes\":[],\"problems\":[]}"))) {
-            TestCluster.Run run = TestCluster.command("cluster", "wait", "--dir", own.toString(), "--url", node.url());
+            TestCluster.Run run = TestCluster.command("cluster", "wait", "--dir", own.toString(), "--url", node.url(),
+                    "--api-key", key.isEmpty() ? new ClusterDirectory(own).access().apiKey() : key);
             assertThat(run.status()).as(run.err()).isZero();
         }
         assertThat(new ClusterDirectory(own).access().urls()).containsExactly("http://127.0.0.1:" + port);
