@@ -107,7 +107,8 @@ public record RestorePoint(long timeMicros, LedgerRules rules, SlotMap genesis, 
     /** Makes it a backup, once all that it needs is in the store. Returns false if something else has the name. */
     public boolean write(ObjectStore store, String name) throws IOException {
         byte[] bytes = FORMAT.seal(this);
-        return store.create(name, bytes) || Arrays.equals(store.read(name), bytes);
+        store.create(name, bytes);
+        return Arrays.equals(store.read(name), bytes);
     }
 
     /** The volumes in a store that it may need. Only replaying a shard would tell exactly. */

@@ -76,8 +76,8 @@ public final class RestoredShard {
     private static void turnApiKeysOff(Store store, List<String> revoked) {
         byte[] key = RowKeys.register(KeyTable.REGISTER);
         byte[] row = store.get(Table.REGISTERS, key);
-        if (row == null) return;
-        Register keys = REGISTER.decode(row);
+        if (row == null && revoked.isEmpty()) return;
+        Register keys = row == null ? new Register(0, new byte[0]) : REGISTER.decode(row);
         store.put(Table.REGISTERS, key,
                 REGISTER.encode(new Register(keys.version() + 1, KeyTable.of(keys).restored(revoked).encode())));
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +91,18 @@ final class RestoredShardTest {
                     .decode(requireNonNull(store.get(Table.REGISTERS, RowKeys.register(name))));
             assertThat(KeyTable.of(read.apply(KeyTable.REGISTER)).reviewed()).isZero();
             assertThat(store.get(Table.REGISTERS, RowKeys.register(Rescue.REGISTER))).isNull();
+        }
+    }
+
+    @Test
+    void aRevocationIsKeptThoughTheLedgerHadNoKeyYet() throws IOException {
+        Path cut = Files.createDirectory(root.resolve("cut"));
+        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY, List.of("abc"), _ -> {}, random);
+
+        try (DurableStore store = open("new")) {
+            store.restore(cut);
+            byte[] row = requireNonNull(store.get(Table.REGISTERS, RowKeys.register(KeyTable.REGISTER)));
+            assertThat(KeyTable.of(Codec.of(Register.class).decode(row)).revoked()).containsExactly("abc");
         }
     }
 

@@ -7,13 +7,13 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import org.payledger.server.backup.CutRoutes;
 import org.payledger.server.backup.CutRoutes.CutState;
 import org.payledger.server.config.ConfigFiles;
+import org.payledger.tools.cli.HttpClients;
 
 /** Calls particular nodes about their cuts. Thread-safe. */
 final class CutClient implements AutoCloseable {
@@ -76,7 +76,8 @@ final class CutClient implements AutoCloseable {
     private byte[] send(String node, HttpRequest.Builder request) throws NodeFailure, InterruptedException {
         for (int tries = 1;; tries++) {
             try {
-                HttpResponse<byte[]> response = http.send(request.build(), BodyHandlers.ofByteArray());
+                // Each try has longer for the body, in case the link is only slow.
+                HttpResponse<byte[]> response = HttpClients.send(http, request.build(), TIMEOUT.multipliedBy(tries));
                 int status = response.statusCode();
                 if (status == 200) return response.body();
                 if ((status != 429 && status != 503) || tries == TRIES) {

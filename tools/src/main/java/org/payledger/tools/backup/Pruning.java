@@ -33,24 +33,27 @@ record Pruning(Vault vault, Consumer<String> warn) {
             boolean holdsMore = !lacking.isEmpty() && !vault.lackingIn(vault.read(older.name())).containsAll(lacking);
             if (!holdsMore && !linked.contains(older.name())) vault.store.delete(older.name());
         }
-        deleteUnneededFiles();
+        deleteUnneededFiles(backup);
     }
 
-    private void deleteUnneededFiles() throws IOException {
+    private void deleteUnneededFiles(RestorePoint newest) throws IOException {
         Set<String> files = new TreeSet<>(vault.shared.sizes().keySet());
         files.removeIf(name -> !CheckpointFiles.couldHave(DirectoryStore.withoutDraft(name)));
-        spareNeeded(files);
+        spareNeeded(files, newest);
         if (files.isEmpty()) return;
         vault.requireLock();
         String notice = vault.deletions.announce(files);
-        spareNeeded(files);
+        spareNeeded(files, newest);
         for (String name : files)
             vault.store.delete(vault.shared.folder() + name);
         vault.deletions.withdraw(notice);
     }
 
-    private void spareNeeded(Set<String> files) throws IOException {
-        for (String name : vault.backups()) {
+    private void spareNeeded(Set<String> files, RestorePoint newest) throws IOException {
+        List<String> backups = vault.backups();
+        if (!backups.contains(Vault.nameAt(newest.timeMicros())))
+            throw new IOException("a listing of " + vault.location + " lacks the new backup, and so may lack others");
+        for (String name : backups) {
             try {
                 RestorePoint backup = vault.read(name);
                 try (Vault holder = Vault.at(vault.holding(name, backup))) {

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.api.Times;
+import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.RestorePlanner;
 import org.payledger.server.archive.RestorePoint;
@@ -60,7 +61,7 @@ final class RestoreSource {
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             var source = new RestoreSource(vault, asOf, threads, warn);
             if (isBackup) return source.backup(from.name());
-            return cluster == null ? source.anywhere() : source.planned(source.planner(cluster));
+            return cluster == null ? source.anywhere() : source.planned(cluster, source.planner(cluster));
         }
     }
 
@@ -114,7 +115,7 @@ final class RestoreSource {
         if (asOf == null && newest != null
                 && planner.spans().stream().noneMatch(span -> span.untilMicros() >= newest.timeMicros()))
             throw undecided(newest.name() + " may hold what the archive beside it lacks", archives, backups);
-        return planned(planner);
+        return planned(archives.getFirst().cluster(), planner);
     }
 
     /** Lists each archive, and the newest backup of each history. */
@@ -147,14 +148,29 @@ final class RestoreSource {
         return new RestorePlanner(new ClusterArchive(vault.store, cluster), threads, warn);
     }
 
-    private Found planned(RestorePlanner planner) throws IOException {
+    private Found planned(String cluster, RestorePlanner planner) throws IOException {
         RestorePlanner.Plan plan = asOf == null ? planner.newest() : planner.at(asOf);
-        long timeMicros = plan.point().timeMicros();
-        Optional<String> damage = planner.damageAfter(timeMicros);
-        if (asOf == null && damage.isPresent()) {
-            throw new CommandFailure(
-                    damage.get() + ". To do without what it held, give --as-of " + Times.format(timeMicros));
+        if (asOf == null) {
+            long timeMicros = plan.point().timeMicros();
+            Optional<String> later = sequelOf(cluster).or(() -> planner.damageAfter(timeMicros));
+            if (later.isPresent())
+                throw new CommandFailure(
+                        later.get() + ". To do without what came later, give --as-of " + Times.format(timeMicros));
         }
         return new Found(List.of(vault.location), plan.point(), plan.later());
+    }
+
+    /** What became of a cluster that has given this archive up. */
+    private Optional<String> sequelOf(String cluster) throws IOException {
+        ClusterArchive.Move move = new ClusterArchive(vault.store, cluster).moveAfter(0).orElse(null);
+        if (move == null) return Optional.empty();
+        if (move.successor() == null) return Optional.of("the cluster turned this archive off, and went on without it");
+        return Optional.of(successorOf(vault.location, move.successor())).filter(next -> !next.equals(vault.location))
+                .map(next -> "the cluster went on with the archive " + next + ", so give that to --from");
+    }
+
+    /** A relative location starts at a node's directory, which lies beside the archive of {@code up}. */
+    static Location successorOf(Location former, ArchiveSettings successor) {
+        return successor.from(Objects.requireNonNullElse(former.directory(), Path.of("")));
     }
 }

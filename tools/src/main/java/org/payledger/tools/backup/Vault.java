@@ -261,7 +261,7 @@ abstract sealed class Vault implements AutoCloseable permits DirectoryVault, Buc
         }
     }
 
-    private static String nameAt(long timeMicros) {
+    static String nameAt(long timeMicros) {
         return RestorePoint.backupName(NAME.format(Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS)));
     }
 }

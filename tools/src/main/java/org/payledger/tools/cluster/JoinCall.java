@@ -9,12 +9,15 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.payledger.server.cluster.JoinRoutes.Welcome;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.http.Problem;
 import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.cli.HttpClients;
 import org.payledger.tools.cli.Output;
 import tools.jackson.core.JacksonException;
 
@@ -33,7 +36,8 @@ record JoinCall(HttpClient http, List<URI> urls, Consumer<String> say) {
             try {
                 return ask(url, body);
             } catch (IOException e) {
-                boolean untrusted = e.getCause() != null && e.getCause().getCause() instanceof CertificateException;
+                boolean untrusted = Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+                        .anyMatch(CertificateException.class::isInstance);
                 String why = untrusted
                         ? url + " has no certificate of the token's cluster for that name, so it was not sent the token"
                         : url + " has not admitted this node yet: " + e;
@@ -46,9 +50,9 @@ record JoinCall(HttpClient http, List<URI> urls, Consumer<String> say) {
     }
 
     private Welcome ask(URI url, byte[] body) throws IOException, InterruptedException {
-        HttpResponse<byte[]> answer = http.send(HttpRequest.newBuilder(url.resolve("/v1/cluster/join"))
-                .timeout(REQUEST_TIMEOUT).header("Content-Type", "application/json")
-                .POST(HttpRequest.BodyPublishers.ofByteArray(body)).build(), HttpResponse.BodyHandlers.ofByteArray());
+        HttpResponse<byte[]> answer = HttpClients.send(http, HttpRequest.newBuilder(url.resolve("/v1/cluster/join"))
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body)).build(), REQUEST_TIMEOUT);
         try {
             if (answer.statusCode() == 200) return ConfigFiles.MAPPER.readValue(answer.body(), Welcome.class);
             String detail = ConfigFiles.MAPPER.readTree(answer.body()).path("detail")

@@ -64,6 +64,11 @@ class EvictedHistoryTest {
             assertMissingVolumesAreNoticed(cluster, moved);
         }
 
+        // Only what the manual says to copy is left.
+        for (Path entry : Disk.list(backups)) {
+            if (!entry.getFileName().toString().matches("payledger-files|ledger-.*|.*\\.backup"))
+                Disk.deleteTree(entry);
+        }
         TestCluster.Run refused = restore("refused", "--from", backups.toString());
         assertThat(refused.status()).isEqualTo(2);
         assertThat(refused.err()).contains("give --archive");

@@ -92,6 +92,16 @@ class PausedBackupTest {
         }
     }
 
+    @Test
+    void noFileIsDeletedOnTheWordOfAListingThatLacksTheNewBackup() throws IOException {
+        try (var _ = first.lock()) {
+            RestorePoint unlisted = copyInto(first, 1);
+            assertThatThrownBy(() -> new Pruning(first, _ -> {}).after(unlisted, 1))
+                    .hasMessageContaining("lacks the new backup");
+            first.verifyShards(unlisted);
+        }
+    }
+
     /** Uploads the files of a backup, and does not add it. */
     private RestorePoint copyInto(Vault vault, long timeMicros) throws IOException {
         Path cut = root.resolve("cut-" + timeMicros);

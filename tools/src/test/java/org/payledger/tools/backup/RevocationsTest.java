@@ -14,6 +14,36 @@ import org.payledger.tools.cluster.TestCluster;
 @Timeout(240)
 class RevocationsTest {
     @Test
+    void aFormerArchiveIsNotTakenForTheLatestAndLeadsToLaterRevocations(@TempDir Path root) throws Exception {
+        var ledgers = new SmallLedgers(root);
+        Path next = root.resolve("next");
+        String leaked;
+        try (TestCluster old = ledgers.startNew("old")) {
+            leaked = old.client().build().createApiKey("leaked", "read-write").id();
+            SmallLedgers.await(old, "restorable_until");
+            old.run("cluster", "archive", next.toString());
+            revoke(old, leaked, next);
+            while (ClusterArchive.in(new DirectoryStore(ledgers.archive())).getFirst().moveAfter(0).isEmpty())
+                Thread.sleep(50);
+        }
+        TestCluster.Run refused = ledgers.restore("new", "--from", ledgers.archive());
+        assertThat(refused.status()).as("%s", refused).isOne();
+        assertThat(refused.err()).contains("went on with the archive " + next);
+        assertThat(ledgers.restore("latest", "--from", next).status()).isZero();
+        try (TestCluster restored = ledgers.startRestored("new", "--from", ledgers.archive(), "--as-of",
+                refused.err().strip().replaceFirst("(?s).*--as-of ", ""))) {
+            assertThat(restored.run("keys", "list")).doesNotContain(leaked);
+        }
+    }
+
+    private static void revoke(TestCluster cluster, String key, Path archive) throws Exception {
+        cluster.run("keys", "revoke", key);
+        SmallLedgers.await(cluster, "restorable_until");
+        while (ClusterArchive.in(new DirectoryStore(archive)).getFirst().revoked().isEmpty())
+            Thread.sleep(50);
+    }
+
+    @Test
     void aKeyThatWasRevokedAfterABackupElsewhereStaysRevoked(@TempDir Path root) throws Exception {
         var ledgers = new SmallLedgers(root);
         Path backup;
@@ -23,10 +53,7 @@ class RevocationsTest {
             leaked = old.client().build().createApiKey("leaked", "read-write").id();
             kept = old.client().build().createApiKey("kept", "read-write").id();
             backup = SmallLedgers.backupOf(old, root.resolve("vault"));
-            old.run("keys", "revoke", leaked);
-            SmallLedgers.await(old, "restorable_until");
-            while (ClusterArchive.in(new DirectoryStore(ledgers.archive())).getFirst().revoked().isEmpty())
-                Thread.sleep(50);
+            revoke(old, leaked, ledgers.archive());
         }
         try (TestCluster restored = ledgers.startRestored("by-the-backups-archive", "--from", backup)) {
             assertThat(restored.run("keys", "list")).contains(kept).doesNotContain(leaked);

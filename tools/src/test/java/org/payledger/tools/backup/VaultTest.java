@@ -88,6 +88,19 @@ class VaultTest {
         assertThat(warnings).isEmpty();
     }
 
+    /** It may be sound, and of any time or cluster. */
+    @Test
+    void aBackupThatFailsToBeReadIsNotPlacedByItsName(@TempDir Path other) throws IOException {
+        Path unreadable = add(1);
+        Path newest = add(2);
+        Files.delete(unreadable);
+        Files.createSymbolicLink(unreadable, unreadable);
+        TestCluster.Run refused = restore(vault.root, other.resolve("new"));
+        assertThat(refused.status()).isOne();
+        assertThat(refused.err()).contains(unreadable.toString(), newest.toString());
+        assertThat(restore(newest, other.resolve("new")).status()).isZero();
+    }
+
     private void keepOne() throws IOException {
         new Pruning(vault, warnings::add).after(vault.readable(_ -> {}).getLast(), 1);
     }
