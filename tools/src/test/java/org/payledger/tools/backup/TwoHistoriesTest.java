@@ -1,5 +1,7 @@
 package org.payledger.tools.backup;
 
+import org.payledger.server.config.NodeDirectory;
+import org.payledger.tools.cluster.ClusterDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -48,7 +50,8 @@ class TwoHistoriesTest {
         try (LocalCluster nodes = ledgers.startNew("only").nodes()) {
             SmallLedgers.open(new TestCluster(nodes), "ann");
         }
-        Path data = ledgers.root().resolve("only/node-0/data");
+        NodeDirectory node = new ClusterDirectory(ledgers.root().resolve("only")).node(0);
+        Path data = node.data();
         Path earlier = copyOf(data);
         boolean first;
         try (LocalCluster nodes = ledgers.start("only").nodes()) {
@@ -58,6 +61,8 @@ class TwoHistoriesTest {
         }
         Disk.deleteTree(data);
         Files.move(earlier, data);
+        // The machine reboots.
+        Disk.deleteTree(node.witness(node.readConfig()));
         try (TestCluster cluster = ledgers.start("only")) {
             assertThat(List.of(first, paysOut(cluster, "second"))).as("the payouts").contains(false);
         }
