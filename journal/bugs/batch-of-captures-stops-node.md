@@ -14,3 +14,6 @@ cart's refund too. Adding captures to the list would have left the next such rou
 **Test.** `LongAnswersTest.aBatchOfCapturesIsAnsweredWholeThoughEachInheritsItsHoldsMetadata`.
 
 **Cost.** A batch of 1,000 captures or refunds takes about 16 round trips in place of one. Payments name no earlier transaction, and are not affected.
+
+The tester of this fix, a model, found that a dead shard's captures then filled the 64 places again and again, so that the other shards' waited for many deadlines. Voids had always done so.
+Once a shard has let one item's frame expire, the batch now refuses its later items that need that shard (`SilentShardTest`). Refusing after any 503 was rejected, since one hold in doubt would fail its neighbours.

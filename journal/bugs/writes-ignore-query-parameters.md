@@ -12,4 +12,7 @@ recorded key despite its query was rejected, since the manual never allowed such
 
 **Test.** `WholeRequestsTest`, which walks the table of routes, so that a new route is covered too.
 
-**Cost.** One more search for `?` in each request's target. A webhook's URL may have no query.
+**Cost.** One more search for `?` in each request's target.
+
+The tester of this fix, a model, found that it refused the webhooks of an endpoint whose URL has a query such as `?version=`, from the first upgraded node on. Public routes are now
+exempt (`WholeRequestsTest.aWebhooksUrlMayHaveAnyQuery`).

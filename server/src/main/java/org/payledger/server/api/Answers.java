@@ -1,7 +1,12 @@
 package org.payledger.server.api;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.server.http.Request;
 import org.payledger.server.http.Response;
 
@@ -12,6 +17,8 @@ abstract class Answers extends CompletableFuture<Response> {
     /** Where the request's latency is counted, if it has payments. */
     @Nullable
     Traffic timed;
+    /** A failure for each shard that an item has waited for in vain. */
+    private List<Unavailable> silences = List.of();
 
     Answers(Request request, Preference preference) {
         this.request = request;
@@ -38,6 +45,19 @@ abstract class Answers extends CompletableFuture<Response> {
 
     /** Starts an item whose answer repeats a stored record, and so may be far larger than it is, once there is room. */
     abstract void startEcho(int item, Runnable start);
+
+    final void noteFailure(Throwable failure) {
+        if (failure instanceof Unavailable met && met.isSilence()
+                && silences.stream().noneMatch(known -> Objects.equals(known.getMessage(), met.getMessage())))
+            silences = Stream.concat(silences.stream(), Stream.of(met)).toList();
+    }
+
+    /** An echo that needs such a shard is refused too, since it would hold up those behind it for as long again. */
+    final void requireNoSilence(IntSupplier shard) {
+        for (Unavailable silence : silences) {
+            if (silence.isSilenceOf(shard.getAsInt())) throw silence;
+        }
+    }
 
     final void respond(Response response) {
         if (timed != null) timed.time(request.startNanos());

@@ -35,6 +35,7 @@ record Attempt(Answers answers, int item, @Nullable Traffic traffic) implements 
 
     @Override
     public void failed(Throwable failure) {
+        answers.noteFailure(failure);
         answer(Answer.of(failure));
     }
 

@@ -6,10 +6,13 @@ import org.payledger.ledger.gateway.orders.Receipt;
 import org.payledger.ledger.gateway.orders.Submitter;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.http.Fields;
 import org.payledger.server.http.Json;
 import org.payledger.server.http.Permission;
@@ -111,13 +114,18 @@ final class WriteRoutes {
         if (kind == Orders.PAYMENT) answers.timed = traffic;
         Submitter attempt = new Attempt(answers, item,
                 kind == Orders.PAYMENT || kind == Orders.CAPTURE ? traffic : null);
-        if (order.subject() == null) {
+        TransactionId subject = order.subject();
+        if (subject == null) {
             submit(gateway, key, order, attempt);
             return;
         }
         List<Order> forms = ForeignIds.formsOf(order, kind.subjectOf(body, id), kind.subjectOf(body, spelt));
         // Whatever names an earlier transaction may bring its metadata or its entries back.
-        answers.startEcho(item, () -> submitAny(gateway, key, forms, attempt));
+        answers.startEcho(item, () -> {
+            answers.requireNoSilence(subject::shard);
+            answers.requireNoSilence(() -> gateway.calls.shardOf(KeyHash.of(Hashes.sha256(), key.text()).slot()));
+            submitAny(gateway, key, forms, attempt);
+        });
     }
 
     /** Goes on to the next form of an order for as long as the key turns out to be bound to another. */

@@ -7,7 +7,7 @@ import java.util.function.Function;
  * One endpoint. In the path, a segment such as {@code {id}} matches any one segment.
  *
  * @param lane the lane of a request, given its target
- * @param readsQuery whether the query is its handler's to check. Otherwise any parameter is refused
+ * @param readsQuery whether the query is its handler's to check. Otherwise any parameter is refused, unless it is public
  */
 public record Route(HttpMethod method, String path, Permission permission, int maxBodyBytes,
         Function<String, Lane> lane, boolean readsQuery, Handler handler) {

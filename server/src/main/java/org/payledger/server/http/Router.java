@@ -77,7 +77,9 @@ final class Router {
         }
         exchange.endpoint = choose(endpoints, exchange.head().method());
         exchange.lane = exchange.endpoint.route().lane().apply(exchange.uri);
-        if (!exchange.endpoint.route().readsQuery()) exchange.query();
+        Route route = exchange.endpoint.route();
+        // A webhook's query is no part of what is signed, and is the only way to mark one for a gateway.
+        if (!route.readsQuery() && route.permission() != Permission.PUBLIC) exchange.query();
     }
 
     /** The answer to a request that is refused for its head. A 405 must say which methods are allowed. */

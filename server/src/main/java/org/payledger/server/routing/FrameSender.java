@@ -169,7 +169,7 @@ final class FrameSender {
         }
 
         Unavailable unanswered() {
-            return new Unavailable("shard " + shard + " has no leader that answers", false);
+            return Unavailable.ofSilent(shard);
         }
 
         Unavailable slow() {

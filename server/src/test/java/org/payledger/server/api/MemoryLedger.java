@@ -41,6 +41,8 @@ public class MemoryLedger {
     private final SlotMap slots;
     private final List<List<Shard>> shards;
     private final Set<Integer> down = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
+    private final AtomicLong silentFrames = new AtomicLong();
     private final List<Integer> nodesWithRoot = new CopyOnWriteArrayList<>();
     private final List<String> keysLeft = new CopyOnWriteArrayList<>();
     private final AtomicLong framesLeft = new AtomicLong(Long.MAX_VALUE);
@@ -174,6 +176,12 @@ public class MemoryLedger {
         return down;
     }
 
+    /** Has a shard fail each frame as one with no leader does, and returns the count of those that write. */
+    public AtomicLong silence(int shard) {
+        silent.add(shard);
+        return silentFrames;
+    }
+
     /** Has every shard refuse the frames that come after so many more. */
     public void refuseAfter(long frames) {
         framesLeft.set(frames);
@@ -204,6 +212,10 @@ public class MemoryLedger {
     }
 
     private byte[] deliver(int number, ShardPort.Access access, byte[] frame) {
+        if (silent.contains(number)) {
+            if (access != ShardPort.Access.READ) silentFrames.incrementAndGet();
+            throw Unavailable.ofSilent(number);
+        }
         if (down.contains(number) || framesLeft.getAndDecrement() <= 0)
             throw new Unavailable("shard " + number + " is down", false);
         byte[] reply = handle(number, access, frame);

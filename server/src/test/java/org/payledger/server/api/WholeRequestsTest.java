@@ -11,6 +11,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.payledger.server.http.Permission;
 import org.payledger.server.http.Wire;
 
 /** A request is understood whole, or refused. */
@@ -36,8 +37,9 @@ class WholeRequestsTest {
     }
 
     @Test
-    void everyRouteOfTheApiRefusesAnUnknownParameter() {
-        assertThat(node.routes.all()).filteredOn(route -> route.path().startsWith("/v1/")).hasSizeGreaterThan(30)
+    void everyRouteThatNeedsAKeyRefusesAnUnknownParameter() {
+        assertThat(node.routes.all()).filteredOn(route -> route.permission() != Permission.PUBLIC)
+                .hasSizeGreaterThan(30)
                 .allSatisfy(route -> assertThat(answerTo(route.method().name(),
                         route.path().replaceFirst("\\{.*}", "0") + "?dry_run=true", PAYMENT)).as("%s", route)
                         .contains("unknown query parameter 'dry_run'"));
@@ -45,6 +47,12 @@ class WholeRequestsTest {
                 answerTo("POST", "/v1/stream", "{'id':1,'path':'/v1/payments?x=1','key':'dry','body':" + PAYMENT + "}"))
                 .contains("unknown query parameter 'x'");
         assertThat(node.get("/v1/keys?key=dry").status()).isEqualTo(404);
+    }
+
+    @Test
+    void aWebhooksUrlMayHaveAnyQuery() {
+        assertThat(node.signed("/v1/notifications?version=2", "{'id':'e','type':'payment.succeeded','payment':'"
+                + node.pay("k", 5).text("id") + "'}").status()).isEqualTo(200);
     }
 
     @Test

@@ -1,7 +1,5 @@
 package org.payledger.tools.backup;
 
-import org.payledger.server.config.NodeDirectory;
-import org.payledger.tools.cluster.ClusterDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -14,8 +12,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.client.Outcome;
 import org.payledger.client.model.NewTransfer;
+import org.payledger.server.config.NodeDirectory;
 import org.payledger.storage.files.Disk;
 import org.payledger.testkit.KnownIssue;
+import org.payledger.tools.cluster.ClusterDirectory;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.TestCluster;
 

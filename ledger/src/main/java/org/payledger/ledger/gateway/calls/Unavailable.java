@@ -15,11 +15,26 @@ public final class Unavailable extends CompletionException {
 
     private static final String OUTDATED_CLAIM = "a forced quorum has overtaken the request's claim";
 
+    private static final String SILENT = " has no leader that answers";
+
     private final boolean overloaded;
 
     public Unavailable(String message, boolean overloaded) {
         super(message);
         this.overloaded = overloaded;
+    }
+
+    public static Unavailable ofSilent(int shard) {
+        return new Unavailable("shard " + shard + SILENT, false);
+    }
+
+    /** Whether some shard has let a frame wait until its deadline. */
+    public boolean isSilence() {
+        return String.valueOf(getMessage()).endsWith(SILENT);
+    }
+
+    public boolean isSilenceOf(int shard) {
+        return ("shard " + shard + SILENT).equals(getMessage());
     }
 
     public static Unavailable ofLostId() {

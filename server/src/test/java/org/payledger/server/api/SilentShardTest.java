@@ -1,0 +1,43 @@
+package org.payledger.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+class SilentShardTest {
+    private static List<JsonNode> batch(TestNode node, Stream<String> items) {
+        return node.post("/v1/batch", items.collect(Collectors.joining(",", "{'requests':[", "]}"))).json()
+                .required("results").valueStream().toList();
+    }
+
+    /** Each frame for such a shard waits for its deadline, while the captures behind it wait for room. */
+    @Test
+    void aBatchOfCapturesWaitsForItOnceAndMakesAllThatDoNotNeedIt(@TempDir Path directory) {
+        var ledger = new MemoryLedger(3);
+        try (TestNode node = new TestNode(ledger, directory).withAccounts()) {
+            String sale = "'body':{'processor':'acme','merchant':'m','amount':1,'currency':'USD'";
+            batch(node, IntStream.range(0, 30)
+                    .mapToObj(i -> "{'path':'/v1/payments','key':'p" + i + "'," + sale + ",'fee':0}}"));
+            List<String> holds = batch(node,
+                    IntStream.range(0, 900).mapToObj(i -> "{'path':'/v1/holds','key':'h" + i + "'," + sale + "}}"))
+                    .stream().map(result -> result.at("/body/id").asString()).toList();
+            AtomicLong frames = ledger.silence(2);
+            List<JsonNode> results = batch(node, holds.stream().map(
+                    id -> "{'path':'/v1/holds/" + id + "/capture','key':'c" + id + "','body':{'amount':1,'fee':0}}"));
+            assertThat(frames).as("only those of the first captures").hasValueBetween(1, 12);
+            for (int i = 0; i < holds.size(); i += 10) {
+                boolean needsIt = node.get("/v1/holds/" + holds.get(i)).status() == 503
+                        || node.get("/v1/keys?key=c" + holds.get(i)).status() == 503;
+                assertThat(results.get(i).required("status").asInt()).isEqualTo(needsIt ? 503 : 201);
+            }
+        }
+    }
+}
