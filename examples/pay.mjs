@@ -6,10 +6,6 @@ import { setTimeout as sleep } from 'node:timers/promises';
 
 const urls = process.env.PAYLEDGER_URL.split(',').map(url => url.replace(/\/+$/, ''));
 
-// The refusals of a payment that the ledger records under its key. After any other error, the key may have paid.
-const recorded = new Set(['insufficient_funds', 'account_not_found', 'currency_mismatch', 'wrong_account_kind',
-  'idempotency_key_expired']);
-
 /** Sends the same request to each node in turn until one gives a final answer. */
 async function call(path, body, key) {
   const rejectedBy = new Set();
@@ -34,7 +30,8 @@ async function call(path, body, key) {
     }
     if (answer?.json?.code) problem = `${answer.json.code}: ${answer.json.detail}`;
     if (answer?.json?.retryable === false) {
-      if (recorded.has(answer.json.code)) throw new Error(`refused: ${problem}`);
+      // Only a refusal that the ledger has recorded is final. After any other error, the key may have paid.
+      if (answer.response.headers.has('idempotent-recorded')) throw new Error(`refused: ${problem}`);
       rejectedBy.add(url);
     }
     if (urls.length === 1) await sleep(1000 * answer?.response.headers.get('retry-after') || 0);

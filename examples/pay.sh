@@ -7,21 +7,20 @@ set -euo pipefail
 # --retry repeats the same request, key included, after a timeout, a 429 or a 503. Then the next node is tried.
 # The API key goes through standard input, since other users can see a command's arguments.
 call() {
-  local url answer body
-  body=$(mktemp)
-  # shellcheck disable=SC2064 # The name is wanted as it is now.
-  trap "rm -f '$body'" RETURN
+  local url answer head body
+  head=$(mktemp) body=$(mktemp)
+  # shellcheck disable=SC2064 # The names are wanted as they are now.
+  trap "rm -f '$head' '$body'" RETURN
   for url in ${PAYLEDGER_URL//,/ }; do
     answer=$(curl --silent --show-error --max-time 5 --retry 4 --retry-connrefused --output "$body" --write-out '%{http_code}' \
-      --header @- --header 'Content-Type: application/json' "${url%/}$1" "${@:2}" \
+      --dump-header "$head" --header @- --header 'Content-Type: application/json' "${url%/}$1" "${@:2}" \
       <<<"Authorization: Bearer $PAYLEDGER_API_KEY") || continue
     answer+=" $(<"$body")"
     case $answer in
       # A gateway can answer 200 too, but without an id, and its errors can have one.
       20[01]' {"id":'*) echo "${answer#* }" && return ;;
-      # The ledger records these under a payment's key. After any other error, the key may have paid.
-      402*'"code":"insufficient_funds"'* | 404*'"code":"account_not_found"'* | 422*'"code":"currency_mismatch"'* | \
-        422*'"code":"wrong_account_kind"'* | 422*'"code":"idempotency_key_expired"'*) echo "refused: $answer" >&2 && return 1 ;;
+      # Only a refusal that the ledger has recorded is final. After any other error, the key may have paid.
+      4*) grep -qi '^idempotent-recorded: true' "$head" && echo "refused: $answer" >&2 && return 1 ;;
     esac
   done
   echo "unknown (${answer:-no answer}): the key may have paid, so send it again later with the same key" >&2

@@ -10,7 +10,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 
 const PACKET_MS = 1;
 const SILENCE_MS = 250;
-const PATIENCE_MS = 4000;
+const PATIENCE_MS = 10_000;
 const MOST_COPIES = 2;
 const AT_ONCE = 4000;
 
@@ -104,10 +104,6 @@ function nextNode() {
   }
 }
 
-// The refusals of a payment that the ledger records under its key. After any other error, the key may have paid.
-const recorded = new Set(['insufficient_funds', 'account_not_found', 'currency_mismatch', 'wrong_account_kind',
-  'idempotency_key_expired']);
-
 /** Sends the same call until a node gives a final answer. */
 async function call(request) {
   let problem = 'no answer';
@@ -117,7 +113,8 @@ async function call(request) {
     if (answer?.status < 300 && answer.body?.id) return { ...answer.body, replayed: answer.replayed };
     if (answer?.body?.code) problem = `${answer.body.code}: ${answer.body.detail}`;
     else node.restUntil = Date.now() + 2000;
-    if (recorded.has(answer?.body?.code)) throw new Error(`refused: ${problem}`);
+    // Only a refusal that the ledger has recorded is final. After any other error, the key may have paid.
+    if (answer?.recorded) throw new Error(`refused: ${problem}`);
     await sleep(Math.random() * Math.min(2000, 20 * 2 ** attempt));
   }
   throw new Error(`unknown (${problem}): the key may have paid, so send it again later with the same key`);

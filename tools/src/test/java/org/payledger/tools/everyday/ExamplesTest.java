@@ -13,13 +13,17 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.WebhookSigner;
+import org.payledger.client.model.Account;
 import org.payledger.client.model.NewAccount;
 import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.Payment;
@@ -120,6 +124,29 @@ record ExamplesTest(TestCluster cluster) {
         Programs.find("curl");
         assertThat(run("bash", "../examples/pay.sh")).contains("\"balance\":2425")
                 .isEqualTo(run("bash", "../examples/pay.sh"));
+    }
+
+    @Test
+    void aBlockedCustomersPaymentIsCalledRefused(@TempDir Path dir) throws Exception {
+        String node = Programs.find("node").toString();
+        Programs.find("curl");
+        try (var own = TestCluster.start(dir, 1, 1)) {
+            LedgerClient ledger = own.client().build();
+            Map.of("curl-customer", 10_000, "node-customer", 10_000, "stream-customer-0", 1_000_000_000)
+                    .forEach((id, funds) -> {
+                        ledger.createAccount(NewAccount.customer(id, "USD", funds)).join().orThrow();
+                        ledger.setStatus("block-" + id, id, Account.Status.DEBITS_BLOCKED).join().orThrow();
+                    });
+            for (List<String> command : List.of(List.of("bash", "../examples/pay.sh"),
+                    List.of(node, "../examples/pay.mjs"),
+                    List.of(node, "../examples/stream.mjs", "1"))) {
+                var builder = new ProcessBuilder(command).redirectErrorStream(true);
+                builder.environment().putAll(Map.of("PAYLEDGER_URL", own.nodes().urls().getFirst().toString(),
+                        "PAYLEDGER_API_KEY", own.nodes().apiKey()));
+                assertThat(builder.start().getInputStream()).asString(UTF_8)
+                        .containsPattern("refused: .*account_blocked");
+            }
+        }
     }
 
     @Test
