@@ -17,6 +17,7 @@ final class Connection implements Transport.Receiver {
             .overloaded("this node has too many requests")
             .response();
     private static final Response FULL = Problem.overloaded("this node has no memory left for requests").response();
+    private static final Response CROWDED = Problem.overloaded("this node has too many connections open").response();
     /** The cost of requests under way, and the size of unsent answers, at which a connection starts no more. */
     private static final int PIPELINE_BYTES = 1 << 20;
     /** One turn of one connection ends after this many parts or requests at most. */
@@ -89,6 +90,18 @@ final class Connection implements Transport.Receiver {
 
     void close() {
         transport.close();
+    }
+
+    /** Closes it at once for another's sake. A request that has yet to start is told to come again. */
+    void evict() {
+        Exchange arriving = intake.unstarted();
+        if (arriving != null && !arriving.answered) {
+            intake.abandon();
+            arriving.keepAlive = false;
+            answer(arriving, CROWDED);
+            send();
+        }
+        close();
     }
 
     void closeIfStalled(Limits limits, long nowNanos) {

@@ -48,12 +48,18 @@ final class Occupancy {
         return all;
     }
 
-    /** Closes the oldest stranger if they have more than their share, or else a quiet connection. False if neither. */
+    /**
+     * Closes a quiet connection, or else the oldest stranger if they have more than their share. False if neither. Strangers
+     * gain no more than half the connections in this way, so a flood of them cannot close every quiet one.
+     */
     boolean closeOne(long nowNanos) {
-        if (strangers.size() > known.size() / STRANGERS_SHARE) {
-            strangers.removeFirst().close();
-            return true;
-        }
+        if (known.size() > strangers.size() && closeQuiet(nowNanos)) return true;
+        if (strangers.size() <= known.size() / STRANGERS_SHARE) return false;
+        strangers.removeFirst().evict();
+        return true;
+    }
+
+    private boolean closeQuiet(long nowNanos) {
         for (int looks = Math.min(MOST_LOOKS, known.size()); looks > 0; looks--) {
             Connection next = known.removeFirst();
             if (next.quietNanos(nowNanos) > QUIET_NANOS) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -147,6 +148,26 @@ class GreedyCallersTest extends ServerFixture {
         assertThat(write(early)).isEqualTo(200);
         assertThat(first.atEnd()).isTrue();
         await(() -> connections() <= 32);
+    }
+
+    @Test
+    void idleConnectionsGiveWayToArrivingRequestsUntilHalfAreLeft() throws InterruptedException {
+        HttpServer server = start(new Limits(32, MEMORY, ROOM, LONG, LONG, LONG));
+        List<Wire> idle = Stream.generate(() -> connect(server)).limit(32).toList();
+        idle.forEach(wire -> assertThat(write(wire)).isEqualTo(200));
+        Thread.sleep(1_100);
+        List<Wire> arriving = Stream.generate(() -> beginUpload(server)).limit(16).toList();
+        beginUpload(server);
+        assertThat(arriving.getFirst().read().status()).isEqualTo(429);
+        arriving.subList(1, 16).forEach(wire -> assertThat(wire.send("x").read().status()).isEqualTo(200));
+        idle.subList(16, 32).forEach(wire -> assertThat(write(wire)).isEqualTo(200));
+    }
+
+    private Wire beginUpload(HttpServer server) {
+        Wire wire = connect(server)
+                .send("POST /echo HTTP/1.1\r\nHost: t\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n");
+        assertThat(wire.read().status()).isEqualTo(100);
+        return wire;
     }
 
     @Test
