@@ -1422,7 +1422,7 @@ components:
         shard: {type: integer}
     StreamCall:
       type: object
-      description: One line of at most 128 KiB.
+      description: One line of at most 512 KiB.
       additionalProperties: false
       required: [id, path]
       properties:

@@ -127,10 +127,10 @@ final class AnswerWriter {
         }
         if (opensStream() && exchange.awaitsContinue) head.put(CONTINUE);
         head.put(STATUS_LINES[response.status()]).put(dateAndType).putLatin1(response.contentType());
-        if (opensStream() || (rest() != null && !exchange.isVersion10)) {
-            head.putLatin1("\r\nTransfer-Encoding: chunked");
-        } else if (rest() == null) {
+        if (!opensStream() && rest() == null) {
             head.put(LENGTH).putDecimal(bodyLength);
+        } else if (!exchange.isVersion10) {
+            head.putLatin1("\r\nTransfer-Encoding: chunked");
         }
         head.put('\r').put('\n').putLatin1(response.headers());
         if (!exchange.keepAlive) head.putLatin1("Connection: close\r\n");

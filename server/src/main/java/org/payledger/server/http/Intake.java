@@ -92,7 +92,9 @@ final class Intake implements RequestReader.Sink {
 
     void started(Exchange exchange) {
         stopWaiting(exchange);
-        if (exchange.opensStream()) stream = new CallReader(exchange.head());
+        if (!exchange.opensStream()) return;
+        stream = new CallReader(exchange.head());
+        if (exchange.bodyLength() > 0) stream.take(exchange.body(), 0, exchange.bodyLength());
     }
 
     void answered(Exchange exchange) {
@@ -258,11 +260,10 @@ final class Intake implements RequestReader.Sink {
             if (turnedAway != null) throw turnedAway;
             exchange.keepAlive = head.keepsAlive() && !closeAfterNext;
             router.match(exchange);
-            if (exchange.opensStream()) {
-                // A stream has no end to wait for or to skip to, so it lines up at once, and is the connection's last request.
-                exchange.keepAlive = false;
+            if (exchange.opensStream()) exchange.keepAlive = false;
+            if (exchange.opensStream() && !isWholeStream(head)) {
+                // It has no end to wait for or to skip to, so it lines up at once.
                 unread = true;
-                if (head.isVersion10()) throw Problem.invalid("a stream needs HTTP/1.1");
                 receiving = null;
             } else {
                 exchange.expectBody(head.bodyLength());
@@ -273,8 +274,16 @@ final class Intake implements RequestReader.Sink {
         } catch (Problem problem) {
             connection.answer(exchange, router.refusal(problem, head));
         }
-        if (!exchange.keepAlive && !(exchange.opensStream() && isWaiting(exchange))) lastRequestSeen = true;
+        if (!exchange.keepAlive && !(exchange.opensStream() && !exchange.answered)) lastRequestSeen = true;
         return true;
+    }
+
+    /**
+     * Whether a stream's body is read before any of it is answered. A proxy that has buffered one may, as nginx does, send no
+     * more of it once the answer begins.
+     */
+    private static boolean isWholeStream(MessageHead head) {
+        return head.bodyLength() > 0 && head.bodyLength() <= Limits.LARGE_BODY_BYTES;
     }
 
     private Exchange begin(@Nullable Head head) {

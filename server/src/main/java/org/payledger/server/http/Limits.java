@@ -18,9 +18,10 @@ public record Limits(int connections, long memoryBytes, int roomBytes, Duration 
     public static final int REQUEST_LINE_BYTES = 4096;
     public static final int HEADER_BYTES = 16 << 10;
     public static final int HEADER_FIELDS = 200;
-    public static final int BODY_BYTES = 64 << 10;
+    /** Valid metadata alone can take 135 KB, if every character is escaped. */
+    public static final int BODY_BYTES = 256 << 10;
     public static final int LARGE_BODY_BYTES = 4 << 20;
-    public static final int CALL_BYTES = 128 << 10;
+    public static final int CALL_BYTES = 2 * BODY_BYTES;
     public static final int JSON_DEPTH = 32;
     private static final int MOST_CONNECTIONS = 16_384;
 

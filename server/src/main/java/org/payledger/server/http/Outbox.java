@@ -44,6 +44,8 @@ final class Outbox {
     private long restBytes;
     /** Whether the head of a stream's response has been written. */
     private boolean streaming;
+    /** Whether that response is in chunks. In HTTP/1.0 it ends with the connection instead. */
+    private boolean chunked;
     private boolean ended;
     private boolean heardSinceWrite;
     private boolean turnTimed;
@@ -106,7 +108,7 @@ final class Outbox {
     void endStream() {
         if (!streaming || ended) return;
         ended = true;
-        flush(reserve(AnswerWriter.LAST_CHUNK.length).writeBytes(AnswerWriter.LAST_CHUNK));
+        if (chunked) flush(reserve(AnswerWriter.LAST_CHUNK.length).writeBytes(AnswerWriter.LAST_CHUNK));
     }
 
     void drained() {
@@ -188,7 +190,7 @@ final class Outbox {
             if (first == null) last = null;
         }
         int bytes = writer.prepare(exchange, connection.loop.nowNanos());
-        if (streaming && chunkStart == NO_CHUNK) {
+        if (chunked && chunkStart == NO_CHUNK) {
             ByteBuf out = reserve(CHUNK_HEAD_BYTES + bytes + 2);
             chunkStart = out.writerIndex();
             out.writeZero(CHUNK_HEAD_BYTES);
@@ -197,6 +199,7 @@ final class Outbox {
         writer.write(exchange, out);
         nextBytes = out.writerIndex();
         streaming |= writer.opensStream();
+        chunked |= writer.opensStream() && !exchange.isVersion10;
         exchange.isBegun = true;
         ended = !streaming && !exchange.keepAlive && rest == null;
     }

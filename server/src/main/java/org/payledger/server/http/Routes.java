@@ -39,7 +39,8 @@ public final class Routes {
 
     /** A request whose body is a stream of calls to the other routes, and whose response is their answers. */
     public Routes stream(String path, Permission permission) {
-        return add(new Route(HttpMethod.POST, path, permission, 0, _ -> Lane.READS, false, Route.STREAM));
+        return add(new Route(HttpMethod.POST, path, permission, Limits.LARGE_BODY_BYTES, _ -> Lane.READS, false,
+                Route.STREAM));
     }
 
     public Routes delete(String path, Permission permission, Handler handler) {

@@ -136,7 +136,7 @@ class BadInputTest {
         }
         assertThat(node.pay("k".repeat(255), 1).status()).isEqualTo(201);
         assertInvalid(node.post("/v1/batch", "{'requests':" + "[".repeat(100_000)), "nested");
-        assertThat(node.keyed("/v1/payments", "k", " ".repeat(70_000) + payment(1)).status()).isEqualTo(413);
+        assertThat(node.keyed("/v1/payments", "k", " ".repeat(270_000) + payment(1)).status()).isEqualTo(413);
         assertThat(node.post("/v1/batch", " ".repeat(5_000_000)).status()).isEqualTo(413);
     }
 

@@ -21,7 +21,6 @@ import org.payledger.ledger.protocol.Frames;
 import org.payledger.server.http.Json;
 import org.payledger.server.http.Wire;
 import org.payledger.server.http.Wire.Answer;
-import org.payledger.testkit.KnownIssue;
 import tools.jackson.databind.JsonNode;
 
 /** Small requests within the limits whose answers are many megabytes long. */
@@ -112,7 +111,6 @@ class LongAnswersTest {
     }
 
     @Test
-    @KnownIssue(symptom = "its repetition.* expected: 201 but was: 413")
     void aPaymentThatABatchMadeCanBeRepeatedAlone() {
         String body = TestNode.payment(5).replace("}", "," + METADATA.replace("\\u0001", "\\ud83d\\ude00") + "}");
         assertThat(wire

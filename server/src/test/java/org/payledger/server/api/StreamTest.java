@@ -96,6 +96,16 @@ class StreamTest {
     }
 
     @Test
+    void aStreamInHttp10IsAnsweredUntilTheConnectionEnds() throws IOException {
+        String lines = pay(1, "a", 1) + "\n" + pay(2, "b", 1) + "\n";
+        Wire wire = connect().send("POST /v1/stream HTTP/1.0\r\n" + bearer(ROOT_KEY) + "\r\nContent-Length: "
+                + lines.length() + "\r\n\r\n" + lines);
+        assertThat(wire.readHead().headers()).doesNotContainKeys("Transfer-Encoding", "Content-Length");
+        assertThat(wire.readToEnd().lines().map(line -> Json.mapper().readTree(line).required("status").asInt()))
+                .containsExactly(201, 201);
+    }
+
+    @Test
     void aBodyHasTheLimitThatItHasAlone() throws IOException {
         Wire wire = open(bearer(ROOT_KEY));
         String full = "{" + " ".repeat(Limits.BODY_BYTES - payment(1).length()) + payment(1).substring(1);

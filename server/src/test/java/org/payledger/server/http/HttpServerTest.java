@@ -98,11 +98,11 @@ class HttpServerTest extends ServerFixture {
 
     @Test
     void refusesALargeBodyBeforeItArrivesAndKeepsTheConnection() {
-        Wire wire = connect().send("POST /echo HTTP/1.1\r\nHost: t\r\nContent-Length: 100000\r\n\r\n");
+        Wire wire = connect().send("POST /echo HTTP/1.1\r\nHost: t\r\nContent-Length: 300000\r\n\r\n");
         assertThat(wire.read().text("code")).isEqualTo("too_large");
-        assertThat(wire.send(new byte[100_000]).call("POST", "/echo", "next").body()).isEqualTo("next");
-        wire.send("POST /echo HTTP/1.1\r\nHost: t\r\nTransfer-Encoding: chunked\r\n\r\n20000\r\n")
-                .send(new byte[0x20000]);
+        assertThat(wire.send(new byte[300_000]).call("POST", "/echo", "next").body()).isEqualTo("next");
+        wire.send("POST /echo HTTP/1.1\r\nHost: t\r\nTransfer-Encoding: chunked\r\n\r\n50000\r\n")
+                .send(new byte[0x50000]);
         assertThat(wire.read().status()).isEqualTo(413);
     }
 
