@@ -6,8 +6,9 @@
 
 **Cause.** The look-up of a payment by key gave the same answer for that refusal as for no answer, and `show` then ignored the first answer's status.
 
-**Fix.** The look-up marks a refusal as recorded, and `show` and the console give any first answer that is a refusal.
+**Fix.** The look-up marks a refusal as recorded. `paymentByKey` in the three clients throws such a refusal, so `show` gives it, and so does the console.
 
 **Test.** `BackOfficeApiTest.aLookUpTellsARefusedKeyFromAnUnusedOne`, and `ConsoleTest.theConsoleAndShowNameTheRefusalOfARefundWhosePaymentIsUnknown`.
+For the clients, `ClientScenariosTest.aClientSaysRefusedOnlyOfARefusalThatTheLedgerHasRecorded`.
 
 **Cost.** None.

@@ -20,7 +20,8 @@ import org.payledger.client.Surroundings.Answer;
  * Chooses among the addresses of a name. Streams take them in turn. Requests keep to one until it fails, and then go on to the next.
  *
  * <p>The JDK's client knows only a name's first address, so a request to another has a connection and a thread of its own. That costs
- * more, and so the first gets another chance after a minute.
+ * more, and so the first gets another chance after a minute. So it is too after an answer of 500 or more: the JDK's client would
+ * use that connection again, and a load balancer can give another node only to a new one.
  */
 final class Addresses {
     private static final long RETURN_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -33,6 +34,8 @@ final class Addresses {
     }
 
     private final Map<String, Passed> passed = new ConcurrentHashMap<>();
+    /** When each name last answered 500 or more. */
+    private final Map<String, Long> unavailableNanos = new ConcurrentHashMap<>();
     private final Map<String, Integer> streams = new ConcurrentHashMap<>();
     private final Executor lookUps;
     private final Executor exchanges;
@@ -86,6 +89,8 @@ final class Addresses {
 
         CompletableFuture<Answer> start() {
             result.whenComplete((answer, failure) -> {
+                if (failure == null && answer.status() >= 500)
+                    unavailableNanos.put(target.getAuthority(), System.nanoTime());
                 if (failure != null || answer.status() >= 500) passOver();
             });
             if (turn == 0) sendToFirst();
@@ -103,7 +108,9 @@ final class Addresses {
         private void choose() {
             List<InetAddress> all = lookUp(target);
             if (result.isDone()) return;
-            if (all.isEmpty() || turn % all.size() == 0) sendToFirst();
+            Long unavailable = unavailableNanos.get(target.getAuthority());
+            boolean mayReuse = unavailable == null || System.nanoTime() - unavailable >= RETURN_NANOS;
+            if (all.isEmpty() || (turn % all.size() == 0 && mayReuse)) sendToFirst();
             else
                 exchanges.execute(() -> sendToAny(all));
         }

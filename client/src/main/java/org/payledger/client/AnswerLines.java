@@ -2,6 +2,7 @@ package org.payledger.client;
 
 import java.net.ProtocolException;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.SerializableString;
@@ -57,6 +58,18 @@ final class AnswerLines implements AutoCloseable {
     /** Reads the body, once. It is null if it does not have the shape. */
     <T> @Nullable T body(Shape<T> shape) {
         return shape.read(json);
+    }
+
+    /** Reads the rest of the line, after its body. */
+    boolean markedRecorded() {
+        boolean recorded = false;
+        try {
+            while (!json.streamReadContext().inRoot() && json.nextToken() != null)
+                recorded |= json.hasToken(JsonToken.VALUE_TRUE) && "recorded".equals(json.currentName());
+        } catch (JacksonException e) {
+            // The next line cannot be found either, which ends the stream.
+        }
+        return recorded;
     }
 
     @Override

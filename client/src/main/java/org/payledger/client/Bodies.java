@@ -1,11 +1,13 @@
 package org.payledger.client;
 
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Capture;
 import org.payledger.client.model.NewAccount;
 import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.Notification;
+import org.payledger.client.model.Split;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Writes the bodies of requests: by hand those that come in millions, and the others with Jackson. */
@@ -22,14 +24,15 @@ public final class Bodies {
     /** Takes one of the model's requests. */
     public static JsonText write(JsonText out, Object body) {
         if (body instanceof NewPayment payment) return payment(out, payment);
-        if (body instanceof Capture capture && capture.splits() != null) return withSplits(out, capture);
+        if (body instanceof Capture capture && capture.splits() != null)
+            return withSplits(out, capture, capture.fee(), capture.splits());
         if (body instanceof Notification notification) return notification(out, notification);
         if (body instanceof NewAccount account) return account(out, account);
         return out.value(body);
     }
 
     private static JsonText payment(JsonText out, NewPayment payment) {
-        if (payment.splits() != null) return withSplits(out, payment);
+        if (payment.splits() != null) return withSplits(out, payment, payment.fee(), payment.splits());
         out.ascii("{\"amount\":").number(payment.amount()).ascii(",\"fee\":").number(payment.fee())
                 .ascii(",\"currency\":").string(payment.currency());
         optional(out, ",\"customer\":", payment.customer());
@@ -45,9 +48,11 @@ public final class Bodies {
         return out.ascii("}}");
     }
 
-    /** Each split has its own fee. */
-    private static JsonText withSplits(JsonText out, Object body) {
-        return out.value(Json.MAPPER.<ObjectNode>valueToTree(body).without("fee"));
+    /** Each split has its own fee. A fee that is neither 0 nor their sum is sent as given, so that the ledger rejects it. */
+    private static JsonText withSplits(JsonText out, Object body, long fee, List<Split> splits) {
+        ObjectNode fields = Json.MAPPER.valueToTree(body);
+        return out
+                .value(fee == 0 || fee == splits.stream().mapToLong(Split::fee).sum() ? fields.without("fee") : fields);
     }
 
     private static JsonText notification(JsonText out, Notification notification) {

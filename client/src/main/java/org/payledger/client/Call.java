@@ -122,9 +122,8 @@ final class Call<T> {
     /** Completes the call if the reply settles it, and returns whether it does. The reply may be to any attempt. */
     boolean conclude(Reply reply, boolean refuses) {
         Outcome<T> verdict;
-        if (reply.succeeded()) {
-            T value = shape.read(reply.body());
-            if (value == null) return false;
+        T value = shape.read(reply);
+        if (value != null) {
             verdict = new Outcome.Applied<>(value, reply.replayed());
         } else if (refuses) {
             verdict = new Outcome.Refused<>(reply.problem());

@@ -100,7 +100,7 @@ final class Duplex {
                 "Content-Type: application/x-ndjson\r\nTransfer-Encoding: chunked");
     }
 
-    /** Makes an ordinary request in place of that, for an {@linkplain Addresses address} that the JDK's client cannot reach. */
+    /** Makes an ordinary request in place of that, where the JDK's client {@linkplain Addresses will not do}. */
     Surroundings.Answer exchange(Request request) throws IOException {
         writeHead(request.method(), request.headers(),
                 "Content-Type: application/json\r\nConnection: close\r\nContent-Length: " + request.body().length);
@@ -118,7 +118,8 @@ final class Duplex {
         } else {
             copy(Integer.parseInt(head.field("content-length")), body);
         }
-        return new Surroundings.Answer(head.status(), head.field("retry-after"), body.toByteArray());
+        return new Surroundings.Answer(head.status(), head.field("retry-after"),
+                head.field("idempotent-recorded").equals("true"), body.toByteArray());
     }
 
     /** Returns where to put the next chunk. */
@@ -192,7 +193,15 @@ final class Duplex {
         out.write((head + framing + "\r\n\r\n").getBytes(ISO_8859_1));
     }
 
+    /** Passes over interim answers, which a gateway may send. */
     private Head readAnyHead() throws IOException {
+        Head head = readNextHead();
+        while (head.status() < 200)
+            head = readNextHead();
+        return head;
+    }
+
+    private Head readNextHead() throws IOException {
         Matcher status = STATUS_LINE.matcher(readLine());
         if (!status.lookingAt()) throw new ProtocolException("the answer is not HTTP");
         Map<String, String> fields = new HashMap<>();

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 abstract class Errand {
     /** Cold nodes fall silent in turn, and would otherwise pass the same backlog round and round. */
     private static final int MOST_COPIES = 2;
+    /** One 503 is usual when a leader changes. */
+    private static final int MOST_UNAVAILABLE = 2;
     /** Less than a node takes in one line, even when a signed body has been escaped. */
     private static final int MOST_LINE_BYTES = 48 * 1024;
 
@@ -22,6 +24,8 @@ abstract class Errand {
     private final Runnable whenResent;
     /** Only the latest attempt changes this. */
     private volatile int copies;
+    /** How many attempts in a row have got 503 or no answer. */
+    private volatile int unavailable;
     private volatile @Nullable URI lastNode;
 
     /** @param whenResent runs before the outcome is known, if the call was sent more than once */
@@ -55,6 +59,11 @@ abstract class Errand {
         if (joinStream()) return;
         call.watchDeadline();
         sendWithoutStream();
+    }
+
+    /** Whether it should keep off the streams to a URL, which may be a load balancer's with other nodes behind it. */
+    final boolean needsNewConnection(URI node) {
+        return unavailable >= MOST_UNAVAILABLE && node.equals(lastNode);
     }
 
     final boolean joinStream() {
@@ -106,6 +115,8 @@ abstract class Errand {
         if (call.unsettledAttempts() > 0) resent();
         lastNode = reply.node();
         copies = 0;
+        int earlier = unavailable;
+        unavailable = reply.status() == 503 || !reply.answered() ? earlier + 1 : 0;
         call.settle(reply, refused, this::send);
     }
 }

@@ -66,16 +66,9 @@ public final class LedgerClient {
     private record Range(BigInteger openingBalance, BigInteger closingBalance, Instant asOf) {}
 
     /** A look-up that is on its way. */
-    private record Question<T>(Call<T> call, String notFound) {
+    private record Question<T>(Call<Optional<T>> call) {
         CompletableFuture<Optional<T>> future() {
-            return call.outcome().thenApply(this::answer);
-        }
-
-        Optional<T> answer(Outcome<T> outcome) {
-            if (outcome instanceof Outcome.Refused<T> no && no.problem().code().equals(notFound)) {
-                return Optional.empty();
-            }
-            return Optional.of(orThrow(outcome, true));
+            return call.outcome().thenApply(outcome -> orThrow(outcome, true));
         }
     }
 
@@ -406,11 +399,11 @@ public final class LedgerClient {
     }
 
     private <T> Question<T> ask(Query query, IntSupplier target, String notFound, Shape<T> shape) {
-        return new Question<>(dispatcher.lookUp(query.text(), target, timeout, shape), notFound);
+        return new Question<>(dispatcher.lookUp(query.text(), target, timeout, shape.orAbsent(notFound)));
     }
 
     private static <T> Optional<T> await(Question<T> question) {
-        return question.answer(question.call().await());
+        return orThrow(question.call().await(), true);
     }
 
     /** With no key, there is no earlier call to allow for: a rejection is final unless an attempt may have had effect. */

@@ -87,7 +87,8 @@ final class RealSurroundings implements Surroundings {
         CompletableFuture<?> sent = http.sendAsync(request, head -> BodySubscribers.mapping(
                 BodySubscribers.ofByteArray(),
                 body -> answer.complete(
-                        new Answer(head.statusCode(), head.headers().firstValue("Retry-After").orElse(""), body))));
+                        new Answer(head.statusCode(), head.headers().firstValue("Retry-After").orElse(""),
+                                head.headers().allValues("Idempotent-Recorded").contains("true"), body))));
         sent.whenComplete((response, failure) -> {
             if (failure != null) answer.completeExceptionally(failure);
         });

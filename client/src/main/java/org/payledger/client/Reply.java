@@ -11,8 +11,9 @@ import tools.jackson.databind.JsonNode;
  *
  * @param status the HTTP status, or 0 if there was no answer from the ledger
  * @param copied whether the attempt was sent to a second node too
+ * @param markedRecorded whether the node said that this is the refusal which a key has recorded
  */
-record Reply(URI node, int status, JsonNode body, boolean replayed, boolean copied) {
+record Reply(URI node, int status, JsonNode body, boolean replayed, boolean copied, boolean markedRecorded) {
     /** A code that is missing here, as one of a later server may be, errs on the side of not paying twice. */
     private static final Set<String> RECORDED = Set.of("insufficient_funds", "account_not_found", "payment_not_found",
             "hold_not_found", "transaction_not_found", "currency_mismatch", "wrong_account_kind",
@@ -23,7 +24,7 @@ record Reply(URI node, int status, JsonNode body, boolean replayed, boolean copi
     /** Keeps an answer only if it is the ledger's. A gateway's says nothing of the outcome, whatever its status. */
     static Reply of(URI node, int status, JsonNode body, boolean replayed, Predicate<JsonNode> isAnswer) {
         boolean ours = status / 100 == 2 ? isAnswer.test(body) : status >= 400 && Json.isProblem(body);
-        return ours ? new Reply(node, status, body, replayed, false) : foreign(node, status);
+        return ours ? new Reply(node, status, body, replayed, false, false) : foreign(node, status);
     }
 
     static Reply foreign(URI node, int status) {
@@ -31,7 +32,8 @@ record Reply(URI node, int status, JsonNode body, boolean replayed, boolean copi
     }
 
     static Reply none(URI node, String code, String detail) {
-        return new Reply(node, 0, Json.MAPPER.createObjectNode().put("code", code).put("detail", detail), false, false);
+        return new Reply(node, 0, Json.MAPPER.createObjectNode().put("code", code).put("detail", detail), false, false,
+                false);
     }
 
     static Reply late(URI node) {
@@ -39,7 +41,11 @@ record Reply(URI node, int status, JsonNode body, boolean replayed, boolean copi
     }
 
     Reply asCopied() {
-        return new Reply(node, status, body, replayed, true);
+        return new Reply(node, status, body, replayed, true, markedRecorded);
+    }
+
+    Reply marked(boolean asRecorded) {
+        return new Reply(node, status, body, replayed, copied, asRecorded);
     }
 
     boolean answered() {

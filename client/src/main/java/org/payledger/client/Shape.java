@@ -1,5 +1,6 @@
 package org.payledger.client;
 
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Account;
@@ -31,10 +32,17 @@ final class Shape<T> {
 
     private final Function<JsonParser, @Nullable T> reader;
     private final Function<JsonNode, @Nullable T> treeReader;
+    private final Function<Reply, @Nullable T> absence;
 
-    private Shape(Function<JsonParser, @Nullable T> reader, Function<JsonNode, @Nullable T> treeReader) {
+    private Shape(Function<JsonParser, @Nullable T> reader, Function<JsonNode, @Nullable T> treeReader,
+            Function<Reply, @Nullable T> absence) {
         this.reader = reader;
         this.treeReader = treeReader;
+        this.absence = absence;
+    }
+
+    private Shape(Function<JsonParser, @Nullable T> reader, Function<JsonNode, @Nullable T> treeReader) {
+        this(reader, treeReader, reply -> null);
     }
 
     private Shape(Function<JsonParser, @Nullable T> reader) {
@@ -56,6 +64,24 @@ final class Shape<T> {
     private static <T> Function<JsonParser, @Nullable T> binding(Class<T> type) {
         return json -> Json.MAPPER.readerFor(type).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
                 .readValue(json);
+    }
+
+    /** For a look-up, to which this code says that there is no such thing, unless it is a key's recorded refusal. */
+    Shape<Optional<T>> orAbsent(String code) {
+        return new Shape<>(json -> present(read(json)), tree -> present(read(tree)),
+                reply -> reply.rejectedByLedger() && reply.problem().code().equals(code) && !reply.markedRecorded()
+                        ? Optional.empty()
+                        : null);
+    }
+
+    @SuppressWarnings("NullableOptional") // Null is no answer, and empty is the answer that there is no such thing.
+    private static <T> @Nullable Optional<T> present(@Nullable T value) {
+        return value == null ? null : Optional.of(value);
+    }
+
+    @Nullable
+    T read(Reply reply) {
+        return reply.succeeded() ? read(reply.body()) : absence.apply(reply);
     }
 
     @Nullable

@@ -66,10 +66,13 @@ final class Stream {
     private volatile boolean writerIsIdle;
     private volatile long gapNanos = SHORTEST_GAP_NANOS;
     private volatile long nextPacketNanos = System.nanoTime();
+    private volatile long unavailableSinceNanos;
     private volatile long answeredNanos = System.nanoTime();
     private volatile boolean connected;
     private volatile boolean opened;
     private volatile boolean silent;
+    /** Whether its latest answers were all 503. */
+    private volatile boolean unavailable;
     private volatile boolean slow;
     private volatile JsonNode routes = MissingNode.getInstance();
 
@@ -151,6 +154,8 @@ final class Stream {
         List<Attempt> late = attempts.takeLate(transport);
         fail(late, Reply.late(node));
         if ((attempts.bytes() > 0 || !late.isEmpty()) && quietNanos() >= transport.silence().toNanos()) silent = true;
+        // Refusals that come at once leave no call waiting, and behind a load balancer only a new stream leads elsewhere.
+        if (unavailable && System.nanoTime() - unavailableSinceNanos >= transport.attemptNanos(0) / 4) retire();
         if (isSilent() && (load() == 0 || quietNanos() >= transport.attemptNanos(0))) close(Reply.late(node));
     }
 
@@ -317,8 +322,10 @@ final class Stream {
             settle(attempt, lines, decided);
             // A node that is cut off from the others still says 503, and that must not count for it.
             if (lines.status() != 503) last = attempt;
+            else if (last == null) noteUnavailable();
         }
         if (last == null) return;
+        unavailable = false;
         long nowNanos = System.nanoTime();
         answeredNanos = nowNanos;
         silent = false;
@@ -327,13 +334,18 @@ final class Stream {
         gapNanos = Math.max(SHORTEST_GAP_NANOS, gap + (fitting - gap) / 8);
     }
 
+    private void noteUnavailable() {
+        if (!unavailable) unavailableSinceNanos = System.nanoTime();
+        unavailable = true;
+    }
+
     /** Reads the body of an answer, and acts on it. It throws nothing, so no call is dropped. */
     private void settle(Attempt attempt, AnswerLines line, List<Call<?>> decided) {
         if (line.status() / 100 == 2 && attempt.errand().accept(line, decided)) return;
         JsonNode body = line.status() / 100 == 2 ? null : line.body(Shape.ANY);
         Reply reply = body == null
                 ? Reply.foreign(node, line.status())
-                : Reply.of(node, line.status(), body, line.replayed(), answer -> false);
+                : Reply.of(node, line.status(), body, line.replayed(), answer -> false).marked(line.markedRecorded());
         attempt.settle(reply);
     }
 

@@ -115,7 +115,7 @@ final class Streams {
         whenOpen.add(task);
     }
 
-    /** Sends a call, unless no stream is open to a node that has not rejected it. */
+    /** Sends a call, unless no stream is open to a node that has not rejected it, or it needs a new connection. */
     boolean offer(Errand errand) {
         calls.increment();
         if (!ticking.get() && calls.sum() >= CALLS_TO_START && transport.surroundings().streamTls() != null
@@ -123,8 +123,9 @@ final class Streams {
             transport.execute(this::tick);
         }
         Stream stream = choose(errand);
-        if (stream != null) stream.add(errand);
-        return stream != null;
+        if (stream == null || errand.needsNewConnection(stream.node)) return false;
+        stream.add(errand);
+        return true;
     }
 
     private @Nullable Stream choose(Errand errand) {
@@ -154,7 +155,20 @@ final class Streams {
                 + (stream.node.equals(errand.lastNode()) ? FAILED_LAST : 0);
     }
 
+    /** A tick that throws, as for want of a thread, must not be the last, since no call on a stream would time out again. */
     private void tick() {
+        boolean goOn = true;
+        try {
+            goOn = review();
+        } finally {
+            if (goOn) transport.after(TICK, this::tick);
+            else
+                ticking.set(false);
+        }
+    }
+
+    /** Returns whether there are streams, or calls that want some. */
+    private boolean review() {
         List<Stream> streams = streams();
         streams.forEach(Stream::watch);
         boolean needed = measure(streams);
@@ -164,12 +178,9 @@ final class Streams {
                 if (stream.isSilent()) stream.sendElsewhere();
             }
         }
-        if (needed || !streams.isEmpty()) {
-            transport.probe();
-            transport.after(TICK, this::tick);
-        } else {
-            ticking.set(false);
-        }
+        if (!needed && streams.isEmpty()) return false;
+        transport.probe();
+        return true;
     }
 
     private synchronized List<Stream> streams() {

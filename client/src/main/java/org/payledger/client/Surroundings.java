@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The time, chance, threads and network that a client's retries depend on, so that a simulation can supply its own. */
 interface Surroundings extends Executor {
-    /** @param retryAfter that header's value, or empty */
-    record Answer(int status, String retryAfter, byte[] body) {}
+    /**
+     * @param retryAfter that header's value, or empty
+     * @param markedRecorded whether it has {@code Idempotent-Recorded}
+     */
+    record Answer(int status, String retryAfter, boolean markedRecorded, byte[] body) {}
 
     long nanoTime();
 

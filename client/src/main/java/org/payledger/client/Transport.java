@@ -155,7 +155,8 @@ final class Transport {
 
     private static Reply read(URI node, Request request, Surroundings.Answer answer) {
         try {
-            return Reply.of(node, answer.status(), request.parser().apply(answer.body()), false, request.isAnswer());
+            return Reply.of(node, answer.status(), request.parser().apply(answer.body()), false, request.isAnswer())
+                    .marked(answer.markedRecorded());
         } catch (JacksonException e) {
             return Reply.foreign(node, answer.status());
         }

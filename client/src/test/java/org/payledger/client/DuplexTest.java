@@ -30,7 +30,7 @@ class DuplexTest {
             var answer = socket
                     .exchange(Request.of("POST", "", Map.of("Authorization", "Bearer k"), body, json -> true, false));
             socket.close();
-            assertThat(answer).usingRecursiveComparison().isEqualTo(new Surroundings.Answer(429, "7", body));
+            assertThat(answer).usingRecursiveComparison().isEqualTo(new Surroundings.Answer(429, "7", false, body));
             assertThat(node.asked.get(0).target()).isEqualTo("/echo?a=b%20c");
             assertThat(node.asked.get(0).headers()).containsEntry("Authorization", List.of("Bearer k"))
                     .containsEntry("Host", List.of(node.url().getAuthority()));

@@ -77,7 +77,7 @@ class WritesTest {
     @Test
     void aNodeThatIsDownDoesNotHideTheReasonThatAnotherGave() {
         URI node = URI.create("http://localhost");
-        var reason = new Reply(node, 503, Json.MAPPER.readTree(problem(503, "unavailable")), false, false);
+        var reason = new Reply(node, 503, Json.MAPPER.readTree(problem(503, "unavailable")), false, false, false);
         var call = new Call<>(
                 new Transport(List.of(node), new RealSurroundings(false, null, Duration.ofSeconds(1)),
                         Duration.ofSeconds(1)),

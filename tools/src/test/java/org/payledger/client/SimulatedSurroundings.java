@@ -68,7 +68,8 @@ public final class SimulatedSurroundings implements Surroundings {
     public CompletableFuture<Answer> send(URI target, Request request) {
         var answer = new CompletableFuture<Answer>();
         execute(() -> server.serve(target, request.body(),
-                (status, body) -> execute(() -> answer.complete(new Answer(status, status == 429 ? "1" : "", body)))));
+                (status, body) -> execute(
+                        () -> answer.complete(new Answer(status, status == 429 ? "1" : "", false, body)))));
         return answer;
     }
 

@@ -54,7 +54,7 @@ class VectorsTest {
     void theJavaClientGivesErrorsThePublishedMeanings() {
         for (JsonNode row : VECTORS.required("errors")) {
             var reply = new Reply(URI.create("http://localhost"), row.required("status").intValue(),
-                    row.deepCopy().asObject().put("retryable", false), false, false);
+                    row.deepCopy().asObject().put("retryable", false), false, false, false);
             assertThat(reply.recorded() ? "refused" : reply.rejected() ? "rejected" : "retry").as("%s", row)
                     .isEqualTo(row.required("means").asString());
         }

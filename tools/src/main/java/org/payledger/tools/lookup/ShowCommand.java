@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.model.Account;
 import org.payledger.client.model.Payment;
-import org.payledger.client.model.Problem;
 import org.payledger.client.model.SubAccount;
 import org.payledger.client.model.Transaction;
 import org.payledger.tools.cli.ClusterOptions;
@@ -97,10 +96,6 @@ public final class ShowCommand implements Runnable {
         Optional<Runnable> payment = client.paymentByKey(name).map(found -> () -> showPayment(client, views, found));
         if (payment.isPresent() || timeline) return payment;
         return client.firstAnswer(name).flatMap(answer -> {
-            if (answer.status() >= 400) {
-                throw new CommandFailure(new Problem(answer.status(), answer.body().path("code").asString(),
-                        answer.body().path("detail").asString()).toString());
-            }
             // An update names its account, and a refund its transaction.
             String made = answer.body().path(answer.body().has("transaction") ? "transaction" : "id").asString("");
             return answer.body().has("kind")
