@@ -15,20 +15,26 @@ class Call:
     `line` is its JSON object, without the id. A signature grows old, so a signed line is made for each attempt.
     `target` may be a key, whose hash is taken only where leaders are known.
     `read` reads the body of a yes, or gives None if that is not the ledger's.
+    `absent` is the code by which a look-up learns that there is no such thing, which is a yes with the value None.
     """
 
-    __slots__ = ("line", "_target", "_read", "timeout", "outcome", "failures", "copies", "failed_on", "rejected_by",
-                 "_problem")
+    __slots__ = ("line", "size", "_target", "_read", "_absent", "timeout", "outcome", "failures", "timeouts",
+                 "unserved", "copies", "failed_on", "rejected_by", "_problem")
 
     def __init__(self, line: str | Callable[[], str], target: int | str, read: Callable[[Json], Any], timeout: float,
-                 outcome: asyncio.Future[Outcome[Any]]) -> None:
+                 absent: str | None, outcome: asyncio.Future[Outcome[Any]]) -> None:
         self.line = line
+        self.size = len((line if isinstance(line, str) else line()).encode())
         self._target = target
         self._read = read
+        self._absent = absent
         self.timeout = timeout
         self.outcome = outcome
         # The attempts that ended with neither a yes nor a no.
         self.failures = 0
+        self.timeouts = 0
+        # Whether its last attempt got a 503 or no answer.
+        self.unserved = False
         # How often its present attempt has been taken from a silent node.
         self.copies = 0
         # The link on which its last attempt failed.
@@ -48,12 +54,17 @@ class Call:
             self._end(Applied(value, answer.get("replayed") is True))
             return None
         problem = read_problem(url, status, body)
-        if not is_recorded(problem):
+        if problem.status == 404 and problem.code == self._absent and answer.get("recorded") is not True:
+            self._end(Applied(None, False))
+        elif is_recorded(problem):
+            self._end(Refused(problem))
+        else:
             return problem
-        self._end(Refused(problem))
         return None
 
     def note(self, problem: Problem) -> None:
+        self.timeouts += problem.code == "timeout"
+        self.unserved = problem.status in (0, 503)
         # That one node is down says less than the reason that another gave.
         if not self._problem or problem.code != "unreachable":
             self._problem = problem

@@ -9,6 +9,7 @@ from time import monotonic
 from typing import NamedTuple, Protocol
 from urllib.parse import urlsplit
 
+from ._names import resolve
 from ._outcome import Problem, read_problem
 
 _BUFFER_BYTES = 256 * 1024
@@ -30,6 +31,9 @@ class Endpoint(NamedTuple):
 class Listener(Protocol):
     def receive(self, lines: list[object]) -> None:
         """Takes some lines of the answer."""
+
+    def receiving(self) -> None:
+        """Hears that more of an unfinished line has come."""
 
     def closed(self, why: Problem, retry_after: float) -> None:
         """Is called once, and last."""
@@ -71,26 +75,40 @@ class Connection:
         self._listener.closed(why, retry_after)
 
     async def _run(self) -> None:
-        tls = self._endpoint.tls
         try:
-            # Each address has its own link. Racing them here would leak a socket if the task were cancelled.
-            reader, self._writer = await asyncio.open_connection(
-                self._endpoint.address or self._url.hostname, self._url.port or (443 if tls else 80),
-                ssl=tls, server_hostname=self._url.hostname if tls else None, limit=_BUFFER_BYTES)
+            reader, self._writer = await self._connect()
             self._writer.write(self._early)
             await self._read(reader)
-        except (OSError, EOFError, ValueError, asyncio.LimitOverrunError) as error:
+        except Exception as error:
             code = "tls_failed" if isinstance(error, ssl.SSLCertVerificationError) else "unreachable"
             self.close(Problem(0, code, f"{self._endpoint.url}: {error}"))
 
+    async def _connect(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        """Each address soon has its own link. Racing them here would leak a socket if the task were cancelled."""
+        tls, host = self._endpoint.tls, self._url.hostname or ""
+        addresses = await resolve(self._endpoint.address or host)
+        while True:
+            try:
+                return await asyncio.open_connection(
+                    addresses.pop(0), self._url.port or (443 if tls else 80),
+                    ssl=tls, server_hostname=host if tls else None, limit=_BUFFER_BYTES)
+            except OSError as error:
+                if not addresses or isinstance(error, ssl.SSLError):
+                    raise
+
     async def _read(self, reader: asyncio.StreamReader) -> None:
-        head = (await reader.readuntil(b"\r\n\r\n")).decode("latin-1").lower()
-        status = int(head.partition(" ")[2][:3])
+        status = 0
+        # A gateway may send interim answers first.
+        while status < 200:
+            head = (await reader.readuntil(b"\r\n\r\n")).decode("latin-1").lower()
+            status = int(head.partition(" ")[2][:3])
         headers = dict(re.findall(r"\n([^:\r]+): *([^\r]*)", head))
         rest = b""
         async for data in _body(reader, headers):
             rest += data
-            if status == 200:
+            if status == 200 and b"\n" not in data:
+                self._listener.receiving()
+            elif status == 200:
                 lines, _, rest = rest.rpartition(b"\n")
                 await self._hand_over(lines.split(b"\n"))
             if len(rest) > _MOST_LINE_BYTES:
@@ -115,12 +133,24 @@ class Connection:
 async def _body(reader: asyncio.StreamReader, headers: dict[str, str]) -> AsyncIterator[bytes]:
     if headers.get("transfer-encoding") == "chunked":
         while size := int((await reader.readuntil(b"\n")).partition(b";")[0], 16):
-            yield (await reader.readexactly(min(size, _MOST_LINE_BYTES) + 2))[:-2]
+            async for data in _pieces(reader, size):
+                yield data
+            await reader.readexactly(2)
     elif "content-length" in headers:
-        yield await reader.readexactly(min(int(headers["content-length"]), _MOST_LINE_BYTES))
+        async for data in _pieces(reader, int(headers["content-length"])):
+            yield data
     else:
         while data := await reader.read(_BUFFER_BYTES):
             yield data
+
+
+async def _pieces(reader: asyncio.StreamReader, size: int) -> AsyncIterator[bytes]:
+    while size > 0:
+        data = await reader.read(min(size, _BUFFER_BYTES))
+        if not data:
+            raise EOFError("the answer was cut short")
+        size -= len(data)
+        yield data
 
 
 def _parse_lines(lines: list[bytes]) -> list[object]:

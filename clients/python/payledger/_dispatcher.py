@@ -13,7 +13,7 @@ from ._outcome import Outcome, Problem, Unknown
 from ._pending import Pending
 from ._routing import SLOTS
 
-# A node takes 128 KiB, id included. It cannot say which call a longer line was.
+# No valid call is longer. A node of 0.6.0 takes 128 KiB, id included, and cannot say which call a longer line was.
 _MOST_LINE_BYTES = 127 * 1024
 # Calls that may go to any node go to the least busy in runs, which its load lengthens up to this.
 _CALLS_IN_RUN = 32
@@ -56,18 +56,18 @@ class Dispatcher:
         self._review()
 
     async def call(self, line: str | Callable[[], str], target: int | str, read: Callable[[Json], Any],
-                   timeout: float) -> Outcome[Any]:
+                   timeout: float, absent: str | None = None) -> Outcome[Any]:
         """The arguments are those of a `Call`."""
-        if len(line if isinstance(line, str) else line()) > _MOST_LINE_BYTES:
-            return Unknown(Problem(413, "too_large", f"a call is at most {_MOST_LINE_BYTES} bytes"))
         loop = asyncio.get_running_loop()
+        call = Call(line, target, read, timeout, absent, loop.create_future())
+        if call.size > _MOST_LINE_BYTES:
+            return Unknown(Problem(413, "too_large", f"a call is at most {_MOST_LINE_BYTES} bytes"))
         if self._ticker is None or self._ticker.done():
             self._ticker = loop.create_task(self._run())
         elif self._ticker.get_loop() is not loop:
             raise RuntimeError("a Ledger serves one event loop at a time")
         if self._pending.count >= self._max_pending:
             return Unknown(Problem(0, "overloaded", f"this client already has {self._max_pending} calls pending"))
-        call = Call(line, target, read, timeout, loop.create_future())
         group = self._pending.add(call, loop)
         self._idle_ticks = 0
         self._calls += 1

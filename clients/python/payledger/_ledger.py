@@ -28,7 +28,7 @@ Payments = Pages[api.Payment, api.Page[api.Payment]]
 _PAGE_ROWS = 1000
 _SECRET_PREFIX = "whsec_"
 _MINIMAL_END = ',"headers":{"prefer":"return=minimal"}}'
-_to_json = json.JSONEncoder(separators=(",", ":"), allow_nan=False, check_circular=False).encode
+_encode = json.JSONEncoder(separators=(",", ":"), ensure_ascii=False, allow_nan=False, check_circular=False).encode
 
 
 def tagged_key(payer: str, order: str) -> str:
@@ -235,11 +235,9 @@ class Ledger:
     async def _look_up(self, _kind: Callable[..., T], path: str, target: int, not_found: str,
                        timeout: float | None, read: Callable[[Json], object] | None = None) -> T | None:
         line = _to_json({"method": "GET", "path": path})
-        outcome = await self._dispatcher.call(line, target, read or _read_document, self._seconds(timeout))
+        outcome = await self._dispatcher.call(line, target, read or _read_document, self._seconds(timeout), not_found)
         if isinstance(outcome, Applied):
-            return cast(T, outcome.value)
-        if outcome.problem.status == 404 and outcome.problem.code == not_found:
-            return None
+            return cast("T | None", outcome.value)
         raise LedgerError(outcome.problem, not outcome.problem.is_rejection)
 
     def _write(self, path: str, key: str, body: object, timeout: float | None,
@@ -252,6 +250,12 @@ class Ledger:
 
     def _seconds(self, timeout: float | None) -> float:
         return self._timeout if timeout is None else _positive("timeout", timeout)
+
+
+def _to_json(value: object) -> str:
+    """Escapes would triple the size of some text, so only a lone surrogate gets one, as UTF-8 has no form for it."""
+    text = _encode(value)
+    return text if text.isascii() else text.encode(errors="backslashreplace").decode()
 
 
 def _signed(signing_key: bytes, body: str) -> str:

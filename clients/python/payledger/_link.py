@@ -20,6 +20,8 @@ _LEAST_GAP_SECONDS = 0.001
 _GAP_SECONDS_FOR_CALL = 0.000_02
 _LONGEST_GAP_SECONDS = 0.01
 _MOST_IN_PACKET = 400
+# Proxies limit a request's body, and nginx by default to 1 MiB.
+_FULL_PACKET_BYTES = 512 * 1024
 _MOST_STREAMS = 5
 # Cold nodes fall silent in turn, and would otherwise pass the same backlog round and round.
 _MOST_COPIES = 2
@@ -56,6 +58,8 @@ class Link:
         self._streams: list[Stream] = []
         self._lasting: Stream | None = None
         self._unsent: list[Call] = []
+        # Retries that wait for the next tick, to share a new connection.
+        self._detours: list[Call] = []
         self._unanswered = 0
         self._flushing: asyncio.TimerHandle | None = None
         self._flushed = 0.0
@@ -70,7 +74,7 @@ class Link:
 
     @property
     def load(self) -> int:
-        return len(self._unsent) + self._unanswered
+        return len(self._unsent) + len(self._detours) + self._unanswered
 
     @property
     def is_well(self) -> bool:
@@ -78,6 +82,10 @@ class Link:
         return not self._down and not self._slow and self._quiet_ticks <= self._silence_ticks
 
     def add(self, call: Call) -> None:
+        """The URL may be a load balancer's, so a call that it has not served keeps off the lasting stream."""
+        if call.unserved and call.failed_on is self and self._lasting:
+            self._detours.append(call)
+            return
         self._unsent.append(call)
         if not self._flushing:
             self._flush_soon()
@@ -90,6 +98,10 @@ class Link:
             self._quiet_ticks = 0
         for stream in list(self._streams):
             stream.tick(self._attempt_ticks)
+        if len(self._streams) < _MOST_STREAMS and (calls := _take_packet(self._detours)):
+            self._send(self._open(lasting=False), calls)
+        self._unsent += self._detours
+        self._detours.clear()
         if not self.is_well:
             self.probe()
         self._flush_soon()
@@ -118,6 +130,7 @@ class Link:
     def disconnect(self) -> None:
         """Is called only when every call has ended."""
         self._unsent.clear()
+        self._detours.clear()
         if self._flushing:
             self._flushing.cancel()
             self._flushing = None
@@ -152,7 +165,7 @@ class Link:
 
     def closed(self, stream: Stream, retry_after: float) -> None:
         self._streams.remove(stream)
-        if stream.attempts:
+        if stream.attempts and not stream.unavailable:
             self._down = True
         if stream.attempts or stream.lasting:
             # What answers there next may be another cluster.
@@ -164,7 +177,7 @@ class Link:
             # A URL that serves but gives no lasting stream is probably a gateway that never will. Ask it ever less.
             self._reopen_wait_ticks = (TICKS_IN_SECOND if stream.opened or self._down
                                        else min(_LONGEST_REOPEN_TICKS, 2 * self._reopen_wait_ticks))
-            self._reopen_tick = self._ticks + self._reopen_wait_ticks
+            self._reopen_tick = self._ticks + (0 if stream.unavailable else self._reopen_wait_ticks)
         self._flush_soon()
 
     def _flush_soon(self) -> None:
@@ -179,16 +192,18 @@ class Link:
             stream = self._lasting if self._lasting and self._lasting.opened else None
             if stream.connection.is_full if stream else len(self._streams) >= _MOST_STREAMS:
                 return
-            calls = [call for call in self._unsent[:_MOST_IN_PACKET] if not call.outcome.done()]
-            del self._unsent[:_MOST_IN_PACKET]
+            calls = _take_packet(self._unsent)
             if not calls:
-                continue
-            (stream or self._open(lasting=False)).send(calls, self._take_turn_to_ask_routes())
-            self._unanswered += len(calls)
-            self._flushed = monotonic()
+                return
+            self._send(stream or self._open(lasting=False), calls)
             if not self._lasting and not self._down and self._ticks >= self._reopen_tick:
                 self._lasting = self._open(lasting=True)
                 self._lasting.send([], ask_routes=True)
+
+    def _send(self, stream: Stream, calls: list[Call]) -> None:
+        stream.send(calls, self._take_turn_to_ask_routes())
+        self._unanswered += len(calls)
+        self._flushed = monotonic()
 
     def _recover(self) -> None:
         self._down = False
@@ -204,3 +219,18 @@ class Link:
             return False
         self._asked_routes_tick = self._ticks
         return True
+
+
+def _take_packet(waiting: list[Call]) -> list[Call]:
+    """Takes the first calls from a list, and drops those that have ended."""
+    calls: list[Call] = []
+    taken = size = 0
+    for call in waiting:
+        if len(calls) == _MOST_IN_PACKET or size >= _FULL_PACKET_BYTES:
+            break
+        taken += 1
+        if not call.outcome.done():
+            calls.append(call)
+            size += call.size
+    del waiting[:taken]
+    return calls

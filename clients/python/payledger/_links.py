@@ -1,11 +1,11 @@
 import asyncio
 import random
-import socket
 from collections.abc import Callable
 from urllib.parse import urlsplit
 
 from ._connection import Endpoint
 from ._link import TICKS_IN_SECOND, Link
+from ._names import resolve
 
 _LOOK_UP_TICKS = 5 * TICKS_IN_SECOND
 
@@ -55,12 +55,11 @@ class Links:
 
     async def _look_up(self, endpoint: Endpoint) -> None:
         try:
-            found = await asyncio.get_running_loop().getaddrinfo(
-                urlsplit(endpoint.url).hostname, None, type=socket.SOCK_STREAM)
+            found = await resolve(urlsplit(endpoint.url).hostname or "")
         except (OSError, UnicodeError):
             # While the name service fails, the addresses that it last gave are the best there are.
             return
-        wanted = {endpoint._replace(address=str(row[4][0])) for row in found} if len(found) > 1 else {endpoint}
+        wanted = {endpoint._replace(address=address) for address in found} if len(found) > 1 else {endpoint}
         gone = [link for link in self.current if link.url == endpoint.url and link.endpoint not in wanted]
         self._leaving += gone
         self.current = [link for link in self.current if link not in gone]

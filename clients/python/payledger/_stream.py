@@ -6,6 +6,7 @@ from ._call import Call
 from ._connection import Connection, Endpoint
 from ._outcome import Problem
 
+_MOST_DOUBLINGS = 2
 _ROUTES_ID = 0
 _ROUTES = f'{{"id":{_ROUTES_ID},"method":"GET","path":"/v1/routes"}}\n'
 
@@ -35,6 +36,8 @@ class Stream:
         self.superseded: set[int] = set()
         # A line has been answered, which shows that no gateway waits for the end of the request.
         self.opened = False
+        # Its latest answers were all 503, which even a node that is cut off from the others gives.
+        self.unavailable = False
         self.connection = Connection(endpoint, self)
         self._owner = owner
         self._url = endpoint.url
@@ -44,10 +47,16 @@ class Stream:
         self._reached = _ROUTES_ID
         self._reached_at_ticks: deque[int] = deque()
         self._quiet_ticks = 0
+        self._doublings = 0
 
     def send(self, calls: list[Call], ask_routes: bool) -> None:
         lines = [_ROUTES] if ask_routes else []
+        if not self.attempts:
+            self._doublings = 0
         for call in calls:
+            # A call that has run out of time before gets longer, so that an answer which is merely slow can come.
+            if call.timeouts > self._doublings:
+                self._doublings = min(_MOST_DOUBLINGS, call.timeouts)
             self._last_id += 1
             self.attempts[self._last_id] = call
             line = call.line if isinstance(call.line, str) else call.line()
@@ -56,12 +65,18 @@ class Stream:
 
     def tick(self, attempt_ticks: int) -> None:
         """An attempt's time begins when the node reaches it. Until then it stands in line, which a resend lengthens."""
+        patience = attempt_ticks << self._doublings
         self._reached_at_ticks.append(self._reached)
-        if len(self._reached_at_ticks) > attempt_ticks:
+        while len(self._reached_at_ticks) > patience:
             self._fail_before(self._reached_at_ticks.popleft(), self._late)
-        self._quiet_ticks = 0 if self.lasting and self.opened and not self.attempts else self._quiet_ticks + 1
-        if self._quiet_ticks > attempt_ticks:
+        resting = self.lasting and self.opened and not self.attempts
+        self._quiet_ticks = 0 if resting and not self.unavailable else self._quiet_ticks + 1
+        # Behind a load balancer, only a new connection can lead to another node.
+        if self._quiet_ticks > (patience // 4 if resting else patience):
             self.connection.close(self._late)
+
+    def receiving(self) -> None:
+        self._quiet_ticks = 0
 
     def receive(self, lines: list[object]) -> None:
         problems: list[tuple[int, Call, Problem]] = []
@@ -80,10 +95,11 @@ class Stream:
             elif number == _ROUTES_ID:
                 self.opened = True
                 self._owner.learn(line.get("body"))
+        served = settled > 0 or any(problem.status != 503 for _, _, problem in problems)
         if settled or problems:
+            self.unavailable = not served
+        if served:
             self._quiet_ticks = 0
-        # A node that is cut off from the others still says 503, and that must not count for it.
-        if settled or any(problem.status != 503 for _, _, problem in problems):
             self._owner.answered(settled)
         for failure in problems:
             self._fail(*failure)

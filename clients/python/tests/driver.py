@@ -33,6 +33,8 @@ async def answer(ledger: Ledger, order: dict[str, Any]) -> None:
 
 async def main() -> None:
     settings = json.loads(os.environ["SETTINGS"])
+    if milliseconds := settings.pop("attempt_timeout_ms", None):
+        settings["attempt_timeout"] = milliseconds / 1000
     if addresses := settings.pop("addresses", None):
         mock.patch("socket.getaddrinfo", lambda name, port, *_: [
             (socket.AF_INET, socket.SOCK_STREAM, 0, "", (address, port)) for address in addresses]).start()

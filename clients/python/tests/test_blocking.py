@@ -1,5 +1,7 @@
 import asyncio
 import multiprocessing
+import subprocess
+import sys
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -50,6 +52,19 @@ class BlockingLedgerTest(unittest.IsolatedAsyncioTestCase):
         await asyncio.to_thread(child.join, 60)
         await asyncio.to_thread(self.pay, "after")
         self.assertEqual((child.exitcode, self.node.keys), (0, ["before", "child", "after"]))
+
+    async def test_a_thread_and_an_exit_handler_pay_after_the_main_thread_has_returned(self) -> None:
+        program = f"""if True:
+            import atexit, threading, payledger
+            ledger = payledger.BlockingLedger(["http://localhost:{self.node.address[1]}"], "secret")
+            pay = lambda key: print(type(ledger.pay(key, {PAYMENT})).__name__)
+            # This starts the client's own thread, but is too large to open a connection.
+            pay("k" * 1_000_000)
+            atexit.register(pay, "handler")
+            threading.Thread(target=lambda: (threading.main_thread().join(), pay("thread"))).start()
+            """
+        said = await asyncio.to_thread(lambda: subprocess.check_output([sys.executable, "-c", program], timeout=120))
+        self.assertEqual(said.split(), [b"Unknown", b"Applied", b"Applied"])
 
     async def test_closing_ends_another_threads_call_as_unknown(self) -> None:
         arrived = asyncio.Event()

@@ -1,7 +1,9 @@
 import asyncio
 import socket
+import threading
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 from payledger import Ledger, Problem, Unknown, or_raise
@@ -116,6 +118,17 @@ class LedgerTest(unittest.IsolatedAsyncioTestCase):
                     await self.pay_all(ledger, 20)
                     await asyncio.sleep(0.05)
         self.assertEqual(ledger.resends, 0)
+
+    async def test_a_name_is_looked_up_while_the_default_executor_is_full(self) -> None:
+        loop, done = asyncio.get_running_loop(), threading.Event()
+        self.addCleanup(done.set)
+        loop.set_default_executor(ThreadPoolExecutor(1))
+        loop.run_in_executor(None, done.wait)
+        async with Ledger([f"http://localhost:{self.node.address[1]}"], "secret") as ledger:
+            await self.pay_all(ledger, 1)
+
+    async def test_a_lone_surrogate_is_sent_as_an_escape(self) -> None:
+        self.assertEqual(or_raise(await self.client(self.node).pay_for_id("é\ud83d", PAYMENT)), "é\ud83d")
 
     async def test_a_retry_waits_as_long_as_retry_after_says(self) -> None:
         self.node.whole = failed(503, "unavailable")

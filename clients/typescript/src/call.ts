@@ -8,6 +8,8 @@ export interface Request<T> {
   target: number | string;
   /** Reads the body of a yes, or gives undefined if that is not the ledger's. */
   read(body: JsonObject): T | undefined;
+  /** The code by which a look-up learns that there is no such thing, which is a yes with no value. */
+  absent?: string;
 }
 
 export function membersOf({ members }: Request<unknown>): string {
@@ -19,6 +21,9 @@ export class Call<T = unknown> {
   ended = false;
   /** The attempts that ended with neither a yes nor a no. */
   failures = 0;
+  timeouts = 0;
+  /** Whether its last attempt got a 503 or no answer. */
+  unserved = false;
   /** How often its present attempt has been taken from a silent node. */
   copies = 0;
   /** The link on which its last attempt failed. */
@@ -32,6 +37,7 @@ export class Call<T = unknown> {
 
   constructor(
     readonly request: Request<T>,
+    readonly bytes: number,
     readonly timeoutMs: number,
     resolve: (outcome: Outcome<T>) => void,
     pending: Pending,
@@ -49,12 +55,16 @@ export class Call<T = unknown> {
       return undefined;
     }
     const problem = readProblem(url, status, answer.body);
-    if (!isRecorded(problem)) return problem;
-    this.#end({ kind: 'refused', problem });
+    if (problem.status === 404 && problem.code === this.request.absent && answer.recorded !== true)
+      this.#end({ kind: 'applied', value: undefined as T, replayed: false });
+    else if (isRecorded(problem)) this.#end({ kind: 'refused', problem });
+    else return problem;
     return undefined;
   }
 
   note(problem: Problem): void {
+    if (problem.code === 'timeout') this.timeouts++;
+    this.unserved = problem.status === 0 || problem.status === 503;
     // That one node is down says less than the reason that another gave.
     if (!this.#problem || problem.code !== 'unreachable') this.#problem = problem;
   }

@@ -16,6 +16,8 @@ export interface Endpoint {
 
 export interface Listener {
   line(line: JsonObject): void;
+  /** More of an unfinished line has come. */
+  receiving(): void;
   writable(): void;
   closed(why: Problem, retryAfterMs: number): void;
 }
@@ -65,6 +67,11 @@ export class Connection {
     return this.#request.writableNeedDrain;
   }
 
+  /** Whether it is still connecting or writing, either of which keeps the process alive. */
+  get isSending(): boolean {
+    return this.#request.writableLength > 0;
+  }
+
   write(lines: string): void {
     this.#request.write(lines);
   }
@@ -91,6 +98,7 @@ export class Connection {
     response.setEncoding('utf8').on('error', (error) => this.#breakOff(error));
     response.on('data', (text: string) => {
       const end = status === 200 ? text.lastIndexOf('\n') : -1;
+      if (status === 200 && end < 0) this.#listener.receiving();
       const lines = end < 0 ? [] : (rest + text.slice(0, end)).split('\n');
       rest = end < 0 ? rest + text : text.slice(end + 1);
       for (const line of lines.map(parse)) {

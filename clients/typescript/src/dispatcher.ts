@@ -1,4 +1,4 @@
-import { Call, type Request } from './call.js';
+import { Call, membersOf, type Request } from './call.js';
 import type { Endpoint } from './connection.js';
 import { Gateways } from './gateways.js';
 import { Link, type LinkOwner, TICK_MS } from './link.js';
@@ -7,6 +7,8 @@ import { isRejection, noAnswer, type Outcome, type Problem } from './outcome.js'
 import { Pending } from './pending.js';
 import { covers, keyTarget } from './routing.js';
 
+/** No valid call is longer. A node of 0.6.0 takes 128 KiB, id included, and cannot say which call a longer line was. */
+const MOST_LINE_BYTES = 127 * 1024;
 /** One process cannot fill packets for more nodes. */
 const MOST_NODES_IN_USE = 8;
 /** The gateways are used from this many calls a second for each, unless this many are unanswered for each. */
@@ -16,6 +18,8 @@ const STEADY_MS = 5000;
 const MOST_REJECTIONS = 3;
 const FIRST_BACKOFF_MS = 20;
 const LONGEST_BACKOFF_MS = 1000;
+/** For this long after its last call, a client still opens connections and looks names up. */
+const ACTIVE_TICKS = 250 / TICK_MS;
 const IDLE_TICKS = 30_000 / TICK_MS;
 const MOST_SAVED_RESENDS = 10_000;
 const RESENDS_EARNED_IN_TICK = 50;
@@ -47,7 +51,15 @@ export class Dispatcher implements LinkOwner {
   }
 
   call<T>(request: Request<T>, timeoutMs: number): Promise<Outcome<T>> {
+    const bytes = Buffer.byteLength(membersOf(request));
     return new Promise((resolve) => {
+      if (bytes > MOST_LINE_BYTES) {
+        resolve({
+          kind: 'unknown',
+          problem: { status: 413, code: 'too_large', detail: `a call is at most ${MOST_LINE_BYTES} bytes` },
+        });
+        return;
+      }
       if (this.#pending.count >= this.#maxPending) {
         resolve({
           kind: 'unknown',
@@ -58,7 +70,7 @@ export class Dispatcher implements LinkOwner {
       this.#calls++;
       this.#idleTicks = 0;
       this.#ticker ??= setInterval(() => this.#tick(), TICK_MS).unref();
-      this.#send(new Call(request, timeoutMs, resolve, this.#pending));
+      this.#send(new Call(request, bytes, timeoutMs, resolve, this.#pending));
     });
   }
 
@@ -160,7 +172,7 @@ export class Dispatcher implements LinkOwner {
   }
 
   #tick(): void {
-    this.#links.tick();
+    this.#links.tick(this.#idleTicks < ACTIVE_TICKS);
     this.#review();
     this.#reviewGateways();
     this.#savedResends = Math.min(MOST_SAVED_RESENDS, this.#savedResends + RESENDS_EARNED_IN_TICK);

@@ -1,5 +1,5 @@
 import { createHmac, randomUUID } from 'node:crypto';
-import { membersOf, type Request } from './call.js';
+import type { Request } from './call.js';
 import { Dispatcher } from './dispatcher.js';
 import type * as api from './documents.js';
 import { isRejection, type JsonObject, LedgerError, type Outcome } from './outcome.js';
@@ -56,8 +56,6 @@ type Reader<T> = (body: JsonObject) => T | undefined;
 
 const PAGE_ROWS = 1000;
 const SECRET_PREFIX = 'whsec_';
-/** A node takes 128 KiB, id included. It cannot say which call a longer line was. */
-const MOST_LINE_BYTES = 127 * 1024;
 
 /** Tags a key with its payer, which saves a commit. The same id under another payer is another key. */
 export function taggedKey(payer: string, id: string): string {
@@ -304,21 +302,13 @@ export class Ledger {
     options?: CallOptions,
     read: Reader<T> = readDocument,
   ): Promise<T | undefined> {
-    const outcome = await this.#call({ members: toMembers({ method: 'GET', path }), target, read }, options);
+    const members = toMembers({ method: 'GET', path });
+    const outcome = await this.#call<T | undefined>({ members, target, read, absent: notFound }, options);
     if (outcome.kind === 'applied') return outcome.value;
-    if (outcome.problem.status === 404 && outcome.problem.code === notFound) return undefined;
     throw new LedgerError(outcome.problem, !isRejection(outcome.problem));
   }
 
   #call<T>(request: Request<T>, options?: CallOptions, dispatcher = this.#dispatcher): Promise<Outcome<T>> {
-    const members = membersOf(request);
-    // No character takes over three bytes.
-    if (3 * members.length > MOST_LINE_BYTES && Buffer.byteLength(members) > MOST_LINE_BYTES) {
-      return Promise.resolve({
-        kind: 'unknown',
-        problem: { status: 413, code: 'too_large', detail: `a call is at most ${MOST_LINE_BYTES} bytes` },
-      });
-    }
     return dispatcher.call(request, positive('timeoutMs', options?.timeoutMs ?? this.#timeoutMs));
   }
 }

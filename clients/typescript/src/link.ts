@@ -16,6 +16,8 @@ const LEAST_GAP_MS = 1;
 const GAP_MS_FOR_CALL = 0.01;
 const LONGEST_GAP_MS = 5;
 const MOST_IN_PACKET = 400;
+/** Proxies limit a request's body, and nginx by default to 1 MiB. */
+const FULL_PACKET_BYTES = 512 * 1024;
 const MOST_STREAMS = 5;
 /** Cold nodes fall silent in turn, and would otherwise pass the same backlog round and round. */
 const MOST_COPIES = 2;
@@ -42,6 +44,8 @@ export class Link implements StreamOwner {
   readonly #streams = new Set<Stream>();
   #lasting: Stream | undefined;
   #unsent: Call[] = [];
+  /** Retries that wait for the next tick, to share a new connection. */
+  readonly #detours: Call[] = [];
   #unanswered = 0;
   #flushDue = false;
   #flushedMs = 0;
@@ -70,7 +74,7 @@ export class Link implements StreamOwner {
   }
 
   get load(): number {
-    return this.#unsent.length + this.#unanswered;
+    return this.#unsent.length + this.#detours.length + this.#unanswered;
   }
 
   /** Whether it has not failed, fallen silent or called itself slow. */
@@ -79,7 +83,16 @@ export class Link implements StreamOwner {
     return this.#quietTicks <= Math.max(LEAST_SILENCE_TICKS, this.#attemptTicks / SILENCES_IN_ATTEMPT);
   }
 
+  /** The URL may be a load balancer's, so a call that it has not served keeps off the lasting stream. */
   add(call: Call): void {
+    if (call.unserved && call.failedOn === this && this.#lasting) {
+      this.#detours.push(call);
+      return;
+    }
+    this.#queue(call);
+  }
+
+  #queue(call: Call): void {
     this.#unsent.push(call);
     this.#flushSoon();
   }
@@ -101,11 +114,9 @@ export class Link implements StreamOwner {
     while (this.#unsent.length > 0) {
       const open = this.#lasting?.opened ? this.#lasting : undefined;
       if (open ? open.connection.isFull : this.#streams.size >= MOST_STREAMS) return;
-      const calls = this.#unsent.splice(0, MOST_IN_PACKET).filter((call) => !call.ended);
-      if (calls.length === 0) continue;
-      (open ?? this.#open(false)).send(calls, this.#takeTurnToAskRoutes());
-      this.#unanswered += calls.length;
-      this.#flushedMs = performance.now();
+      const calls = takePacket(this.#unsent);
+      if (calls.length === 0) return;
+      this.#send(open ?? this.#open(false), calls);
       if (!this.#lasting && !this.#down && this.#ticks >= this.#reopenTick) {
         this.#lasting = this.#open(true);
         this.#lasting.send([], true);
@@ -113,12 +124,23 @@ export class Link implements StreamOwner {
     }
   }
 
-  tick(): void {
+  #send(stream: Stream, calls: Call[]): void {
+    stream.send(calls, this.#takeTurnToAskRoutes());
+    this.#unanswered += calls.length;
+    this.#flushedMs = performance.now();
+  }
+
+  /** @param active whether the client has calls, or has just had some. If not, nothing may keep the process alive */
+  tick(active: boolean): void {
     this.#ticks++;
     if (this.#unanswered > 0) this.#quietTicks++;
     else if (this.isWell) this.#quietTicks = 0;
     for (const stream of [...this.#streams]) stream.tick(this.#attemptTicks);
-    if (!this.isWell) this.probe();
+    const calls = this.#streams.size < MOST_STREAMS ? takePacket(this.#detours) : [];
+    if (calls.length > 0) this.#send(this.#open(false), calls);
+    for (const call of this.#detours.splice(0)) this.#queue(call);
+    if (!active) this.#close([...this.#streams].filter((stream) => stream.connection.isSending));
+    else if (!this.isWell) this.probe();
   }
 
   /** Asks a node that has no calls for its routes, at most once a second. */
@@ -144,8 +166,12 @@ export class Link implements StreamOwner {
   }
 
   disconnect(): void {
-    for (const stream of [...this.#streams]) stream.connection.close(noAnswer('unreachable', 'the stream was closed'));
+    this.#close([...this.#streams]);
     this.#agent.destroy();
+  }
+
+  #close(streams: Stream[]): void {
+    for (const stream of streams) stream.connection.close(noAnswer('unreachable', 'the stream was closed'));
   }
 
   answered(attempt: Attempt, answer: JsonObject): void {
@@ -179,7 +205,7 @@ export class Link implements StreamOwner {
 
   closed(stream: Stream, retryAfterMs: number): void {
     this.#streams.delete(stream);
-    if (stream.attempts.size > 0) this.#down = true;
+    if (stream.attempts.size > 0 && !stream.unavailable) this.#down = true;
     // What answers there next may be another cluster.
     if (stream.attempts.size > 0 || stream.lasting) this.routes = undefined;
     if (retryAfterMs > 0) this.restUntilMs = performance.now() + retryAfterMs;
@@ -188,7 +214,7 @@ export class Link implements StreamOwner {
       // A URL that serves but gives no lasting stream is probably a gateway that never will, so it is asked ever less.
       this.#reopenWaitTicks =
         stream.opened || this.#down ? TICKS_IN_SECOND : Math.min(LONGEST_REOPEN_TICKS, 2 * this.#reopenWaitTicks);
-      this.#reopenTick = this.#ticks + this.#reopenWaitTicks;
+      this.#reopenTick = this.#ticks + (stream.unavailable ? 0 : this.#reopenWaitTicks);
     }
     this.#flushSoon();
   }
@@ -209,4 +235,20 @@ export class Link implements StreamOwner {
     this.#askedRoutesTick = this.#ticks;
     return true;
   }
+}
+
+/** Takes the first calls from a list, and drops those that have ended. */
+function takePacket(waiting: Call[]): Call[] {
+  const calls: Call[] = [];
+  let taken = 0;
+  let bytes = 0;
+  for (const call of waiting) {
+    if (calls.length === MOST_IN_PACKET || bytes >= FULL_PACKET_BYTES) break;
+    taken++;
+    if (call.ended) continue;
+    calls.push(call);
+    bytes += call.bytes;
+  }
+  waiting.splice(0, taken);
+  return calls;
 }

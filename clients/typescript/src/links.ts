@@ -13,7 +13,7 @@ export class Links {
   readonly #endpoints: Endpoint[];
   readonly #connect: (to: Endpoint) => Link;
   readonly #lookingUp = new Set<Endpoint>();
-  #ticks = 0;
+  #ticksSinceLookUp = LOOK_UP_TICKS;
 
   constructor(endpoints: Endpoint[], connect: (to: Endpoint) => Link) {
     this.#endpoints = endpoints;
@@ -32,11 +32,14 @@ export class Links {
     this.#leaving.push(...[...old.values()].filter((link) => !this.gateways.has(link.url)));
   }
 
-  tick(): void {
+  /** @param active whether the client has calls, or has just had some */
+  tick(active: boolean): void {
     for (const link of this.#leaving) if (link.load === 0) link.disconnect();
     this.#leaving = this.#leaving.filter((link) => link.load > 0);
-    for (const link of this.all) link.tick();
-    if (this.#ticks++ % LOOK_UP_TICKS === 0) for (const endpoint of this.#endpoints) this.#lookUp(endpoint);
+    for (const link of this.all) link.tick(active);
+    if (++this.#ticksSinceLookUp < LOOK_UP_TICKS || !active) return;
+    this.#ticksSinceLookUp = 0;
+    for (const endpoint of this.#endpoints) this.#lookUp(endpoint);
   }
 
   #lookUp(endpoint: Endpoint): void {

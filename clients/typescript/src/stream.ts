@@ -3,6 +3,7 @@ import { type Call, membersOf } from './call.js';
 import { Connection, type Endpoint } from './connection.js';
 import { type JsonObject, noAnswer, type Problem } from './outcome.js';
 
+const MOST_DOUBLINGS = 2;
 const ROUTES_ID = 0;
 const ROUTES = `{"id":${ROUTES_ID},"method":"GET","path":"/v1/routes"}\n`;
 
@@ -27,6 +28,8 @@ export class Stream {
   readonly connection: Connection;
   /** A line has been answered, which shows that no gateway waits for the end of the request. */
   opened = false;
+  /** Its latest answer was 503, which even a node that is cut off from the others gives. */
+  unavailable = false;
   readonly #owner: StreamOwner;
   readonly #late: Problem;
   #lastId = ROUTES_ID;
@@ -34,6 +37,7 @@ export class Stream {
   #reached = ROUTES_ID;
   readonly #reachedAtTicks: number[] = [];
   #quietTicks = 0;
+  #doublings = 0;
 
   /** @param lasting whether its request goes on after the first packet */
   constructor(
@@ -46,6 +50,9 @@ export class Stream {
     this.#late = noAnswer('timeout', `${endpoint.url} did not answer in time`);
     this.connection = new Connection(endpoint, agent, {
       line: (line) => this.#receive(line),
+      receiving: () => {
+        this.#quietTicks = 0;
+      },
       writable: () => owner.flush(),
       closed: (why, retryAfterMs) => {
         owner.closed(this, retryAfterMs);
@@ -56,7 +63,10 @@ export class Stream {
 
   send(calls: Call[], askRoutes: boolean): void {
     let packet = askRoutes ? ROUTES : '';
+    if (this.attempts.size === 0) this.#doublings = 0;
     for (const call of calls) {
+      // A call that has run out of time before gets longer, so that an answer which is merely slow can come.
+      if (call.timeouts > this.#doublings) this.#doublings = Math.min(MOST_DOUBLINGS, call.timeouts);
       this.attempts.set(++this.#lastId, { call, superseded: false });
       packet += `{"id":${this.#lastId},${membersOf(call.request)}}\n`;
     }
@@ -66,10 +76,13 @@ export class Stream {
 
   /** An attempt's time begins when the node reaches it. Until then it stands in line, which a resend would lengthen. */
   tick(attemptTicks: number): void {
-    if (this.#reachedAtTicks.push(this.#reached) > attemptTicks)
-      this.#failBefore(this.#reachedAtTicks.shift() ?? 0, this.#late);
-    if (this.lasting && this.opened && this.attempts.size === 0) this.#quietTicks = 0;
-    else if (++this.#quietTicks > attemptTicks) this.connection.close(this.#late);
+    const patience = attemptTicks * 2 ** this.#doublings;
+    this.#reachedAtTicks.push(this.#reached);
+    while (this.#reachedAtTicks.length > patience) this.#failBefore(this.#reachedAtTicks.shift() ?? 0, this.#late);
+    const resting = this.lasting && this.opened && this.attempts.size === 0;
+    if (resting && !this.unavailable) this.#quietTicks = 0;
+    // Behind a load balancer, only a new connection can lead to another node.
+    else if (++this.#quietTicks > (resting ? patience / 4 : patience)) this.connection.close(this.#late);
   }
 
   #failBefore(endId: number, why: Problem): void {
@@ -86,8 +99,11 @@ export class Stream {
     if (attempt) {
       this.attempts.delete(line.id);
       this.#reached = Math.max(this.#reached, line.id);
-      this.#quietTicks = 0;
+      this.unavailable = line.status === 503;
+      if (!this.unavailable) this.#quietTicks = 0;
       this.#owner.answered(attempt, line);
+      // The agent would otherwise keep the connection, and give it to the retry.
+      if (this.unavailable && !this.lasting && this.attempts.size === 0) this.connection.close(this.#late);
     } else if (line.id === ROUTES_ID) {
       this.opened = true;
       this.#owner.learn(line.body);

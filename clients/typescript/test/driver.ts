@@ -5,14 +5,16 @@ import { readFileSync } from 'node:fs';
 import { createInterface } from 'node:readline';
 import { Ledger, LedgerError } from 'payledger';
 
-const { urls, api_key: apiKey, webhook_secret: webhookSecret, ca, addresses } = JSON.parse(process.env.SETTINGS ?? '');
+const settings = JSON.parse(process.env.SETTINGS ?? '');
+const { urls, api_key: apiKey, webhook_secret: webhookSecret, ca, addresses } = settings;
+const attemptTimeoutMs = settings.attempt_timeout_ms;
 if (addresses) {
   const found = addresses.map((address: string) => ({ address, family: 4 }));
   Reflect.set(dns, 'lookup', (_name: string, _options: object, done: (error: null, found: object) => void) =>
     setImmediate(done, null, found),
   );
 }
-const ledger = new Ledger({ urls, apiKey, webhookSecret, ca: ca && readFileSync(ca, 'utf8') });
+const ledger = new Ledger({ urls, apiKey, webhookSecret, attemptTimeoutMs, ca: ca && readFileSync(ca, 'utf8') });
 
 async function make(call: string, args: unknown[], options: object): Promise<object> {
   try {

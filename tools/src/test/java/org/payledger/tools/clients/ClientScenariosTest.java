@@ -1,36 +1,21 @@
 package org.payledger.tools.clients;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.payledger.client.Json.MAPPER;
 
-import java.io.IOException;
 import java.math.BigInteger;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.payledger.client.Keys;
-import org.payledger.client.LedgerClient;
 import org.payledger.client.model.Capture;
 import org.payledger.client.model.Entry;
 import org.payledger.client.model.NewAccount;
@@ -49,61 +34,9 @@ import org.payledger.tools.cluster.TestCluster;
 import org.payledger.tools.everyday.LossyGateway;
 import tools.jackson.databind.JsonNode;
 
-/** Plays the same scenarios with every client, as it is installed from its package, against three real nodes. */
-@Isolated
-@Timeout(600)
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class ClientScenariosTest {
-    private static final long FUNDS = 1_000_000_000;
+/** The scenarios of the clients' calls, and of nodes that fail. */
+class ClientScenariosTest extends Scenarios {
     private static final long LARGEST_AMOUNT = (1L << 53) - 1;
-    private static final Duration BRIEFLY = Duration.ofSeconds(1);
-    private static final int WAVE = 200;
-
-    private final Map<Language, List<String>> commands = new EnumMap<>(Language.class);
-    private final List<Proxy> proxies = new ArrayList<>();
-    /** The results of a scenario's waves of payments. Payment N, from 1, has the amount N. */
-    private final List<CompletableFuture<JsonNode>> payments = new ArrayList<>();
-    private Path dir;
-    private TestCluster cluster;
-    /** Sets the scene and reads the books, past every fault. */
-    private LedgerClient books;
-    private int scenarios;
-    private String customer;
-    private String merchant;
-
-    @BeforeAll
-    void startTheNodes(@TempDir Path temporary) throws IOException, InterruptedException {
-        dir = temporary;
-        cluster = TestCluster.start(dir.resolve("cluster"), 3, 3);
-        books = cluster.client().build();
-    }
-
-    @BeforeEach
-    void openAccounts() {
-        customer = "customer-" + ++scenarios;
-        merchant = "merchant-" + scenarios;
-        books.createAccount(NewAccount.customer(customer, "USD", FUNDS)).join().orThrow();
-        books.createAccount(NewAccount.merchant(merchant, "USD")).join().orThrow();
-    }
-
-    @AfterEach
-    void endTheFaults() throws IOException, InterruptedException {
-        for (Proxy proxy : proxies)
-            proxy.close();
-        proxies.clear();
-        payments.clear();
-        for (int node : cluster.nodes().nodes()) {
-            if (cluster.nodes().started().contains(node)) continue;
-            cluster.nodes().start(node);
-            cluster.nodes().awaitReady();
-            awaitNoProblems();
-        }
-    }
-
-    @AfterAll
-    void stopTheNodes() throws IOException {
-        cluster.close();
-    }
 
     @ParameterizedTest
     @EnumSource
@@ -208,6 +141,7 @@ class ClientScenariosTest {
     @EnumSource
     void aClientSaysRefusedOnlyOfARefusalThatTheLedgerHasRecorded(Language language) throws Exception {
         try (Driver client = client(language, Map.of());
+                Driver reader = client(language, Map.of());
                 Driver stranger = client(language, Map.of("api_key", "plk_" + "0".repeat(48)))) {
             assertThat(verdict(client.call("pay", key("paid"), order(1)))).isEqualTo("applied");
             assertThat(client.call("pay", key("paid"), order(1)).path("replayed").asBoolean()).isTrue();
@@ -220,9 +154,28 @@ class ClientScenariosTest {
 
             assertThat(verdict(client.call("pay", key("dear"), order(FUNDS)))).isEqualTo("refused insufficient_funds");
             assertThat(verdict(client.call("paymentByKey", key("dear")))).isEqualTo("refused insufficient_funds");
+            assertThat(verdict(client.call("refund", key("astray"), new NewRefund("pay_" + "0".repeat(32), 1))))
+                    .isEqualTo("refused payment_not_found");
+            // Java's first calls are plain requests, and its later ones are on a stream.
+            for (int i = 0; i < 100; i++)
+                assertThat(verdict(reader.call("paymentByKey", key("astray")))).isEqualTo("refused payment_not_found");
             assertThat(verdict(client.call("createAccount", NewAccount.merchant(customer, "USD"))))
                     .isEqualTo("refused account_exists");
             assertThat(balance(merchant)).isEqualTo(1);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aClientPaysAndRepeatsAPaymentWithTheMostMetadata(Language language) throws Exception {
+        try (Driver client = client(language, Map.of())) {
+            for (String character : List.of("😀", "\u0001")) {
+                var large = order(1).withMetadata(fullMetadata(character));
+                JsonNode paid = client.value("pay", key(character.length()), large);
+                assertThat(client.value("pay", key(character.length()), large)).isEqualTo(paid);
+                assertThat(books.payment(id(paid)).orElseThrow().metadata()).isEqualTo(large.metadata());
+            }
+            assertThat(balance(merchant)).isEqualTo(2);
         }
     }
 
@@ -348,91 +301,5 @@ class ClientScenariosTest {
                 }
             }
         }
-    }
-
-    private Driver client(Language language, Map<String, Object> changes) throws IOException, InterruptedException {
-        if (!commands.containsKey(language))
-            commands.put(language, language.install(Files.createTempDirectory(dir, "client")));
-        Map<String, Object> settings = new HashMap<>(Map.of("urls", cluster.nodes().urls(), "api_key",
-                cluster.nodes().apiKey(), "webhook_secret", cluster.nodes().webhookSecret()));
-        settings.putAll(changes);
-        return new Driver(requireNonNull(commands.get(language)), dir, settings);
-    }
-
-    private void awaitNoProblems() throws InterruptedException {
-        cluster.awaitStatus(status -> status.path("problems").isEmpty());
-    }
-
-    /** Returns the proxies' URLs. */
-    private List<String> proxyEachNode() throws IOException {
-        for (var url : cluster.nodes().urls())
-            proxies.add(new Proxy(url.getPort()));
-        return proxies.stream().map(proxy -> "http://127.0.0.1:" + proxy.port()).toList();
-    }
-
-    private void payThroughEachProxyInTurn(Driver client) {
-        payWaves(client, 2);
-        for (Proxy speaking : proxies) {
-            proxies.forEach(proxy -> proxy.fromTarget().setBlocked(!proxy.equals(speaking)));
-            payWaves(client, 2);
-        }
-        assertEachPaidOnce();
-    }
-
-    private List<CompletableFuture<JsonNode>> startWave(Driver client) {
-        var wave = IntStream.rangeClosed(payments.size() + 1, payments.size() + WAVE)
-                .mapToObj(number -> client.start("pay", key(number), order(number))).toList();
-        payments.addAll(wave);
-        return wave;
-    }
-
-    private void payWaves(Driver client, int waves) {
-        for (int i = 0; i < waves; i++)
-            assertApplied(startWave(client));
-    }
-
-    private static void assertApplied(List<CompletableFuture<JsonNode>> results) {
-        assertThat(results.stream().map(result -> verdict(result.join())).distinct()).containsOnly("applied");
-    }
-
-    private void assertEachPaidOnce() {
-        assertApplied(payments);
-        var recorded = IntStream.rangeClosed(1, payments.size())
-                .mapToObj(number -> books.paymentByKeyAsync(key(number))).toList();
-        for (int i = 0; i < payments.size(); i++) {
-            assertThat(MAPPER.treeToValue(payments.get(i).join().path("value"), Payment.class))
-                    .isEqualTo(recorded.get(i).join().orElseThrow()).returns(i + 1L, Payment::amount);
-        }
-        long total = payments.size() * (payments.size() + 1L) / 2;
-        assertThat(balance(merchant)).isEqualTo(total);
-        assertThat(balance(customer)).isEqualTo(FUNDS - total);
-    }
-
-    private String key(Object name) {
-        return scenarios + "-" + name;
-    }
-
-    private NewPayment order(long amount) {
-        return new NewPayment(customer, merchant, amount, 0, "USD");
-    }
-
-    private BigInteger balance(String account) {
-        return books.account(account).orElseThrow().balance();
-    }
-
-    private static BigInteger sum(JsonNode account, String field) {
-        return new BigInteger(account.required(field).asString());
-    }
-
-    private static String id(JsonNode document) {
-        return document.required("id").asString();
-    }
-
-    private static String status(JsonNode document) {
-        return document.required("status").asString();
-    }
-
-    private static String verdict(JsonNode result) {
-        return (result.path("outcome").asString() + " " + result.path("code").asString("")).strip();
     }
 }

@@ -40,6 +40,8 @@ final class JavaDriver {
                 .builder(settings.path("urls").valueStream().map(url -> URI.create(url.asString())).toList(),
                         settings.path("api_key").asString())
                 .webhookSecret(settings.path("webhook_secret").asString());
+        if (settings.has("attempt_timeout_ms"))
+            builder.attemptTimeout(Duration.ofMillis(settings.path("attempt_timeout_ms").longValue()));
         LedgerClient ledger = (settings.has("ca") ? builder.trust(Path.of(settings.path("ca").asString())) : builder)
                 .build();
         new BufferedReader(new InputStreamReader(System.in, UTF_8)).lines().map(MAPPER::readTree)

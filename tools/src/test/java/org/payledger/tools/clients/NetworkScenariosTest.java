@@ -1,0 +1,165 @@
+package org.payledger.tools.clients;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.payledger.tools.cluster.LocalCluster;
+import org.payledger.tools.everyday.Programs;
+
+/** The scenarios in which a balancer, a proxy or a poor network stands between the clients and the nodes. */
+class NetworkScenariosTest extends Scenarios {
+    private static final int SHORT_ATTEMPT_MILLIS = 500;
+
+    @ParameterizedTest
+    @EnumSource
+    void aClientBehindABalancerLeavesANodeThatIsCutOff(Language language) throws Exception {
+        try (var cut = new CutOffNode();
+                var balancer = new Balancer(cut.port(), (in, out) -> in.transferTo(out));
+                Driver client = client(language, Map.of("urls", List.of(balancer.url())))) {
+            settleOn(cut, client);
+            assertThat(verdict(client.start(BRIEFLY, "partitions").join())).startsWith("unknown");
+            balancer.sendNewConnectionsTo(firstPort());
+            assertThat(client.value("partitions").intValue()).isPositive();
+            payWaves(client, 1);
+            assertEachPaidOnce();
+            while (cut.openStreams() > 0)
+                client.value("account", merchant);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aClientBehindABalancerPaysThoughItsNodeServesOnlyOtherCalls(Language language) throws Exception {
+        try (var cut = new CutOffNode();
+                var balancer = new Balancer(cut.port(), (in, out) -> in.transferTo(out));
+                Driver client = client(language, Map.of("urls", List.of(balancer.url())))) {
+            settleOn(cut, client);
+            balancer.sendNewConnectionsTo(firstPort());
+            var payment = client.start("pay", key("far"), order(5));
+            while (!payment.isDone())
+                assertThat(verdict(client.call("account", CutOffNode.NEARBY))).isEqualTo("absent");
+            assertThat(verdict(payment.join())).isEqualTo("applied");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aClientPaysOnceBehindNginxWithItsDefaults(Language language, @TempDir Path prefix) throws Exception {
+        String address = "127.0.0.1:" + LocalCluster.freePorts(1);
+        Path settings = Files.writeString(prefix.resolve("nginx.conf"), """
+                daemon off; master_process off; pid pid; error_log log; events {}
+                http {
+                    access_log off; client_body_temp_path tmp; proxy_temp_path tmp;
+                    fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
+                    server { listen %s; location / { proxy_pass http://127.0.0.1:%d; } }
+                }""".formatted(address, firstPort()));
+        Process nginx = new ProcessBuilder(Programs.find("nginx").toString(), "-p", prefix.toString(), "-c",
+                settings.toString(), "-e", "log").start();
+        try (Driver client = client(language, Map.of("urls", List.of("http://" + address)))) {
+            payWaves(client, 3);
+            assertEachPaidOnce();
+            // Together these are many times what nginx takes in one request.
+            var large = order(1).withMetadata(fullMetadata("😀"));
+            assertApplied(
+                    IntStream.range(0, 300).mapToObj(i -> client.start("payForId", key("large" + i), large)).toList());
+            assertThat(client.rows(Map.of(), "paymentsTo", merchant)).hasSize(payments.size() + 300);
+            assertThat(prefix.resolve("log")).content().doesNotContain("too large");
+        } finally {
+            nginx.destroyForcibly().waitFor();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aClientPassesOverAGatewaysInterimAnswers(Language language) throws Exception {
+        try (var gateway = new Balancer(firstPort(), (in, out) -> {
+            int first = in.read();
+            out.write("HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII));
+            out.write(first);
+            in.transferTo(out);
+        }); Driver client = client(language, Map.of("urls", List.of(gateway.url())))) {
+            payWaves(client, 2);
+            assertEachPaidOnce();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aClientGetsAnAnswerThatTakesLongerThanItsFirstAttempt(Language language) throws Exception {
+        try (var gateway = new Balancer(firstPort(), (in, out) -> {
+            Thread.sleep(SHORT_ATTEMPT_MILLIS * 3 / 2);
+            in.transferTo(out);
+        }); Driver client = impatientClient(language, gateway)) {
+            client.value("pay", key("slow"), order(5));
+            assertThat(balance(merchant)).isEqualTo(5);
+        }
+    }
+
+    /** Java reads a page in a plain request, which must end within its attempt. */
+    @ParameterizedTest
+    @EnumSource(names = {"TYPESCRIPT", "PYTHON"})
+    void aClientReadsAPageThatTakesLongerThanAnyAttemptToArrive(Language language) throws Exception {
+        for (int i = 0; i < 3; i++)
+            books.pay(key(i), order(1).withMetadata(fullMetadata("x"))).join().orThrow();
+        try (var gateway = new Balancer(firstPort(), (in, out) -> {
+            byte[] piece = new byte[200];
+            for (int count = in.read(piece); count > 0; count = in.read(piece)) {
+                out.write(piece, 0, count);
+                Thread.sleep(20);
+            }
+        }); Driver client = impatientClient(language, gateway)) {
+            assertThat(client.rows(Map.of(), "paymentsTo", merchant)).hasSize(3);
+        }
+    }
+
+    /** Closing the driver checks that it ends. */
+    @ParameterizedTest
+    @EnumSource
+    void aProgramEndsThoughOneOfItsNodesDropsPackets(Language language) throws Exception {
+        List<SocketChannel> backlog = new ArrayList<>();
+        try (var full = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            // The kernel drops the packets of any connection beyond these.
+            for (int i = 0; i < 4; i++) {
+                backlog.add(SocketChannel.open());
+                backlog.getLast().configureBlocking(false);
+                backlog.getLast().connect(full.getLocalSocketAddress());
+            }
+            try (Driver client = client(language, Map.of("urls",
+                    List.of("http://127.0.0.1:" + full.getLocalPort(), cluster.nodes().urls().getFirst())))) {
+                payWaves(client, 1);
+                assertEachPaidOnce();
+            }
+        } finally {
+            for (SocketChannel waiting : backlog)
+                waiting.close();
+        }
+    }
+
+    private static void settleOn(CutOffNode node, Driver client) throws InterruptedException {
+        for (int calls = 0; calls < 20 || node.openStreams() == 0; calls++) {
+            assertThat(verdict(client.call("account", CutOffNode.NEARBY))).isEqualTo("absent");
+            Thread.sleep(10);
+        }
+    }
+
+    private Driver impatientClient(Language language, Balancer gateway) throws IOException, InterruptedException {
+        return client(language, Map.of("urls", List.of(gateway.url()), "attempt_timeout_ms", SHORT_ATTEMPT_MILLIS));
+    }
+
+    private int firstPort() {
+        return cluster.nodes().urls().getFirst().getPort();
+    }
+}
