@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
+import org.payledger.server.cluster.Maps;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.chaos.check.Findings;
 import org.payledger.tools.chaos.history.Views.Transaction;
@@ -25,6 +26,17 @@ import org.payledger.tools.load.LoadSettings;
  * @param log gets what the commands print
  */
 public record ArchiveTrial(Path location, Path work, Path log) {
+    /** The trial of one of the clusters that share the location. A restore that names none of them must refuse to choose. */
+    ArchiveTrial of(LocalCluster cluster, Findings findings)
+            throws IOException, InterruptedException, TimeoutException {
+        var commands = new Commands(log);
+        int exitCode = commands
+                .exitCode(commands.start(List.of("restore", "--from=" + location, "--dir=" + work, "127.0.0.1:1")));
+        findings.expect(ARCHIVE, exitCode == 1, () -> "a restore chose between two clusters: see " + log);
+        return new ArchiveTrial(location.resolve("cluster-" + Maps.read(cluster.directory(0).firstMap()).cluster()),
+                work, log);
+    }
+
     /** @param health of the running cluster, whose whole feed this is */
     public void run(Health health, List<List<Transaction>> feed, Findings findings)
             throws IOException, InterruptedException, TimeoutException {

@@ -163,7 +163,8 @@ final class RestoreScript {
         try (var health = new Health(settings, cluster.root().resolve("cluster.json"));
                 var clients = new Clients(settings, cluster.webhookSecret(), new Population(0, 0), 1, 0,
                         new Recorder())) {
-            stage.archiveTrial().run(health, clients.readBack(PATIENCE), stage.findings());
+            stage.archiveTrial().of(cluster, stage.findings()).run(health, clients.readBack(PATIENCE),
+                    stage.findings());
         }
     }
 
