@@ -43,8 +43,12 @@ public final class Secrets {
     }
 
     private static String signedJoinToken(String peerSecret, String head) {
-        return head + HexFormat.of().formatHex(new Hmac(peerSecret.getBytes(StandardCharsets.UTF_8)).of("join token ",
-                head.getBytes(StandardCharsets.UTF_8)), 0, JOIN_TOKEN_TAIL_BYTES);
+        return head + signature(peerSecret, "join token ", head).substring(0, 2 * JOIN_TOKEN_TAIL_BYTES);
+    }
+
+    /** The key that encrypts the private key in a token's file. Only a holder of the cluster's secret can make it. */
+    public static String sealOf(String peerSecret, String joinToken) {
+        return signature(peerSecret, "join seal ", joinToken);
     }
 
     public static String newWebhookSecret() {
@@ -58,8 +62,13 @@ public final class Secrets {
 
     /** Shows that a holder of the cluster's secret stands behind an API key. It tells nothing of either. */
     public static String voucher(String peerSecret, String apiKey) {
-        return HexFormat.of().formatHex(new Hmac(peerSecret.getBytes(StandardCharsets.UTF_8)).of("status voucher ",
-                apiKey.getBytes(StandardCharsets.UTF_8)));
+        return signature(peerSecret, "status voucher ", apiKey);
+    }
+
+    private static String signature(String peerSecret, String purpose, String text) {
+        return HexFormat.of().formatHex(
+                new Hmac(peerSecret.getBytes(StandardCharsets.UTF_8)).of(purpose,
+                        text.getBytes(StandardCharsets.UTF_8)));
     }
 
     private static byte[] random(int length) {

@@ -31,7 +31,7 @@ public record JoinTokens(ClusterContext node) {
     public record Applicant(String attempt, String url, Address peer, String zone, boolean takesReplicas,
             ClusterVersions supports) {}
 
-    /** @param seal the secret that was given when the token was made */
+    /** @param seal the secret that was given when the token was made, or empty from cluster version 7 */
     public record Admitted(int node, ClusterMap map, String seal) {}
 
     /** Its message is for the operator. */
@@ -49,13 +49,17 @@ public record JoinTokens(ClusterContext node) {
         return Secrets.hash(token).substring(0, ID_CHARACTERS);
     }
 
-    /** Records a new token, and completes with when it expires. */
+    /**
+     * Records a new token, and completes with when it expires.
+     *
+     * @param seal is recorded only while nodes of 0.6.0 may serve, which cannot derive it
+     */
     public CompletableFuture<Long> issue(String token, long lifeMicros, String seal) {
         return node.register().latest().thenCompose(map -> {
             if (map.clusterVersion() < Gateway.VERSION_6)
                 throw new Refused("nodes join with tokens only once `payledger cluster finalize` has been run");
             var terms = new Terms(Secrets.hash(token), node.gossip().requireMicros() + lifeMicros, map.era(),
-                    seal, false);
+                    map.clusterVersion() < Gateway.VERSION_7 ? seal : "", false);
             return node.register().gateway
                     .call(ledger -> ledger.compareAndSet(registerOf(idOf(token)), 0, CODEC.encode(terms)))
                     .thenApply(_ -> terms.expiresMicros);

@@ -57,6 +57,16 @@ final class JoiningTest {
         }
     }
 
+    /** What shard 0 keeps goes into every archive and backup. */
+    @Test
+    void theLedgerDoesNotKeepATokensSeal() {
+        try (var script = new Script(1)) {
+            done(script, script.node(0).tokens().issue("token", HOURS.toMicros(1), "secret")).join();
+            assertThat(done(script, script.node(1).tokens().admit("token", script.cluster.applicant(3, true))).join()
+                    .seal()).isEmpty();
+        }
+    }
+
     @Test
     void aTokenIsRefusedIfItIsUnknownRevokedOrExpiredOrTheReleaseIsOld() {
         try (var script = new Script(1)) {
