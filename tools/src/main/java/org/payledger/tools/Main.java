@@ -38,7 +38,10 @@ import org.payledger.tools.verify.VerifyCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.IParameterExceptionHandler;
+import picocli.CommandLine.MissingParameterException;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The {@code payledger} command. */
 @Command(name = "payledger", mixinStandardHelpOptions = true, scope = ScopeType.INHERIT, description = "A double-entry ledger that applies every payment exactly once.")
@@ -64,7 +67,8 @@ public final class Main {
         }
         // JSON and exports are UTF-8 whatever the locale, which would otherwise turn users' text into question marks.
         int status = commandLine(neededFor(args)).setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
-                .execute(args);
+                // Only a writer that is made straight from the stream knows of the stream's errors.
+                .setErr(new PrintWriter(System.err, true, System.err.charset())).execute(args);
         // The JVM waits 300 ms at its exit for any thread that is in a system call, as an HTTP client's always is.
         Thread.getAllStackTraces().keySet().stream().filter(thread -> thread.getName().startsWith("HttpClient-"))
                 .forEach(Thread::interrupt);
@@ -90,6 +94,18 @@ public final class Main {
         commands.forEach(line::addSubcommand);
         CommandLine processor = line.getSubcommands().get("processor");
         if (processor != null) processor.addSubcommand(new DrillCommand());
+        IParameterExceptionHandler usual = line.getParameterExceptionHandler();
+        line.setParameterExceptionHandler((failure, args) -> {
+            int status = usual.handleParseException(failure, args);
+            if (failure instanceof UnmatchedArgumentException || failure instanceof MissingParameterException) {
+                if (!failure.getCommandLine().getCommandSpec().positionalParameters().isEmpty())
+                    failure.getCommandLine().getErr()
+                            .println("If an id begins with -, give the options first, and put -- before it.");
+            }
+            return status;
+        });
+        // Otherwise an id such as -Vb7 would be a request for the version, which succeeds.
+        line.setPosixClusteredShortOptionsAllowed(false);
         return line.registerConverter(Path.class, LocalPaths::parse)
                 .registerConverter(Location.class, LocalPaths::parseLocation)
                 .setExecutionExceptionHandler(CommandFailure::report)

@@ -17,6 +17,7 @@ import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.storage.files.Disk;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
 /**
@@ -60,7 +61,7 @@ public final class ClusterOptions {
         try {
             return found.stream().map(String::strip).map(URI::create).toList();
         } catch (IllegalArgumentException e) {
-            throw new CommandFailure("bad URL: " + e.getMessage());
+            throw new CommandFailure("bad URL: " + e.getMessage(), namedUrls().isPresent() ? ExitCode.USAGE : 1);
         }
     }
 
@@ -106,6 +107,7 @@ public final class ClusterOptions {
 
     /** How long each request is retried. */
     public Duration timeout() {
+        if (timeoutSeconds < 1) throw new CommandFailure("--timeout must be at least 1", ExitCode.USAGE);
         return Duration.ofSeconds(timeoutSeconds);
     }
 
@@ -116,7 +118,8 @@ public final class ClusterOptions {
             ca().ifPresent(builder::trust);
             return builder.build();
         } catch (IllegalArgumentException e) {
-            throw new CommandFailure(String.valueOf(e.getMessage()));
+            boolean typed = namedUrls().isPresent() || apiKey != null;
+            throw new CommandFailure(String.valueOf(e.getMessage()), typed ? ExitCode.USAGE : 1);
         }
     }
 
@@ -125,7 +128,8 @@ public final class ClusterOptions {
     }
 
     private Optional<Path> namedFile() {
-        if (dir != null && cluster != null) throw new CommandFailure("give --dir or --cluster, not both");
+        if (dir != null && cluster != null)
+            throw new CommandFailure("give --dir or --cluster, not both", ExitCode.USAGE);
         return Optional.ofNullable(dir == null ? cluster : dir.resolve(FILE_NAME))
                 .or(() -> environment("PAYLEDGER_CLUSTER").map(Path::of));
     }

@@ -44,6 +44,11 @@ public final class CommandFailure extends RuntimeException {
         return known.exitCode;
     }
 
+    /** Whether the command line is wrong, so that nothing was sent. */
+    public static boolean isOfUsage(Throwable failure) {
+        return failure instanceof CommandFailure own && own.exitCode == CommandLine.ExitCode.USAGE;
+    }
+
     /** Whether running the command again may end otherwise. */
     public static boolean isRetryable(Throwable failure) {
         CommandFailure known = known(failure);

@@ -40,7 +40,7 @@ abstract class KeyedCommand implements Runnable {
         try {
             move();
         } catch (RuntimeException | Error e) {
-            if (used == null || refused || (e instanceof CommandFailure own && own.exitCode() == ExitCode.USAGE))
+            if (used == null || refused || CommandFailure.isOfUsage(e))
                 throw e;
             throw new CommandFailure(CommandFailure.describe(e)
                     + "\nThe key may have paid, now or earlier, so do not use a new one. Run the same command again with"
@@ -63,7 +63,8 @@ abstract class KeyedCommand implements Runnable {
             used = UUID.randomUUID().toString();
             // Before sending: whoever interrupts the command needs the key to finish it safely.
             output.err().println("key: " + used);
-            output.err().flush();
+            if (output.err().checkError())
+                throw new CommandFailure("cannot print a new key, so nothing was sent; give --key", ExitCode.USAGE);
         }
         return switch (write.apply(client, used).join()) {
             case Outcome.Applied<T>(T value, boolean replayed) -> {

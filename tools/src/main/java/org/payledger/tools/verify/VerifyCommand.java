@@ -1,14 +1,12 @@
 package org.payledger.tools.verify;
 
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.payledger.client.LedgerClient;
-import org.payledger.client.LedgerException;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Output;
@@ -37,17 +35,19 @@ public final class VerifyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         long startNanos = System.nanoTime();
-        JsonNode report;
+        boolean wrong = false;
         try {
-            report = follow(cluster.client());
-        } catch (LedgerException | CommandFailure | UncheckedIOException e) {
+            JsonNode report = follow(cluster.client());
+            wrong = !report.required("findings").isEmpty();
+            double seconds = (System.nanoTime() - startNanos) / 1e9;
+            output.print(report, () -> describe(report, seconds));
+            if (wrong) return 1;
+            return report.required("unchecked").isEmpty() ? 0 : CommandFailure.UNKNOWN;
+        } catch (RuntimeException | Error e) {
+            if (wrong || CommandFailure.isOfUsage(e)) throw e;
             // Exit code 1 would say that the books are wrong.
             throw new CommandFailure("Could not check: " + CommandFailure.describe(e), CommandFailure.UNKNOWN);
         }
-        double seconds = (System.nanoTime() - startNanos) / 1e9;
-        output.print(report, () -> describe(report, seconds));
-        if (!report.required("findings").isEmpty()) return 1;
-        return report.required("unchecked").isEmpty() ? 0 : CommandFailure.UNKNOWN;
     }
 
     private JsonNode follow(LedgerClient client) throws InterruptedException {
