@@ -7,6 +7,7 @@ import static org.payledger.client.FakeNode.failed;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -15,6 +16,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -61,6 +64,29 @@ class StreamsTest {
 
     private static String key(JsonNode line) {
         return line.path("key").asString();
+    }
+
+    @Test
+    void streamsAreStillTendedAfterATickCouldNotStartAThread() throws InterruptedException {
+        var real = new RealSurroundings(false, null, Duration.ofSeconds(20));
+        var failed = new AtomicBoolean();
+        var failingOnce = (Surroundings) Proxy.newProxyInstance(Surroundings.class.getClassLoader(),
+                new Class<?>[]{Surroundings.class}, (proxy, method, arguments) -> {
+                    if (method.getName().equals("executeBlocking") && isInTick() && !failed.getAndSet(true))
+                        throw new RejectedExecutionException("there is no thread to be had");
+                    return method.invoke(real, arguments);
+                });
+        StreamingNode node = nodes.get(0);
+        LedgerClient starved = LedgerClient.builder(List.of(node.url()), "secret").build(failingOnce);
+        for (int i = 0; node.lines.isEmpty(); i++) {
+            starved.transfer("k" + i, TRANSFER).join().orThrow();
+            Thread.sleep(10);
+        }
+        assertThat(failed).isTrue();
+    }
+
+    private static boolean isInTick() {
+        return StackWalker.getInstance().walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("tick")));
     }
 
     @Test
