@@ -107,7 +107,9 @@ final class StripeRig implements AutoCloseable {
 
     /** Lets every key expire. A shard forgets them only once an entry has moved its clock. */
     void expireKeys() {
-        ledger.skip(Duration.ofDays(40));
+        Duration time = Duration.ofDays(40);
+        ledger.skip(time);
+        account.second += time.toSeconds();
         List.of(0, 1).forEach(shard -> background.call(gateway -> gateway.tick(shard)).join());
     }
 
