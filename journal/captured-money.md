@@ -29,3 +29,8 @@ tried and dropped. Their money is spendable at once, so it only made their refun
 The random stories used wallet payments, whose money is never pending, and compared only the last balance. These bugs end
 with the right balance. The simulations send the ledger finished notices, each with its total, since they have no threads
 on which to run the adapter.
+
+`StripeOrdersTest` now plays card payments, carts and holds through the real adapter, with requests, edited labels and
+expiring keys, in four orders each. A payout follows every step. Without the fixes, each of its two runs failed within
+three stories. With them, a longer run first failed at story 240, where the ledger was right: a recorded release had taken
+the room of a true refund, which was refused. The story's caller now tries that again.

@@ -9,14 +9,14 @@ before or after its event. The merchant ended with 20.00, and nothing was listed
 heard of a partial release.
 
 **Fix.** From cluster version 7 the charge's notice names its release. The ledger then refuses a request under that id,
-or with no id and that amount. After delivering the notice, the adapter looks for an earlier request, and fails it. In
-that order no request can slip between the two. Both need proof that the refund is the release: its balance transaction,
-the capture's API request, or a running total that equals the rest.
+or with no id and that amount. After delivering the notice, the adapter looks for an earlier request, so none can slip
+between the two. It fails one under the release's id or label, and [lists one with no id](release-fails-true-refund.md).
+All this needs proof that the refund is the release: its balance transaction, the capture's API request, or a running
+total that equals the rest.
 
-**Test.** `StripeCapturesTest.aPartialReleaseThatWasRecordedAsARefundIsTakenOnce` and the two tests after it.
+**Test.** `StripeCapturesTest.aPartialReleaseThatWasRecordedAsARefundIsTakenOnce` and the three tests after it.
 
-**Cost.** A new field of a charge, and one more read for each event of such a charge. Until `finalize`, each such
-release is sent as a failed refund, and the payment lists it as one.
+**Cost.** A new field of a charge, and two more reads for each event of such a charge.
 
 **What did not work.** Sending every release as a failed refund needs no field, and gave the right money. But each such
 payment then showed a failed refund that nobody had asked for, which a caller might try again. Treating every look-alike

@@ -83,8 +83,9 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
         if (reason.equals("expired_uncaptured_charge")) {
             nature = Nature.RELEASE;
         } else if (nature == Nature.UNKNOWN
-                && (!reason.isEmpty() || !request.isEmpty() || PaymentName.in(refund) != null)) {
-            // Only a caller gives a refund a reason or metadata.
+                && (!reason.isEmpty()
+                        || (!event.editsLabels() && (!request.isEmpty() || PaymentName.in(refund) != null)))) {
+            // Only a caller makes a refund with a reason or metadata, though one may label a release later.
             nature = Nature.GENUINE;
         }
         // A charge's event lists its earlier refunds too, which that event's request did not make.

@@ -175,6 +175,10 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
         file.labels.astray().forEach(label -> complaints.addAll(astray(label, file, adjustments)));
         adjustments.wronglyTakenBack(file.version6 ? List.of() : file.notes.takenBack()).forEach(one -> complaints
                 .add(TAKEN_BACK + one.describe() + ", which is a refund after all and no longer counts"));
+        file.provenRelease().stream().filter(file::keepsUnsent).findFirst()
+                .ifPresent(release -> Recollection.doubted(requests.get(), release)
+                        .forEach(request -> complaints
+                                .add(doubtOf(request) + release.id() + " of what was not captured")));
         List<Payout> payouts = adjustments.paidOutOfFailedCharge();
         boolean mayCount = !payouts.isEmpty() && requestsOutliveCharges && !requests.get().isEmpty();
         for (Payout payout : payouts) {

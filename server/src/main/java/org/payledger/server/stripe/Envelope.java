@@ -81,6 +81,10 @@ record Envelope(String name, String type, String account, String context, boolea
         return new Envelope(name, type, "", context, live, time, request, before);
     }
 
+    boolean editsLabels() {
+        return before.has("metadata");
+    }
+
     boolean is(String name) {
         return type.equals(name);
     }

@@ -39,7 +39,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             file.add(sighting);
             file.notes = file.notes.withTotal(sighting, event, file.version6);
             boolean asked = noteTurn(file, sighting.turn());
-            agrees &= naming.add(sighting.nameFor(file, event));
+            agrees &= naming.addChargesLabel(sighting, event);
             agrees &= naming.addOwnLabel(sighting.ownLabel());
             agrees &= lookUp(file, naming, sighting);
             if (opened.mayHaveGoneBack() && (file.hasUnsentRelease() || !file.labels.astray().isEmpty()))
@@ -52,7 +52,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
 
             agrees &= naming.finishMove(event);
             Result result = deliver(file, naming, notices, saving);
-            if (new Recollection(ledger, naming, file).recallRecordedRest(version7)) {
+            if (new Recollection(ledger, naming, file).recallRecordedRest()) {
                 opened.save();
                 continue;
             }

@@ -12,7 +12,7 @@ import tools.jackson.databind.JsonNode;
  * The payments that a charge's refunds and disputes name in their own metadata. Such a label never chooses the charge's
  * payment. If it names another, its object is <em>astray</em>: that payment may have recorded the refund already.
  *
- * @param all the latest of each object
+ * @param all the latest of each object. Of the charge itself, it has only the time of the last edit
  */
 record Labels(List<Label> all) {
     static final Labels NONE = new Labels(List.of());
@@ -25,7 +25,7 @@ record Labels(List<Label> all) {
     record Label(String object, @Nullable PaymentName name, long time, boolean revised, boolean astray) {
         static Label of(JsonNode object, Envelope event) {
             return new Label(Envelope.idOf(object), PaymentName.in(object), event.time(),
-                    event.type().isEmpty() || event.before().has("metadata"), false);
+                    event.type().isEmpty() || event.editsLabels(), false);
         }
 
         private boolean isOlderThan(Label other) {
@@ -53,6 +53,11 @@ record Labels(List<Label> all) {
 
     List<Label> astray() {
         return all.stream().filter(Label::astray).toList();
+    }
+
+    /** Whether an object's label has been edited since an event. */
+    boolean supersede(String object, Envelope event) {
+        return all.stream().anyMatch(label -> label.object.equals(object) && label.time > event.time());
     }
 
     boolean namesAPayment(String object) {

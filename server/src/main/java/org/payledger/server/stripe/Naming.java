@@ -34,6 +34,8 @@ final class Naming {
     private final ChargeFile file;
     /** A notice that earlier events may have sent under the file's name. */
     private @Nullable Notice told;
+    /** The label in a late event, which a later edit has replaced. */
+    private @Nullable PaymentName replaced;
 
     Naming(BackgroundGateway ledger, ChargeFile file) {
         this.ledger = ledger;
@@ -60,6 +62,21 @@ final class Naming {
         boolean agrees = name.equals(first) || rename(first, name, payment);
         file.vouched |= !name.byKey() && !payment.isEmpty() && payment.equals(file.payment);
         return agrees;
+    }
+
+    /** Takes an event's label of the charge. One that has been replaced contradicts nothing. Returns as {@link #add} does. */
+    boolean addChargesLabel(Sighting sighting, Envelope event) {
+        PaymentName first = file.name;
+        boolean isCharges = Sighting.Kind.ofEvent(event.type()).equals(Optional.of(Sighting.Kind.CHARGE));
+        if (isCharges && file.labels.supersede(file.id, event)) {
+            replaced = sighting.name();
+        } else if (isCharges && event.editsLabels() && file.version6 && first != null) {
+            file.labels = file.labels.with(new Labels.Label(file.id, null, event.time(), true, false));
+            PaymentName.editedBy(event).forEach(former -> ledger
+                    .call(gateway -> gateway.withdraw(Case.Kind.CONTRADICTION, file.id, rivalry(first, former)))
+                    .join());
+        }
+        return add(sighting.nameFor(file, event));
     }
 
     /**
@@ -177,6 +194,7 @@ final class Naming {
             if (!file.payment.isEmpty()) file.moves = file.moves.leaving(name);
             return true;
         }
+        if (name.equals(replaced) && !file.payment.isEmpty()) return true;
         if (payment.isEmpty()) return contradict(first, name, "");
         if (!file.payment.isEmpty()) {
             Optional<Tracked> left = sale(file.payment);
@@ -233,10 +251,12 @@ final class Naming {
 
     /** Returns false. */
     private boolean contradict(PaymentName first, PaymentName name, String outcome) {
-        String detail = "the charge belongs to " + first.text() + ", and is now said to belong to " + name.text()
-                + outcome;
-        ledger.call(gateway -> gateway.flag(Case.Kind.CONTRADICTION, file.id, detail)).join();
+        ledger.call(gateway -> gateway.flag(Case.Kind.CONTRADICTION, file.id, rivalry(first, name) + outcome)).join();
         return false;
+    }
+
+    private static String rivalry(PaymentName first, PaymentName name) {
+        return "the charge belongs to " + first.text() + ", and is now said to belong to " + name.text();
     }
 
     /** Whether a name is the key that made a payment or its hold. The id alone nearly always tells. */

@@ -1,5 +1,6 @@
 package org.payledger.server.stripe;
 
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.api.Syntax;
 import org.payledger.server.http.Problem;
@@ -15,6 +16,12 @@ record PaymentName(String text, boolean byKey) {
         if (!id.isEmpty()) return new PaymentName(id, false);
         String key = label(object, KEY);
         return key.isEmpty() ? null : new PaymentName(key, true);
+    }
+
+    /** The names that an edit has replaced or removed. */
+    static Stream<PaymentName> editedBy(Envelope event) {
+        return Stream.of(ID, KEY).flatMap(field -> event.before().path("metadata").path(field).stringValueOpt()
+                .filter(Syntax::isKey).map(text -> new PaymentName(text, field.equals(KEY))).stream());
     }
 
     /** One of the ledger's fields in an object's metadata, or empty. */

@@ -40,22 +40,24 @@ record Recollection(BackgroundGateway ledger, Naming naming, ChargeFile file) {
 
     /**
      * Returns whether the release of a partial capture must now be reported as failed, since a caller has recorded it as a
-     * refund. Call it once the ledger has the file's notices, after which it refuses such requests.
-     *
-     * @param version7 whether it does. Until then, only the failure stops them
+     * refund. Call it once the ledger has the file's notices, after which cluster version 7 refuses such requests.
      */
-    boolean recallRecordedRest(boolean version7) {
+    boolean recallRecordedRest() {
         if (file.name == null || file.state.failed()) return false;
         List<Adjustment> recorded = file.provenRelease().stream()
-                .filter(one -> file.keepsUnsent(one) && (!version7 || !one.request().isEmpty() || isRecorded(one)))
+                .filter(one -> file.keepsUnsent(one) && (!one.request().isEmpty() || isRecorded(one)))
                 .toList();
         recorded.forEach(file::noteAskedFor);
         return !recorded.isEmpty();
     }
 
+    /** The requests with no id that may be a release, or as well a true refund of its amount. */
+    static List<Fact> doubted(List<Fact> requests, Adjustment release) {
+        return requests.stream().filter(one -> one.amount() == release.amount() && Fact.isMadeUp(one.id())).toList();
+    }
+
     private boolean isRecorded(Adjustment release) {
-        return requests(naming.view()).stream().anyMatch(request -> request.id().equals(release.id())
-                || (request.amount() == release.amount() && Fact.isMadeUp(request.id())));
+        return requests(naming.view()).stream().anyMatch(request -> request.id().equals(release.id()));
     }
 
     void recallRefunds() {

@@ -116,7 +116,7 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
      */
     @Nullable
     PaymentName nameFor(ChargeFile file, Envelope event) {
-        boolean corrects = file.isMistyped() && (!file.moves.byCancellation() || event.before().has("metadata"));
+        boolean corrects = file.isMistyped() && (!file.moves.byCancellation() || event.editsLabels());
         return file.name != null && state.isMereDecline() && !corrects ? null : name;
     }
 

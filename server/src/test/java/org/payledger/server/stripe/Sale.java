@@ -15,8 +15,8 @@ final class Sale {
     Charge charge = new Charge();
     /** The sum of the gross amounts of its balance transactions. */
     long gross;
-    /** The id of its latest refund or release. */
-    String lastRefund = "";
+    /** Its latest refund or release. */
+    Refund lastRefund = new Refund();
 
     private final StripeAccount stripe;
 
@@ -214,8 +214,8 @@ final class Sale {
 
     private Refund newRefund(long amount, String status, Map<String, String> metadata) {
         var refund = new Refund();
-        lastRefund = stripe.id("re");
-        refund.setId(lastRefund);
+        lastRefund = refund;
+        refund.setId(stripe.id("re"));
         refund.setObject("refund");
         refund.setCreated(++stripe.second);
         refund.setAmount(amount);

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** Only money that Stripe is known to have captured is confirmed, and what it released is taken off once. */
 class StripeCapturesTest extends StripeScript {
@@ -23,7 +24,12 @@ class StripeCapturesTest extends StripeScript {
     }
 
     private Sale cardSale(boolean withApi) throws IOException {
-        restart(withApi, false);
+        return cardSale(withApi, RuleVersion.LATEST);
+    }
+
+    private Sale cardSale(boolean withApi, RuleVersion version) throws IOException {
+        restart(withApi, false, version);
+        rig.ledger.announce(version.number());
         id = rig.payByCard(CARD, 10_000);
         return rig.sale(CARD, 10_000);
     }
@@ -130,12 +136,28 @@ class StripeCapturesTest extends StripeScript {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-    void aPartialReleaseThatWasRecordedAsARefundIsTakenOnce(boolean withApi, boolean withId) throws IOException {
+    @ValueSource(booleans = {true, false})
+    void aPartialReleaseThatWasRecordedAsARefundIsTakenOnce(boolean withApi) throws IOException {
         Sale sale = cardSale(withApi).authorize().captureWithOldSdk(6000);
-        assertThat(record("rest", 4000, withId ? sale.lastRefund : "")).isEqualTo(201);
+        assertThat(record("rest", 4000, sale.lastRefund.getId())).isEqualTo(201);
         rig.push();
         expectCard("succeeded", 6000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V0_6, true", "V0_6, false", "V0_7, true", "V0_7, false"})
+    void aRequestWithNoIdThatMayBeTheReleaseCountsAndIsListedUntilStripeTells(RuleVersion version, boolean isRelease)
+            throws IOException {
+        Sale sale = cardSale(false, version).authorize().captureWithOldSdk(6000);
+        assertThat(record("rest", 4000, "")).isEqualTo(201);
+        rig.push();
+        expectCard("succeeded", 2000, "contradiction");
+        if (isRelease)
+            sale.label(sale.lastRefund, rig.node.get("/v1/payments/" + id).json().at("/refunds/0/id").asString());
+        else
+            sale.refund(4000);
+        rig.push();
+        expectCard("succeeded", isRelease ? 6000 : 2000);
     }
 
     @ParameterizedTest
@@ -144,7 +166,7 @@ class StripeCapturesTest extends StripeScript {
             throws IOException {
         Sale sale = cardSale(withApi).authorize().captureWithOldSdk(6000);
         rig.push();
-        assertThat(record("rest", 4000, withId ? sale.lastRefund : "")).isEqualTo(422);
+        assertThat(record("rest", 4000, withId ? sale.lastRefund.getId() : "")).isEqualTo(422);
         expectCard("succeeded", 6000);
         assertThat(record("back", 4000, "own")).isEqualTo(201);
         sale.refund(4000, "succeeded", Map.of("payledger_refund", "own"));

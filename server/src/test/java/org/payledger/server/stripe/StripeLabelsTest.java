@@ -202,4 +202,20 @@ class StripeLabelsTest extends StripeScript {
         return rig.exceptions().stream().filter(one -> one.required("subject").asString().equals(sale.charge.getId()))
                 .map(one -> one.required("kind").asString() + ": " + one.required("detail").asString()).toList();
     }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aChargesWrongLabelIsListedOnlyWhileItBearsIt(boolean inOrder) {
+        rig.pay("other", 10_000);
+        Sale sale = sale().pay();
+        rig.push();
+        sale.relabel(OTHER).relabel(Map.of("payledger_key", "k"));
+        List<Event> edits = rig.account.take();
+        rig.send(inOrder ? edits : edits.reversed());
+        expect("succeeded 10000");
+        sale.relabel(OTHER);
+        rig.push();
+        rig.send(edits);
+        expect("succeeded 10000", "contradiction");
+    }
 }

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,7 +51,6 @@ class StripeOrdersTest {
         private final Sale sale;
         private String payment = "";
         private boolean labelled;
-        private boolean strays;
         /** The largest total in the events so far. */
         private long captured;
 
@@ -68,7 +68,7 @@ class StripeOrdersTest {
                 adjust("r" + number);
             if (random.nextInt(3) == 0) sale.relabel(anyName());
             rig.account.take().forEach(event -> add(event, Needs.NOTHING));
-            strays = random.nextInt(4) == 0 && sale.intent.getAmountReceived() > 0;
+            boolean strays = random.nextInt(4) == 0 && sale.intent.getAmountReceived() > 0;
             if (!strays) return;
             Map<String, String> own = sale.charge.getMetadata();
             sale.relabel(Map.of("payledger_key", DECOY)).relabel(own);
@@ -119,7 +119,7 @@ class StripeOrdersTest {
                 case 3 -> sale.authorize().capture(part);
                 case 4, 5 -> {
                     sale.authorize().captureWithOldSdk(part);
-                    if (random.nextBoolean()) record(sale.lastRefund, AMOUNT - part, "");
+                    if (random.nextBoolean()) record(sale.lastRefund.getId(), AMOUNT - part, "");
                 }
                 case 6 -> sale.authorize().captureSome(UNIT).capture(part - UNIT);
                 default -> sale.pay();
@@ -143,10 +143,15 @@ class StripeOrdersTest {
         }
 
         private void record(String refund, long amount, String more) {
-            steps.add(new Step("request " + refund, Needs.PAYMENT, () -> told.add("-> " + rig.node.keyed("/v1/refunds",
-                    key + refund, "{'payment':'" + payment + "','refund':'" + refund + "','amount':" + amount
-                            + ",'allow_owed':true" + more + "}")
-                    .status())));
+            UnaryOperator<String> ask = attempt -> rig.node.keyed("/v1/refunds", key + refund + attempt, "{'payment':'"
+                    + payment + "','refund':'" + refund + "','amount':" + amount + ",'allow_owed':true" + more + "}")
+                    .json().path("code").asString("accepted");
+            steps.add(new Step("request for " + amount, Needs.PAYMENT, () -> {
+                told.add(ask.apply("-1"));
+                // A recorded release takes room until its event comes, so a true refund may need a second try.
+                if (told.getLast().equals("refund_exceeds_payment"))
+                    steps.add(new Step("second try", Needs.PAYMENT, () -> told.add(ask.apply("-2"))));
+            }));
         }
 
         private Map<String, String> anyName() {
@@ -181,7 +186,7 @@ class StripeOrdersTest {
             JsonNode shown = rig.node.get("/v1/payments/" + payment).json();
             assertThat(had.stream().mapToLong(Long::longValue).sum()).as("%s is %s", this, shown).isEqualTo(sale.gross);
             assertThat(rig.available(DECOY)).as("%s", this).isZero();
-            closeExceptions();
+            assertThat(rig.exceptions()).as("%s", this).isEmpty();
             return List.of(shown.required("status"), had);
         }
 
@@ -209,14 +214,6 @@ class StripeOrdersTest {
                 if (answer.status() == 201) paidOut.merge(seller, answer.json().required("amount").asLong(), Long::sum);
             }
             return paidOut.values().stream().mapToLong(Long::longValue).sum();
-        }
-
-        private void closeExceptions() {
-            List<JsonNode> open = rig.exceptions();
-            assertThat(open).as("%s", this).extracting(one -> one.required("detail").asString())
-                    .hasSize(strays ? 1 : 0).allMatch(detail -> detail.endsWith("said to belong to " + DECOY));
-            open.forEach(one -> rig.node.post("/v1/exceptions/" + one.required("id").asString() + "/close",
-                    "{'note':'seen'}"));
         }
 
         @Override
