@@ -141,12 +141,14 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
     /**
      * A label that this event replaces comes first, since the ledger may know the refund only by that. The latest label
      * counts, and Stripe's times are whole seconds, so the new one is dated a microsecond later.
+     * If there is no new one, the refund's own id says so.
      */
     Stream<Adjustment> underEachLabel(Envelope event) {
         String former = event.before().path("metadata").path(OWN_REFUND).stringValue("");
         return Syntax.isKey(former) && !former.equals(request)
                 ? Stream.of(new Adjustment(id, type, amount, currency, 0, former, time, origin),
-                        new Adjustment(id, type, amount, currency, 0, request, time + 1, origin))
+                        new Adjustment(id, type, amount, currency, 0, request.isEmpty() ? id : request, time + 1,
+                                origin))
                 : Stream.of(this);
     }
 
