@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.payledger.codec.Decoder;
 import org.payledger.ledger.gateway.calls.ShardPort;
+import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
 
@@ -18,6 +19,7 @@ final class HoldingPort implements ShardPort {
     private Predicate<Object> wanted = _ -> false;
     private int wantedShard;
     private boolean onlyReply;
+    private boolean refuses;
     private CompletableFuture<Runnable> held = new CompletableFuture<>();
 
     HoldingPort(ShardPort port) {
@@ -27,6 +29,7 @@ final class HoldingPort implements ShardPort {
     /** Holds the next frame to a shard whose first message matches. The future gives what lets it go. */
     CompletableFuture<Runnable> hold(int shard, Predicate<Object> message) {
         onlyReply = false;
+        refuses = false;
         wantedShard = shard;
         wanted = message;
         held = new CompletableFuture<>();
@@ -37,6 +40,13 @@ final class HoldingPort implements ShardPort {
     CompletableFuture<Runnable> holdReply(int shard, Predicate<Object> message) {
         hold(shard, message);
         onlyReply = true;
+        return held;
+    }
+
+    /** Like {@link #hold}, but the frame is refused, as by a shard that lags. */
+    CompletableFuture<Runnable> refuse(int shard, Predicate<Object> message) {
+        hold(shard, message);
+        refuses = true;
         return held;
     }
 
@@ -53,6 +63,7 @@ final class HoldingPort implements ShardPort {
         // After a pause, so that the frames that were sent with it have arrived.
         port.after(20, () -> holder.complete(() -> released.complete(true)));
         wanted = _ -> false;
+        if (refuses) return CompletableFuture.failedFuture(new Unavailable("the shard answers slowly", true));
         return onlyReply
                 ? port.send(shard, access, frame).thenCombine(released, (reply, _) -> reply)
                 : released.thenCompose(_ -> port.send(shard, access, frame));

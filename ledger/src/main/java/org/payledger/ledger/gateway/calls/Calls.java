@@ -235,9 +235,13 @@ public final class Calls {
 
     /** Whether a shard has reached cluster version 6, which it may do before or after the gateway hears of that. */
     public CompletableFuture<Boolean> hasVersion6(int shard) {
+        return hasVersion(shard, VERSION_6);
+    }
+
+    public CompletableFuture<Boolean> hasVersion(int shard, int wanted) {
         return read(shard, new Query.Status()).thenApply(reply -> {
             Integer version = ((Reply.Status) reply).status().version();
-            return version != null && version >= VERSION_6;
+            return version != null && version >= wanted;
         });
     }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -22,16 +23,27 @@ import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.moves.Moves;
 
 /** Drives a move of slots. Every step may be repeated, so anyone may take over a move from its start, at any time. */
 public final class SlotMover {
     private static final byte[] START = new byte[0];
+    private static final int PAGES_IN_FLIGHT = 4;
+    /** How many pages of late claims may be copied for each page before them. */
+    private static final int CATCH_UP_FACTOR = 10;
+    /** A move of so few pages simply starts again after a failure. */
+    private static final int FEW_PAGES = 4;
+    private static final int MOST_TRIES = 30;
+    private static final int RETRY_MILLIS = 200;
 
     private final Calls calls;
     /** When the present attempt began. */
     private long since;
     /** The place of its next command to the target, or null if that is at cluster version 5, or has the slots already. */
     private @Nullable Consignment next;
+    /** How many pages the present attempt has sent, and where those begin of the packed rows that it has not. */
+    private int sentPages;
+    private byte[] packedFrom = START;
     private int pausedRows;
     private long pausedMicros;
 
@@ -67,8 +79,8 @@ public final class SlotMover {
      */
     public CompletableFuture<Boolean> finish(Move move) {
         return attempt(move, accept -> then(copy(move, cursor -> new Query.Claims(move, cursor)),
-                () -> then(handOver(move, accept),
-                        () -> pages(_ -> calls.relay(move.source(), since, new Command.EndMove(move))))));
+                () -> then(catchUp(move), () -> then(handOver(move, accept),
+                        () -> pages(_ -> relay(move.source(), new Command.EndMove(move)))))));
     }
 
     /** Gives the target what it has lost of a move that has ended. The source only answers queries. */
@@ -81,6 +93,8 @@ public final class SlotMover {
     /** Starts again if either side puts up a fence meanwhile. */
     private CompletableFuture<Boolean> attempt(Move move, Function<Command.Accept, CompletableFuture<Boolean>> steps) {
         since = calls.clock();
+        sentPages = 0;
+        packedFrom = START;
         return calls.doubts(move.target()).thenCompose(target -> calls.doubts(move.source())
                 .thenCompose(source -> acceptance(move, target, source)))
                 .thenCompose(accept -> announce(move).thenCompose(_ -> steps.apply(accept)))
@@ -134,7 +148,7 @@ public final class SlotMover {
     /** A source that was forced after the move's first page may have sent too few claims, and have yet to say so. */
     private CompletableFuture<Reply> conclude(Command.Accept accept, List<CompletableFuture<Reply>> deliveries) {
         return Futures.all(deliveries, delivery -> delivery)
-                .thenCombine(calls.doubts(accept.move().source()), (_, now) -> now)
+                .thenCombine(persistently(() -> calls.doubts(accept.move().source()), 1), (_, now) -> now)
                 .thenCompose(now -> now.forcedQuorums() == accept.source().forcedQuorums()
                         ? deliver(accept.move(),
                                 new Command.Accept(accept.move(), accept.forcedQuorums(), accept.source(), next))
@@ -149,21 +163,42 @@ public final class SlotMover {
                         : completedFuture(true));
     }
 
+    /**
+     * Copies the claims that were made during the copy, while the source still serves, until less than a page is left for the
+     * pause. If they come about as fast as it copies them, it gives that up.
+     */
+    private CompletableFuture<Boolean> catchUp(Move move) {
+        int most = sentPages + CATCH_UP_FACTOR * sentPages;
+        return calls.hasVersion(move.source(), Calls.VERSION_7).thenCompose(can -> !can
+                ? completedFuture(true)
+                : pages(cursor -> read(move, new Query.Claims(move, cursor.length == 0 ? Moves.LATE : cursor))
+                        .thenCompose(reply -> {
+                            if (!(reply instanceof Reply.Parcels page)) return completedFuture(reply);
+                            if (page.parcels().size() < Moves.ROWS_PER_STEP || sentPages >= most
+                                    || Arrays.equals(cursor, page.cursor()))
+                                return completedFuture(Reply.OK);
+                            packedFrom = page.cursor();
+                            return send(move, page.parcels()).thenApply(_ -> progress(page.cursor()));
+                        })));
+    }
+
     private CompletableFuture<Boolean> handOver(Move move, Command.Accept accept) {
         long start = calls.clock();
         List<CompletableFuture<Reply>> deliveries = new ArrayList<>();
-        // The slots are paused from here on, so no page waits for the one before it to arrive.
-        Function<Reply, Reply> forward = reply -> {
-            if (!(reply instanceof Reply.Parcels(List<Parcel> parcels, byte[] cursor, Long handover))) return reply;
+        // The slots are paused from here on, so a few pages travel at once.
+        Function<Reply, CompletableFuture<Reply>> forward = reply -> {
+            if (!(reply instanceof Reply.Parcels(List<Parcel> parcels, byte[] cursor, Long handover)))
+                return completedFuture(reply);
             if (next != null && handover != null) next = new Consignment(next.attempt(), next.number(), handover);
             pausedRows += parcels.size();
             if (!parcels.isEmpty()) deliveries.add(send(move, parcels));
-            return progress(cursor);
+            return (deliveries.size() < PAGES_IN_FLIGHT ? completedFuture(reply) : deliveries.removeFirst())
+                    .thenApply(_ -> progress(cursor));
         };
-        return then(
-                pages(cursor -> calls.relay(move.source(), since, new Command.Pack(move, cursor)).thenApply(forward)),
+        return then(pages(cursor -> relay(move.source(), new Command.Pack(move, cursor)).thenCompose(forward)),
                 () -> then(
-                        pages(cursor -> calls.read(move.source(), new Query.Packed(move, cursor)).thenApply(forward)),
+                        pages(cursor -> read(move, new Query.Packed(move, cursor.length == 0 ? packedFrom : cursor))
+                                .thenCompose(forward)),
                         () -> conclude(accept, deliveries)
                                 .thenApply(_ -> {
                                     pausedMicros += calls.clock() - start;
@@ -178,7 +213,7 @@ public final class SlotMover {
     }
 
     private CompletableFuture<Boolean> copy(Move move, Function<byte[], Query> query) {
-        return pages(cursor -> calls.read(move.source(), query.apply(cursor)).thenCompose(
+        return pages(cursor -> read(move, query.apply(cursor)).thenCompose(
                 reply -> reply instanceof Reply.Parcels page
                         ? send(move, page.parcels()).thenApply(_ -> progress(page.cursor()))
                         : completedFuture(reply)));
@@ -186,6 +221,7 @@ public final class SlotMover {
 
     private CompletableFuture<Reply> send(Move move, List<Parcel> parcels) {
         Consignment page = next;
+        sentPages++;
         if (page != null) next = new Consignment(page.attempt(), page.number() + 1, page.handover());
         return deliver(move, new Command.Unpack(move, parcels, page));
     }
@@ -195,7 +231,29 @@ public final class SlotMover {
     }
 
     private CompletableFuture<Reply> deliver(Move move, Command command) {
-        return calls.relay(move.target(), since, command).thenApply(SlotMover::unlessLater);
+        return relay(move.target(), command).thenApply(SlotMover::unlessLater);
+    }
+
+    private CompletableFuture<Reply> relay(int shard, Command command) {
+        long began = since;
+        return persistently(() -> calls.relay(shard, began, command), 1);
+    }
+
+    private CompletableFuture<Reply> read(Move move, Query query) {
+        return persistently(() -> calls.read(move.source(), query), 1);
+    }
+
+    /** Repeats a step that a busy shard has refused or left unanswered, so that a long move keeps its progress. */
+    private <T> CompletableFuture<T> persistently(Supplier<CompletableFuture<T>> step, int tries) {
+        return step.get().exceptionallyCompose(failure -> {
+            if (!(failure instanceof Unavailable) || Unavailable.isOutdated(failure) || sentPages <= FEW_PAGES
+                    || tries == MOST_TRIES) {
+                return failedFuture(failure);
+            }
+            CompletableFuture<Boolean> waited = new CompletableFuture<>();
+            calls.after(RETRY_MILLIS, () -> waited.complete(true));
+            return waited.thenCompose(_ -> persistently(step, tries + 1));
+        });
     }
 
     private static Reply unlessLater(Reply reply) {

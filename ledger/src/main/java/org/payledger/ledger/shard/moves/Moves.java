@@ -42,11 +42,13 @@ import org.payledger.ledger.store.Table;
 
 /**
  * A shard's side of moving slots. The claims, which are the bulk, are copied while the source still serves them, and
- * those made meanwhile are packed as well. Then the source stops serving and packs its homes; each becomes an ordinary
+ * those made meanwhile, the <b>late</b> ones, are packed in order, so that the copy can catch up with them. Then the source stops serving and packs its homes; each becomes an ordinary
  * part that keeps its entries and gives its rights to the new home. Only then does the target serve.
  */
 public final class Moves {
-    private static final int ROWS_PER_STEP = 1000;
+    /** The first cursor of the late claims. They are the first of the packed rows. */
+    public static final byte[] LATE = RowKeys.concat(RowKeys.PACKED, new byte[]{'a'});
+    public static final int ROWS_PER_STEP = 1000;
     private static final int LINKS_PER_STEP = 5000;
     private static final long PATIENCE_MICROS = 3_000_000;
 
@@ -93,6 +95,7 @@ public final class Moves {
             if (!ownedSlots.owns(command.from())) return ownedSlots.moved(command.from());
             int to = Math.min(command.to(), ownedSlots.endOfRange(command.from()));
             if (command.target() == ownedSlots.shard) return new Reply.More(RowKeys.slot(to));
+            if (header.follows(RuleVersion.V0_7)) to = early.endOfFew(command.from(), to);
             ownedSlots.setLeaving(new Move(command.from(), to, ownedSlots.shard, command.target(), header.clock));
         }
         return leaving();
@@ -158,6 +161,26 @@ public final class Moves {
 
     public void claimed(KeyHash key, Claim claim) {
         if (isLeaving(key.slot())) keep('c', RowKeys.key(key), new Parcel.OfClaim(key, claim));
+        keepRebuilt(key, claim);
+    }
+
+    /** Notes the first claim of a key whose slot is leaving. */
+    public void claimedLate(KeyHash key, Claim claim) {
+        if (!header.follows(RuleVersion.V0_7)) {
+            used(key.slot(), key.digest().high(), claim.time());
+            claimed(key, claim);
+            return;
+        }
+        if (uses.areKept()) uses.add(key.slot(), key.digest().high(), uses.periodOf(claim.time()));
+        packed.put(RowKeys.concat(lateFrom(claim.time()), RowKeys.key(key)), new Parcel.OfClaim(key, claim));
+        keepRebuilt(key, claim);
+    }
+
+    private static byte[] lateFrom(long time) {
+        return RowKeys.timed(LATE, time, 0);
+    }
+
+    private void keepRebuilt(KeyHash key, Claim claim) {
         Parcel.OfClaim rebuilt = keys.updateRebuilt(key, claim);
         if (rebuilt != null && isLeaving(key.slot())) keep('c', RowKeys.key(rebuilt.key()), rebuilt);
     }
@@ -209,13 +232,14 @@ public final class Moves {
         if (move.equals(ownedSlots.leaving())) copiedAt = header.clock;
     }
 
-    /** The pages of the claims, then those of unknown slots, and then those of the keys' uses. */
+    /** The pages of the claims, then those of unknown slots, and then those of the keys' uses. See also {@link #LATE}. */
     public Reply claims(Move move, byte[] cursor) {
         if (!move.equals(ownedSlots.leaving()) && !hasEnded(move)) return Reply.ABSENT;
         // A claim in doubt may yet give way to an earlier one, and the target would keep the later.
         boolean waits = recovery.searchesFirst() || (recovery.inDoubt() && ownedSlots.owns(move.from()));
         if (waits && move.equals(ownedSlots.leaving())) return Reply.LATER;
         noteCopying(move);
+        if (RowKeys.startsWith(cursor, LATE)) return late(cursor);
         if (KeyUses.isCursor(cursor)) return uses.page(move, cursor);
         boolean isUnknown = cursor.length > 0 && RowKeys.slotOf(cursor) == KeyHash.UNKNOWN_SLOT;
         Rows.Page<ClaimRow> page = LiveClaims.page(keys, cursor.length == 0 ? RowKeys.slot(move.from()) : cursor,
@@ -227,6 +251,24 @@ public final class Moves {
         return new Reply.Parcels(parcels, !isUnknown && keys.hasClaimsOfUnknownSlots()
                 ? RowKeys.slot(KeyHash.UNKNOWN_SLOT)
                 : uses.firstCursor(move));
+    }
+
+    /** These pages have no end. Their cursor also serves {@link #packed}, which then leaves out what they held. */
+    private Reply late(byte[] cursor) {
+        Rows.Page<Parcel> page = packed.page(cursor, key -> RowKeys.startsWith(key, LATE), ROWS_PER_STEP);
+        return new Reply.Parcels(page.rows().stream().flatMap(this::parcelsOf).toList(),
+                page.isLast() ? lateFrom(header.clock) : page.next());
+    }
+
+    /** A late claim stands for its key's use too, and gives way to a claim that has replaced it. */
+    private Stream<Parcel> parcelsOf(Rows.Row<Parcel> row) {
+        if (!(RowKeys.startsWith(row.key(), LATE) && row.value() instanceof Parcel.OfClaim(KeyHash key, Claim claim))) {
+            return Stream.of(row.value());
+        }
+        Stream.Builder<Parcel> parcels = Stream.builder();
+        if (packed.get(packedKey('c', RowKeys.key(key))) == null) parcels.add(row.value());
+        if (uses.areKept()) parcels.add(new Parcel.OfUse(key.slot(), key.digest().high(), uses.periodOf(claim.time())));
+        return parcels.build();
     }
 
     public Reply formerHomes(Move move, byte[] cursor) {
@@ -317,7 +359,14 @@ public final class Moves {
     public Reply packed(Move move, byte[] cursor) {
         if (ownedSlots.owns(move.from())) return Reply.LATER;
         Rows.Page<Parcel> page = packedPage(cursor);
-        List<Parcel> parcels = new ArrayList<>(page.map(Rows.Row::value));
+        List<Parcel> parcels = new ArrayList<>();
+        int notices = 0;
+        for (Rows.Row<Parcel> row : page.rows()) {
+            if (notices >= ROWS_PER_STEP && header.follows(RuleVersion.V0_7))
+                return new Reply.Parcels(parcels, row.key());
+            if (row.value() instanceof Parcel.OfNotices some) notices += some.page().notices().size();
+            parcelsOf(row).forEach(parcels::add);
+        }
         // The shard may have been down since its claims were copied, and this is the last that the target hears of it.
         if (page.isLast() && header.follows(RuleVersion.V0_5)) parcels.addAll(ages(move));
         return new Reply.Parcels(parcels, page.next());
@@ -445,7 +494,11 @@ public final class Moves {
     }
 
     private void keep(char kind, byte[] key, Parcel parcel) {
-        packed.put(RowKeys.concat(RowKeys.concat(RowKeys.PACKED, new byte[]{(byte) kind}), key), parcel);
+        packed.put(packedKey(kind, key), parcel);
+    }
+
+    private static byte[] packedKey(char kind, byte[] key) {
+        return RowKeys.concat(RowKeys.concat(RowKeys.PACKED, new byte[]{(byte) kind}), key);
     }
 
     private Rows.Page<Parcel> packedPage(byte[] cursor) {

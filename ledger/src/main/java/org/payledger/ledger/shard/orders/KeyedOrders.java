@@ -92,9 +92,10 @@ public final class KeyedOrders {
             reply = sharesRow ? executeFirst(command, header.clock) : execute(command, header.clock);
         }
         keys.putClaim(command, sharesRow ? positionOf(reply) : 0);
-        moves.used(command.slot, command.keyHigh, header.clock);
         if (moves.isLeaving(command.slot)) {
-            moves.claimed(command.key(), new Claim(command.fingerprint(), command.shard, header.clock));
+            moves.claimedLate(command.key(), new Claim(command.fingerprint(), command.shard, header.clock));
+        } else {
+            moves.used(command.slot, command.keyHigh, header.clock);
         }
         return finalOrClaimed(reply, command, command.shard, header.clock);
     }

@@ -227,6 +227,22 @@ public final class EarlyNotices {
         return Reply.OK;
     }
 
+    /** Where a move of some slots must end, so that few notices pass over in its pause. A slot that has many moves alone. */
+    public int endOfFew(int from, int to) {
+        if (header.parkedKeys == 0) return to;
+        int notices = 0;
+        byte[] cursor = RowKeys.FIRST;
+        do {
+            Rows.Page<Queue> page = parked.keys(cursor, from, to);
+            for (Rows.Row<Queue> row : page.rows()) {
+                notices += parked.count(row.value());
+                if (notices > PACKED_PER_STEP) return Math.max(from + 1, ParkedNotices.keyOf(row.key()).slot());
+            }
+            cursor = page.next();
+        } while (cursor.length > 0);
+        return to;
+    }
+
     /**
      * Gives up some notices of slots that have left. It may be repeated after the target has stopped taking them, so it
      * leaves whatever has come here since, which is under a claim.
