@@ -37,6 +37,8 @@ final class OneShard extends LonePort {
     RuleVersion version = RuleVersion.V0_4;
     /** How many bytes of rows and records the shard has read and written. */
     long storeBytes;
+    /** The most of those that one frame of commands took, apart from the records that it read. */
+    long mostFrameBytes;
     /** The work that reading any one record takes, as it does among large ones, and the most that one frame of queries took. */
     long recordWork;
     long mostWork;
@@ -48,6 +50,7 @@ final class OneShard extends LonePort {
     private int keys;
     private boolean upgraded;
     private long journalWork;
+    private long recordBytes;
 
     OneShard() {
         await(gateway.createAccount(new AccountDefinition("ann", AccountKind.CUSTOMER, "USD", FUNDS, 0)));
@@ -129,7 +132,9 @@ final class OneShard extends LonePort {
         clock += 10;
         shard.begin(version, clock, new Stopwatch(1, clock), 0);
         if (version == RuleVersion.LATEST && !upgraded) skipTheWaitForBackfills();
+        long before = storeBytes - recordBytes;
         byte[] replies = shard.apply(frame, true);
+        mostFrameBytes = Math.max(mostFrameBytes, storeBytes - recordBytes - before);
         shard.end();
         return replies;
     }
@@ -172,7 +177,9 @@ final class OneShard extends LonePort {
         @Override
         public byte[] read(long position) {
             journalWork += recordWork;
-            return weigh(rows.read(position));
+            byte[] record = rows.read(position);
+            recordBytes += record.length;
+            return weigh(record);
         }
 
         @Override

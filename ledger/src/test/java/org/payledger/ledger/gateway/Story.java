@@ -86,7 +86,8 @@ final class Story {
         if (id == null) return new Notice.Plain(fact, time);
         String account = words.getOrDefault("account", "");
         Charge charge = new Charge(account, id, words.getOrDefault("currency", "USD"), number(words, "of", AMOUNT),
-                number(words, "captured", 0), number(words, "created", 0), account.isEmpty());
+                number(words, "captured", 0), number(words, "created", 0),
+                account.isEmpty() || words.containsKey("trusted"));
         return switch (verb) {
             case "process" -> new Notice.Processing(charge);
             case "succeed" -> new Notice.Captured(charge);

@@ -1,10 +1,12 @@
 package org.payledger.ledger.shard.accounts;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -16,6 +18,7 @@ import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.cases.Cases;
 import org.payledger.ledger.shard.journal.Journal;
 import org.payledger.ledger.shard.state.Ageing;
+import org.payledger.ledger.shard.state.Allowance;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
@@ -41,7 +44,7 @@ public final class Holds {
     private final ClockJumps jumps;
     private final OldAges oldAges;
     private final TwoAges twoAges;
-    /** How many more holds this log entry may expire. */
+    /** How many more holds this log entry may expire. A notice that has waited for one counts as a hold. */
     private int allowance;
     private long lapsedMicros;
     /** False only if no hold is open. No entry's outcome depends on it. */
@@ -121,6 +124,7 @@ public final class Holds {
             return Reply.Refused.of(Refusal.Reason.HOLD_NOT_FOUND);
         }
         if (journal.track(hold).sequel() == null) {
+            if (!header.allowance.take((long) Allowance.PER_NOTICE * notices.of(hold).size())) return Reply.LATER;
             if (!ages().hasExpired(hold)) return action.apply(hold);
             release(hold, true);
         }
@@ -139,7 +143,9 @@ public final class Holds {
 
     public Recorded release(Recorded hold, boolean expired) {
         end(hold, new Sequel.Released(expired));
-        notices.take(hold).forEach(notice -> notices.giveUp(hold, notice));
+        List<Notice> waiting = notices.take(hold);
+        waiting.forEach(notice -> notices.giveUp(hold, notice));
+        if (header.follows(RuleVersion.V0_7)) allowance = Math.max(0, allowance - waiting.size());
         journal.append(new Cause.HoldEnd(journal.earlier(hold), (Cause.Hold) hold.cause(), expired));
         return journal.last();
     }
@@ -215,6 +221,7 @@ public final class Holds {
         Rows.Page<Rows.Present> page = deadlines.page(RowKeys.FIRST,
                 key -> ByteBuffer.wrap(key).getLong() <= header.clock, allowance);
         for (Rows.Row<Rows.Present> due : page.rows()) {
+            if (allowance == 0) return false;
             allowance--;
             deadlines.delete(due.key());
             // A deadline that was put off outlives its hold. An open hold is never archived.

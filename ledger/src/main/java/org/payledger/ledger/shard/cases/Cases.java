@@ -3,6 +3,7 @@ package org.payledger.ledger.shard.cases;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Hashes;
@@ -76,14 +77,16 @@ public final class Cases {
      * never have been listed in another order.
      */
     public void restate(Recorded payment, List<PaymentCase> before, List<PaymentCase> after) {
+        Set<PaymentCase> held = Set.copyOf(before);
+        Set<PaymentCase> holding = Set.copyOf(after);
         for (PaymentCase matter : before) {
-            if (after.contains(matter)) continue;
+            if (holding.contains(matter)) continue;
             withdraw(flagOf(payment, matter));
             if (!matter.bare().equals(matter)) withdraw(flagOf(payment, matter.bare()));
             if (matter.kind() == Case.Kind.EXCESS) withdraw(flagOf(payment, PaymentCase.OLD_EXCESS));
         }
         for (PaymentCase matter : after) {
-            if (!before.contains(matter)) raise(payment, matter);
+            if (!held.contains(matter)) raise(payment, matter);
         }
     }
 

@@ -25,6 +25,9 @@ public sealed interface PaymentPart {
     /** The index of the attempt that the processor reported it under. */
     int attempt();
 
+    /** All that it was reported under. */
+    List<Integer> attempts();
+
     /** The state and the amount that count. */
     Fact fact();
 
@@ -259,7 +262,7 @@ public sealed interface PaymentPart {
             return storedTries == null ? Tries.NONE : storedTries;
         }
 
-        /** All that it was reported under. */
+        @Override
         public List<Integer> attempts() {
             if (!isReported()) return List.of();
             List<Integer> all = new ArrayList<>(tries().others);
@@ -382,7 +385,7 @@ public sealed interface PaymentPart {
             return furthest.id();
         }
 
-        /** All that it was reported under. */
+        @Override
         public List<Integer> attempts() {
             return others == null ? List.of(attempt) : Stream.concat(Stream.of(attempt), others.stream()).toList();
         }

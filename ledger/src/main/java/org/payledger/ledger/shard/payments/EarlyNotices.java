@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.Fact;
@@ -13,6 +14,8 @@ import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.PaymentTotals;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
@@ -30,6 +33,8 @@ import org.payledger.ledger.shard.journal.Journal;
 import org.payledger.ledger.shard.keys.KeyBook;
 import org.payledger.ledger.shard.keys.KeyResult;
 import org.payledger.ledger.shard.payments.ParkedNotices.Queue;
+import org.payledger.ledger.shard.payments.Payments.Baseline;
+import org.payledger.ledger.shard.state.Allowance;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.OwnedSlots;
 import org.payledger.ledger.shard.state.Recovery;
@@ -66,6 +71,20 @@ public final class EarlyNotices {
 
         /** @param where a claim, the key's owner, or that the owner must be asked */
         record PassOn(Reply where) implements Verdict {}
+    }
+
+    /** The notices that have been joined, and whose money has yet to move. */
+    private static final class Unposted {
+        private @Nullable PaymentTotals since;
+        private @Nullable Notice last;
+
+        Baseline adding(Notice notice) {
+            return (before, after) -> {
+                if (since == null) since = before;
+                last = notice;
+                return after;
+            };
+        }
     }
 
     private final LedgerRules rules;
@@ -111,13 +130,24 @@ public final class EarlyNotices {
         KeyHash key = command.key();
         if (!header.follows(RuleVersion.V0_4)) return aroundAsBefore(command, order);
         Queue queue = parked.open(key);
+        if (queue != null && !header.allowance.take((long) Allowance.PER_NOTICE * parked.count(queue)))
+            return Reply.LATER;
         Reply reply = order.run(queue != null && queue.disputed());
         Recorded payment = queue == null ? null : paymentOf(reply);
-        if (queue != null && payment != null) {
-            parked.drain(key, queue, page -> page.notices()
-                    .forEach(notice -> requireDone(apply(key, queue, payment, notice, command.evidence))));
-        }
+        if (queue != null && payment != null) applyAll(key, queue, payment, command.evidence);
         return reply;
+    }
+
+    /** If the notices would post too many entries, each is recorded with none, and the last again with the whole difference. */
+    private void applyAll(KeyHash key, Queue queue, Recorded payment, List<Evidence> evidence) {
+        boolean nets = header.follows(RuleVersion.V0_7) && payment.cause() instanceof Cause.Payment
+                && PaymentTerms.of(payment).splits().size() * parked.count(queue) > MAX_PER_KEY;
+        Unposted unposted = new Unposted();
+        parked.drain(key, queue, page -> page.notices().forEach(notice -> requireDone(
+                apply(key, queue, payment, notice, evidence, nets ? unposted.adding(notice) : Baseline.BEFORE))));
+        PaymentTotals posted = unposted.since;
+        if (posted != null && unposted.last != null)
+            requireDone(payments.apply(journal.track(payment), unposted.last, evidence, (_, _) -> posted));
     }
 
     /**
@@ -192,7 +222,7 @@ public final class EarlyNotices {
             case Verdict.Wait _ -> Reply.OK;
             case Verdict.PassOn(Reply where) -> where;
             case Verdict.Apply(Recorded payment) -> parked.removePage(key, queue, _ -> true, notice -> {
-                Reply reply = apply(key, queue, payment, notice, command.evidence());
+                Reply reply = apply(key, queue, payment, notice, command.evidence(), null);
                 if (!Payments.isDone(reply)) left[0] = reply;
                 return Payments.isDone(reply);
             }) ? Reply.OK : left[0];
@@ -306,13 +336,14 @@ public final class EarlyNotices {
         return reply;
     }
 
-    private Reply apply(KeyHash key, Queue queue, Recorded payment, Notice notice, List<Evidence> evidence) {
+    private Reply apply(KeyHash key, Queue queue, Recorded payment, Notice notice, List<Evidence> evidence,
+            @Nullable Baseline early) {
         if (reuse.isSuspect(notice, 0, payment)) {
             cases.unmatched(key.slot(), queue.key(), notice);
             return Reply.OK;
         }
         long before = journal.lastPosition();
-        Reply reply = payments.apply(journal.track(payment), notice, evidence);
+        Reply reply = payments.apply(journal.track(payment), notice, evidence, early);
         if (header.follows(RuleVersion.V0_5) && notice instanceof Notice.Failed(Charge charge, _)
                 && !charge.id().isEmpty()
                 && journal.lastPosition() > before) {

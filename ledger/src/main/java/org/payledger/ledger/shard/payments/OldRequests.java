@@ -30,9 +30,18 @@ record OldRequests(Store store, PaymentRows rows, Cases cases) {
         return state.parts() > 0 && state.attempts().stream().anyMatch(PaymentDraft::cancels);
     }
 
+    boolean isOld(Recorded payment) {
+        return Backfill.covers(store, payment.position());
+    }
+
+    /** Whether each piece of news of a payment takes all its parts. */
+    boolean watches(Recorded payment, PaymentState state) {
+        return mayBeIn(state) && isOld(payment);
+    }
+
     /** Takes note of news of a payment, whose rows have been saved. */
     void follow(Recorded payment, PaymentState state, Binding binding) {
-        if (!mayBeIn(state) || !Backfill.covers(store, payment.position())) return;
+        if (!watches(payment, state)) return;
         List<PaymentPart> parts = rows.parts(payment.position());
         List<Refund> refunds = parts.stream().filter(Refund.class::isInstance).map(Refund.class::cast).toList();
         Set<Long> undecided = undecidedAmounts(payment, state.attempts(), refunds);

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -48,6 +49,8 @@ final class PaymentDraft {
     boolean visible;
     /** The attempt that the notice was about. */
     int attempt = NO_CHARGE;
+    /** How many rows of parts it has gone through. */
+    long visited;
 
     private final PaymentRows rows;
     private final long payment;
@@ -57,6 +60,7 @@ final class PaymentDraft {
     private final boolean hasSplits;
     /** Whether only a captured total lets a charge collect it. A wallet payment has no money to confirm. */
     private final boolean needsTotal;
+    private final BooleanSupplier isOld;
     private final int storedParts;
     private final List<Attempt> attempts;
     private final Map<PartId, PaymentPart> changedParts = new LinkedHashMap<>();
@@ -69,7 +73,10 @@ final class PaymentDraft {
     private int disputes;
     private int failedRefunds;
 
-    PaymentDraft(PaymentRows rows, long payment, PaymentState state, RuleVersion version, Cause.Payment made) {
+    /** @param isOld whether the payment may have had facts before cluster version 5 */
+    PaymentDraft(PaymentRows rows, long payment, PaymentState state, RuleVersion version, Cause.Payment made,
+            BooleanSupplier isOld) {
+        this.isOld = isOld;
         hasSplits = made.feesEntry() > Cause.Payment.MERCHANT + 1;
         version5 = version.atLeast(RuleVersion.V0_5);
         version7 = version.atLeast(RuleVersion.V0_7);
@@ -102,7 +109,12 @@ final class PaymentDraft {
     }
 
     Stream<Refund> storedRefunds() {
-        return rows.parts(payment).stream().filter(Refund.class::isInstance).map(Refund.class::cast);
+        return stored().stream().filter(Refund.class::isInstance).map(Refund.class::cast);
+    }
+
+    private List<PaymentPart> stored() {
+        visited += storedParts;
+        return rows.parts(payment);
     }
 
     /** Adds a caller's request, and returns its refund. */
@@ -156,10 +168,14 @@ final class PaymentDraft {
 
     /** Adds what the change means for the money that failed charges have paid out. Call it before {@link #save}. */
     void notePayouts(PaymentState before, String currency) {
-        long ended = parts == 0 ? 0 : attempts.stream().filter(PaymentDraft::cancels).count();
-        if (ended == 0) return;
-        List<PaymentPart> stored = ended > before.attempts().stream().filter(PaymentDraft::cancels).count()
-                ? rows.parts(payment)
+        if (parts == 0 || attempts.stream().noneMatch(PaymentDraft::cancels)) return;
+        // A charge that is new to the payment has no stored parts.
+        boolean justEnded = attempt != NO_CHARGE && attempt < before.attempts().size()
+                && cancels(attempts.get(attempt)) && !cancels(before.attempts().get(attempt));
+        List<PaymentPart> stored = justEnded
+                ? stored().stream()
+                        .filter(part -> part.attempts().contains(attempt) || changedParts.containsKey(PartId.of(part)))
+                        .toList()
                 : changedParts.keySet().stream().flatMap(id -> Stream.ofNullable(rows.part(payment, id.refund, id.id)))
                         .toList();
         mattersBefore.addAll(new Payouts(before.attempts(), currency).among(stored.stream()));
@@ -198,7 +214,9 @@ final class PaymentDraft {
     private void joinAttempt(Charge charge, boolean processing, boolean collected, boolean ended) {
         attempt = indexOf(charge::isSameAs);
         if (attempt == attempts.size() && version5) attempt = indexOf(charge::isOwnUnderAnotherName);
-        if (attempt == attempts.size()) {
+        boolean isNew = attempt == attempts.size();
+        long strangers = version7 ? strangers() : 0;
+        if (isNew) {
             Deductions shared = attempts.stream()
                     .filter(other -> other.charge().id().isEmpty() && other.charge().account().equals(charge.account()))
                     .map(Attempt::deductions).findAny().orElse(deductions);
@@ -212,15 +230,35 @@ final class PaymentDraft {
                 || next.processing() != known.processing() || next.charge().captured() != known.charge().captured();
         visible |= version5 && next.charge().trusted() != known.charge().trusted();
         attempts.set(attempt, next);
-        // A repeated failure counts too, since version 4 cancelled nothing.
-        if (version5 && storedParts > 0 && cancels(next) && (ended || !cancels(known))) {
-            for (PaymentPart part : rows.parts(payment)) {
+        // A repeated failure of an old payment counts too, since version 4 cancelled nothing.
+        if (version5 && storedParts > 0 && !isNew && cancels(next)
+                && (!cancels(known) || (ended && (!version7 || isOld.getAsBoolean())))) {
+            for (PaymentPart part : stored()) {
                 if (part instanceof Refund refund
                         && (refund.attempts().contains(attempt) || refund.tries().failures().contains(attempt))) {
                     put(refund.cancel());
                 }
             }
         }
+        if (strangers > 0 && strangers() < strangers) {
+            storedRefunds().filter(refund -> !refund.labels().borne().isEmpty())
+                    .forEach(refund -> labels.settle(refund.id()));
+        }
+    }
+
+    private long strangers() {
+        return attempts.stream().filter(this::isStranger).count();
+    }
+
+    private boolean isStranger(Attempt one) {
+        return attempts.stream().map(Attempt::charge).filter(Charge::trusted).map(Charge::account)
+                .noneMatch(one.charge().account()::equals);
+    }
+
+    /** Whether only accounts that may have the payment's key by chance have reported a refund. */
+    boolean isOfStrangers(Refund refund) {
+        return refund.ownAttempts().stream()
+                .allMatch(own -> own != NO_CHARGE && isStranger(attempts.get(own)));
     }
 
     /** The size of the list if none fits. */
@@ -337,6 +375,7 @@ final class PaymentDraft {
     }
 
     private @Nullable PaymentPart part(boolean refund, String id) {
+        visited++;
         PaymentPart changed = changedParts.get(new PartId(refund, id));
         return changed != null || storedParts == 0 ? changed : rows.part(payment, refund, id);
     }

@@ -21,6 +21,7 @@ import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.PaymentState;
 import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.PaymentTotals;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.SearchBy;
@@ -55,6 +56,16 @@ public final class Payments {
     static final int MAX_PARTS = 20_000;
     private static final int MAX_CHARGES = 100;
     private static final int TIMELINE_STRETCH = 16;
+    /** What each split and each charge adds to the work of a fact. See {@link Header#allowance}. */
+    private static final int WORK_OF_A_SHARE = 6;
+
+    /** Gives the totals from which a change posts its difference. */
+    @FunctionalInterface
+    interface Baseline {
+        Baseline BEFORE = (before, _) -> before;
+
+        PaymentTotals of(PaymentTotals before, PaymentTotals after);
+    }
 
     @FunctionalInterface
     private interface CauseMaker {
@@ -65,6 +76,14 @@ public final class Payments {
     private record Stored(Recorded recorded, PaymentTerms terms, PaymentState state, List<Long> recent) {
         Binding binding() {
             return new Binding(state, terms);
+        }
+
+        long leastWork() {
+            return (long) WORK_OF_A_SHARE * (terms.splits().size() + state.attempts().size());
+        }
+
+        long mostWork() {
+            return leastWork() + state.parts();
         }
     }
 
@@ -119,6 +138,11 @@ public final class Payments {
 
     /** Applies a notice to what {@link #takesNotices}. Unless it {@link #isDone}, the reply says what the money lacks. */
     public Reply apply(Tracked tracked, Notice notice, List<Evidence> evidence) {
+        return apply(tracked, notice, evidence, null);
+    }
+
+    /** @param early present if the notice is applied together with its payment, and so cannot be put off */
+    Reply apply(Tracked tracked, Notice notice, List<Evidence> evidence, @Nullable Baseline early) {
         if (!header.follows(RuleVersion.V0_4) && notice instanceof Notice.Plain(Fact fact, _)) {
             return old.apply(tracked, fact, evidence);
         }
@@ -127,6 +151,7 @@ public final class Payments {
             return confirm(tracked.recorded().position());
         }
         Stored payment = load(tracked);
+        if (early == null && header.allowance.putsOff(payment.mostWork())) return Reply.LATER;
         boolean misfit = misfit(payment, notice);
         // A fact that 0.3.0 parked may assume other terms. That the payment was collected is true in any case.
         if (misfit && !(notice instanceof Notice.Plain plain && plain.fact().type().isPayment())) {
@@ -142,7 +167,7 @@ public final class Payments {
             return new Reply.Contradicted();
         }
         Binding after = new Binding(next, payment.terms);
-        Reply reply = advance(payment, draft, after, Postings.FORCED,
+        Reply reply = advance(payment, draft, after, early == null ? Baseline.BEFORE : early, Postings.FORCED,
                 (earlier, pending) -> notice instanceof Notice.Plain plain
                         ? new Cause.Notification(earlier, plain.fact().plain(), pending)
                         : new Cause.Reported(earlier, draft.recorded(notice), pending),
@@ -163,7 +188,7 @@ public final class Payments {
 
     /** Applies a notice that has waited for a payment, whose own credits pay for it. */
     public void applyEarly(Recorded payment, Notice notice) {
-        Reply applied = apply(journal.track(payment), notice, List.of());
+        Reply applied = apply(journal.track(payment), notice, List.of(), Baseline.BEFORE);
         Checks.invariant(isDone(applied), "a new payment can take any notice", applied);
     }
 
@@ -175,6 +200,7 @@ public final class Payments {
         String id = named ? order.refund() : madeUpId(key.digest(), claimTime);
         if (!header.follows(RuleVersion.V0_4)) return old.refund(tracked, id, order, evidence);
         Stored payment = load(tracked);
+        if (header.allowance.putsOff(payment.mostWork())) return Reply.LATER;
         PaymentDraft draft = draft(payment);
         PaymentPart.Refund known = draft.refund(id);
         Binding before = payment.binding();
@@ -232,7 +258,7 @@ public final class Payments {
             if (terms.splitOf(account) >= 0) return Debit.REFUND;
             return version7 && account.equals(Accounts.fees(terms.currency())) ? Debit.FEE : Debit.FORCED;
         };
-        Reply reply = advance(payment, draft, after, debits.compose(Account::id),
+        Reply reply = advance(payment, draft, after, Baseline.BEFORE, debits.compose(Account::id),
                 (earlier, pending) -> new Cause.Refund(earlier, id, order.amount(), order.metadata(), pending,
                         order.ifShort(), order.merchant()),
                 evidence);
@@ -345,12 +371,17 @@ public final class Payments {
         return true;
     }
 
-    private Reply advance(Stored payment, PaymentDraft draft, Binding after, Function<Account, Debit> debits,
+    private Reply advance(Stored payment, PaymentDraft draft, Binding after, Baseline baseline,
+            Function<Account, Debit> debits,
             CauseMaker cause, List<Evidence> evidence) {
         Binding before = payment.binding();
-        List<Leg> legs = payment.terms.change(before.totals(), after.totals());
+        PaymentTotals posted = baseline.of(before.totals(), after.totals());
+        header.allowance.spend(draft.visited + (oldRequests.watches(payment.recorded, payment.state)
+                ? payment.mostWork()
+                : payment.leastWork()), payment.mostWork());
+        List<Leg> legs = payment.terms.change(posted, after.totals());
         List<Leg> pending = Leg.difference(payment.terms.pending(after.totals()),
-                payment.terms.pending(before.totals()));
+                payment.terms.pending(posted));
         Reply obstacle = postings.obstacle(legs, pending, debits, evidence);
         if (obstacle != null) return obstacle;
         Recorded recorded = draft.visible || !legs.isEmpty() || before.status() != after.status()
@@ -390,7 +421,8 @@ public final class Payments {
 
     private PaymentDraft draft(Recorded payment, PaymentState state) {
         return new PaymentDraft(rows, payment.position(), state, header.ruleVersion,
-                (Cause.Payment) payment.cause());
+                (Cause.Payment) payment.cause(),
+                () -> oldRequests.isOld(payment));
     }
 
     /** A payment that an earlier release gave refunds or disputes is rewritten here, once, with the same money. */

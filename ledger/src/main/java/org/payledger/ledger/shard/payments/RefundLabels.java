@@ -86,7 +86,8 @@ final class RefundLabels {
             Refund refund = row(id);
             Alias own = refund.labels().borne().stream().filter(label -> label.id().equals(request.id())).findAny()
                     .orElse(null);
-            if (own == null || refund.isWanted() || refund.noticed() != request.asked()) continue;
+            if (own == null || refund.isWanted() || draft.isOfStrangers(refund) || refund.noticed() != request.asked())
+                continue;
             Alias rival = carried.getOrDefault(id, own);
             // A failed try and the next are one request's, unless the times leave that open.
             if (carriers(row(rival.id()), carried).anyMatch(other -> !other.id().equals(id)
@@ -99,8 +100,9 @@ final class RefundLabels {
     }
 
     private Stream<Refund> carriers(Refund request, Map<String, Alias> carried) {
-        return request.labels().bearers().stream().map(this::row).filter(refund -> !refund.isWanted()
-                && carried.getOrDefault(refund.id(), refund.alias()).id().equals(request.id()));
+        return request.labels().bearers().stream().map(this::row)
+                .filter(refund -> !refund.isWanted() && !draft.isOfStrangers(refund)
+                        && carried.getOrDefault(refund.id(), refund.alias()).id().equals(request.id()));
     }
 
     private void recount(Refund label) {

@@ -45,6 +45,8 @@ public final class Header {
     /** The rules of the latest log entry. Those before V0_4 are not stored, so no read may depend on them. */
     public RuleVersion ruleVersion;
     public final Ageing ageing;
+    /** That of the present log entry. It is not stored. */
+    public final Allowance allowance = new Allowance();
     /** The sums of the stored balances. */
     public final CurrencyTotals totals = new CurrencyTotals();
 
@@ -125,6 +127,7 @@ public final class Header {
     /** Takes up a log entry's rules. Rows that later rules have written never go back to earlier ones. */
     public void enter(RuleVersion version) {
         if (version.atLeast(ruleVersion) || RuleVersion.V0_4.atLeast(ruleVersion)) ruleVersion = version;
+        allowance.enter(ruleVersion);
     }
 
     /** Whether the present log entry is applied by the rules of a version, or by later ones. */

@@ -1,0 +1,116 @@
+package org.payledger.ledger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
+import org.payledger.ledger.gateway.calls.Futures;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Split;
+
+/** The documented limits, taken in pairs, do not multiply within one log entry. Work is counted in bytes of the store. */
+final class EntryWorkTest {
+    private static final long MEGABYTE = 1 << 20;
+
+    private final OneShard ledger = new OneShard();
+
+    @Test
+    void furtherFailedChargesDoNotGoThroughTheRefundsOfTheFirst() {
+        Recorded payment = ledger.pay("order", 30_000);
+        report(payment, 2000, i -> "refund charge=c amount=1 id=r" + i);
+        Story.play(ledger, payment, "fail charge=c");
+        long before = ledger.storeBytes;
+        report(payment, 20, i -> "fail charge=" + (i % 2 == 0 ? "c" : "d" + i));
+        assertThat(ledger.storeBytes - before).isLessThan(50_000);
+        assertThat(openCases()).isEqualTo(2000);
+    }
+
+    @Test
+    void failuresThatEachGoThroughAllRefundsTakeSeveralEntries() {
+        Recorded payment = ledger.pay("order", 30_000);
+        report(payment, 4000, i -> "refund amount=1 id=r" + i + " charge=c" + i / 80);
+        ledger.mostFrameBytes = 0;
+        report(payment, 50, i -> "fail charge=c" + i);
+        assertThat(ledger.mostFrameBytes).isLessThan(3 * MEGABYTE);
+        assertThat(openCases()).isEqualTo(4000);
+    }
+
+    @Test
+    void aBatchOfFactsAboutALargeCartTakesSeveralEntries() {
+        Recorded payment = LedgerScript.value(ledger.submit(cart()));
+        report(payment, 1000, i -> "refund amount=64 id=r" + i);
+        assertThat(ledger.mostFrameBytes).isLessThan(3 * MEGABYTE);
+        assertThat(ledger.balance(seller(63))).isEqualTo(9000);
+    }
+
+    @Test
+    void manyFactsThatWaitForALargeCartPostOneDifferenceWithIt() {
+        Order cart = cart();
+        each(2001, i -> ledger.gateway.notifyByKey("order",
+                Story.notice(i == 2000
+                        ? "succeed charge=c currency=EUR"
+                        : (i == 7 ? "open" : "refund") + " amount=64 id=r" + i),
+                PrerequisiteFetcher.ALWAYS));
+        Recorded payment = LedgerScript.value(ledger.await(ledger.gateway.submit("order", cart)));
+        assertThat(ledger.mostFrameBytes).isLessThan(3 * MEGABYTE);
+        assertThat(ledger.await(ledger.gateway.account(seller(63))).orElseThrow().available()).isEqualTo(8000);
+        assertThat(List.of(ledger.balance(seller(0)), ledger.balance("disputes:USD"))).containsExactly(8000L, 64L);
+        assertThat(ledger.view(payment).lines()).hasSize(2000);
+    }
+
+    @Test
+    void aBatchOfPaymentsWithManyWaitingFactsTakesSeveralEntries() {
+        each(30_000, i -> ledger.gateway.notifyByKey("order" + i / 1000, Story.notice("refund amount=1 id=r" + i),
+                PrerequisiteFetcher.ALWAYS));
+        each(30, i -> ledger.gateway.submit("order" + i, LedgerScript.payment("ann", "shop", 1001, 0)));
+        assertThat(ledger.mostFrameBytes).isLessThan(3 * MEGABYTE);
+        assertThat(ledger.balance("shop")).isEqualTo(30);
+    }
+
+    @Test
+    void holdsWithWaitingFactsExpireAFewAtATime() {
+        for (int hold = 0; hold < 100; hold++) {
+            report(LedgerScript
+                    .value(ledger.submit(new Order.Hold("", "shop", 1000, "USD", 60, Metadata.NONE, "acme"))),
+                    200, i -> "refund amount=1 id=r" + i);
+        }
+        ledger.mostFrameBytes = 0;
+        for (int round = 0; round < 3; round++)
+            ledger.sweepAfter(61_000_000);
+        assertThat(ledger.mostFrameBytes).isLessThan(2 * MEGABYTE);
+        assertThat(openCases()).isEqualTo(20_000);
+    }
+
+    private Order cart() {
+        each(Split.MAX,
+                i -> ledger.gateway.createAccount(new AccountDefinition(seller(i), AccountKind.MERCHANT, "USD", 0, 0)));
+        return new Order.Sale(IntStream.range(0, Split.MAX).mapToObj(i -> new Split(seller(i), 10_000, 0)).toList(),
+                true,
+                "acme", null, "USD", Metadata.NONE);
+    }
+
+    private static String seller(int number) {
+        return "s".repeat(120) + number;
+    }
+
+    private long openCases() {
+        return ledger.await(ledger.gateway.status(0)).openCases().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private void report(Recorded payment, int count, IntFunction<String> step) {
+        each(count, i -> ledger.gateway.notify(payment.id(), Story.notice(step.apply(i)), PrerequisiteFetcher.ALWAYS));
+    }
+
+    /** The calls share frames, as those of a batch do. */
+    private <T> void each(int count, IntFunction<CompletableFuture<T>> call) {
+        ledger.await(Futures.all(IntStream.range(0, count).boxed().toList(), call::apply));
+    }
+}
