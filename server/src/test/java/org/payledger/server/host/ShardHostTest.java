@@ -24,7 +24,9 @@ import org.payledger.consensus.Origin;
 import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.StateMachine;
+import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.ShardPort.Access;
+import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
@@ -32,8 +34,10 @@ import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.shard.state.Stopwatch;
+import org.payledger.ledger.store.Table;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.Caller;
 import org.payledger.server.host.log.Frame;
@@ -78,6 +82,23 @@ class ShardHostTest {
         assertThat(submit(Access.FINISH, withUnknownTag(tick))).isInstanceOf(Caller.Refusal.class);
         assertThat(logged).isZero();
         assertThat(submit(Access.FINISH, tick)).isInstanceOf(Reply.Status.class);
+    }
+
+    /** A row that cannot be decoded stands for any mistake in the rules. */
+    @Test
+    void aCommandWhoseRehearsalThrowsIsNotLoggedAndFailsAlone() {
+        Digest digest = new Digest(1, 1);
+        byte[] tick = frame(Frames.COMMANDS, new Command.Tick());
+        byte[] fatal = frame(Frames.COMMANDS, new Command.CloseCase(digest, "seen"));
+        List<Object> answers = simulation.await(loop, Duration.ofSeconds(5), () -> {
+            state.get().store().put(Table.EXCEPTIONS, RowKeys.raised(digest), new byte[]{-1});
+            return start(host, Access.FINISH, tick).thenCompose(
+                    _ -> Futures.all(List.of(tick, fatal, tick), frame -> start(host, Access.FINISH, frame)));
+        });
+        assertThat(answers).hasExactlyElementsOfTypes(Reply.Status.class, Caller.Refusal.class, Reply.Status.class);
+        assertThat(submit(Access.FINISH, fatal)).isEqualTo(Caller.Refusal.OVERLOADED);
+        assertThat(submit(Access.FINISH, tick)).isInstanceOf(Reply.Status.class);
+        assertThat(logged).isEqualTo(3);
     }
 
     @Test

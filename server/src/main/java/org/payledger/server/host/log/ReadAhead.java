@@ -2,14 +2,22 @@ package org.payledger.server.host.log;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Decoder;
 import org.payledger.consensus.Replica;
+import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.shard.keys.Resends;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.server.host.log.Caller.Refusal;
+import org.payledger.storage.ViewTakenBack;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,13 +63,16 @@ public final class ReadAhead implements Proposals.Log {
             Consumer<StoreReader> missing = open.shard().prefetcher().prefetch(batch.calls(), batch::beginOn);
             if (missing != null) {
                 var failure = new AtomicReference<RuntimeException>();
+                Map<Integer, RuntimeException> fatal = new ConcurrentHashMap<>();
+                Function<StoreReader, Shard> copies = open.shard().copies();
                 state.fetch(view -> {
                     try {
                         missing.accept(view);
                     } catch (RuntimeException e) {
                         failure.set(e);
+                        if (!(e instanceof ViewTakenBack)) findFatal(batch, () -> copies.apply(view), fatal);
                     }
-                }, () -> afterFetch(frames, callers, layerChanges, failure.get()));
+                }, () -> afterFetch(frames, callers, layerChanges, failure.get(), fatal));
                 return true;
             }
         } catch (RuntimeException e) {
@@ -79,12 +90,47 @@ public final class ReadAhead implements Proposals.Log {
         return entry.arrayOffset() == 0 && fetched.removeIf(each -> each.entry == entry.array());
     }
 
-    /** After damage, the frames come again and go through {@link Trials} one by one. Any other failure says nothing about the disk. */
+    /**
+     * A fetch rehearses only some commands, so its failure may not be the entry's. This applies the whole frames in turn, and
+     * notes each that throws under its index. Those after it get a new copy.
+     */
+    private static void findFatal(Batch batch, Supplier<Shard> copies, Map<Integer, RuntimeException> fatal) {
+        List<Decoder> frames = batch.calls();
+        Shard copy = null;
+        for (int i = 0; i < frames.size(); i++) {
+            try {
+                if (copy == null) {
+                    copy = copies.get();
+                    batch.beginOn(copy);
+                }
+                copy.apply(frames.get(i), false, Resends.NO_ID);
+                if (i == frames.size() - 1) copy.end();
+            } catch (RuntimeException e) {
+                fatal.put(i, e);
+                copy = null;
+            }
+        }
+    }
+
+    /** After damage, all frames come again and go through {@link Trials} one by one. Otherwise only the fatal ones are refused. */
     private void afterFetch(List<Frame> frames, List<Caller> callers, long layerChanges,
-            @Nullable RuntimeException failure) {
-        Batch batch = failure != null && replica.reportFault(failure) ? null : batches.apply(frames);
-        if (batch != null && log(batch, callers, layerChanges)) return;
-        callers.forEach(caller -> caller.refuse(Refusal.NOT_LEADER));
+            @Nullable RuntimeException failure, Map<Integer, RuntimeException> fatal) {
+        boolean damaged = failure != null
+                && (replica.reportFault(failure) || fatal.values().stream().anyMatch(replica::reportFault));
+        List<Frame> sound = new ArrayList<>();
+        List<Caller> waiting = new ArrayList<>();
+        for (int i = 0; i < frames.size(); i++) {
+            if (!damaged && fatal.containsKey(i)) {
+                LOG.error("A frame of commands failed in its rehearsal, so it is not logged", fatal.get(i));
+                callers.get(i).refuse(Refusal.OVERLOADED);
+            } else {
+                sound.add(frames.get(i));
+                waiting.add(callers.get(i));
+            }
+        }
+        Batch batch = damaged || sound.isEmpty() ? null : batches.apply(sound);
+        if (batch != null && log(batch, waiting, layerChanges)) return;
+        waiting.forEach(caller -> caller.refuse(Refusal.NOT_LEADER));
         whenDropped.run();
     }
 
