@@ -358,11 +358,12 @@ public sealed interface PaymentPart {
      * @param wonAt the same, or {@link #AMONG_MOVEMENTS}
      * @param inquiry null in place of {@link Inquiry#OVER}
      * @param others the further attempts that it was reported under, or null. No two of its attempts count together
+     * @param uneven present if its notices have differed in amount, even as running totals
      */
     @Tag(2)
     record Dispute(int attempt, Fact furthest, boolean varied, long mostReinstated, long lostAt, long wonAt,
             @Since(6) @Nullable DisputeReport latest, @Since(6) @Nullable Inquiry inquiry,
-            @Since(7) @Nullable List<Integer> others) implements PaymentPart {
+            @Since(7) @Nullable List<Integer> others, @Since(7) @Nullable Boolean uneven) implements PaymentPart {
         public static final long NEVER = -1;
         /** A win was reported with its movements, which place it among the other reports better than any time. */
         private static final long AMONG_MOVEMENTS = Long.MAX_VALUE;
@@ -372,12 +373,12 @@ public sealed interface PaymentPart {
             if (report != null && report.isDismissal()) {
                 return new Dispute(attempt, new Fact(Fact.Type.DISPUTE_OPENED, fact.id(), fact.amount()), false, 0,
                         NEVER,
-                        NEVER, report, Inquiry.of(report), null);
+                        NEVER, report, Inquiry.of(report), null, null);
             }
             long wonAt = report != null && report.movements() > 0 ? AMONG_MOVEMENTS : at;
             return new Dispute(attempt, fact, false, reinstated, fact.type() == Fact.Type.DISPUTE_LOST ? at : NEVER,
                     fact.type() == Fact.Type.DISPUTE_WON ? wonAt : NEVER, report,
-                    report == null || fact.type() != Fact.Type.DISPUTE_OPENED ? null : Inquiry.of(report), null);
+                    report == null || fact.type() != Fact.Type.DISPUTE_OPENED ? null : Inquiry.of(report), null, null);
         }
 
         @Override
@@ -390,9 +391,13 @@ public sealed interface PaymentPart {
             return others == null ? List.of(attempt) : Stream.concat(Stream.of(attempt), others.stream()).toList();
         }
 
-        public Dispute under(List<Integer> attempts) {
-            return new Dispute(attempts.getFirst(), furthest, varied, mostReinstated, lostAt, wonAt, latest, inquiry,
-                    attempts.size() == 1 ? null : List.copyOf(attempts.subList(1, attempts.size())));
+        /** Amounts that differ are a contradiction once any notice has named no charge, whichever came first. */
+        public Dispute under(List<Integer> attempts, boolean differs) {
+            boolean differed = differs || uneven != null;
+            return new Dispute(attempts.getFirst(), furthest, varied || (differed && attempts.contains(NO_CHARGE)),
+                    mostReinstated, lostAt, wonAt, latest, inquiry,
+                    attempts.size() == 1 ? null : List.copyOf(attempts.subList(1, attempts.size())),
+                    differed ? true : null);
         }
 
         /** @param mayGrow whether the other's amount is a running total, so that two amounts are no contradiction */
@@ -407,7 +412,7 @@ public sealed interface PaymentPart {
                     Math.max(mostReinstated, other.mostReinstated), Math.max(lostAt, other.lostAt),
                     Math.max(wonAt, other.wonAt),
                     BinaryOperator.maxBy(Comparator.nullsFirst(DisputeReport.ORDER)).apply(latest, other.latest),
-                    type != Fact.Type.DISPUTE_OPENED || both.equals(Inquiry.OVER) ? null : both, null);
+                    type != Fact.Type.DISPUTE_OPENED || both.equals(Inquiry.OVER) ? null : both, null, uneven);
         }
 
         /** False if only dismissals have told of it, as of an inquiry that came to nothing. No caller sees it then. */

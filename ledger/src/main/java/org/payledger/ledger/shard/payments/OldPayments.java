@@ -102,6 +102,7 @@ public final class OldPayments {
             if (part.type().isDispute()) {
                 PaymentPart.Dispute dispute = PaymentPart.Dispute.of(NO_CHARGE, part, 0, 0, null);
                 parts.add(new PaymentPart.Dispute(NO_CHARGE, part, varied, 0, dispute.lostAt(), dispute.wonAt(), null,
+                        null,
                         null, null));
             } else if (!madeUp.contains(id)) {
                 boolean asked = requested.contains(id);

@@ -365,7 +365,7 @@ final class PaymentDraft {
         }
         int first = shared(known.attempt());
         Dispute next = known.join(Dispute.of(first, fact, reinstated, time, report), version5 && first != NO_CHARGE);
-        put(version7 ? next.under(andThisAttempt(known.attempts())) : next);
+        put(version7 ? next.under(andThisAttempt(known.attempts()), known.furthest().amount() != fact.amount()) : next);
     }
 
     /** The attempt of a part that was reported under another before. Without a charge it always counts. */
