@@ -52,7 +52,11 @@ public final class Moves {
     private static final int LINKS_PER_STEP = 5000;
     private static final long PATIENCE_MICROS = 3_000_000;
 
+    /** Without it, each step of an end would pass over all that the earlier ones have deleted. */
+    private record Left(byte[] cursor) {}
+
     private final Rows<Parcel> packed;
+    private final Rows<Left> left;
     private final Rows<Rows.Present> arrived;
     private final Header header;
     private final OwnedSlots ownedSlots;
@@ -69,6 +73,8 @@ public final class Moves {
     private final PassedClaims passed;
     /** When this replica was last asked for claims. It is not replicated, and only decides when a janitor steps in. */
     private long copiedAt;
+    /** The same for a further page of waiting notices or packed rows, which only a long pause has. */
+    private long pagedAt;
 
     public Moves(Store store, Header header, OwnedSlots ownedSlots, AccountBook book, Postings postings, KeyBook keys,
             KeyUses uses, EarlyNotices early, MoveRecovery recovery, MoveLog log, PassedClaims passed) {
@@ -79,6 +85,7 @@ public final class Moves {
         intakes = new Intakes(store, ownedSlots, keys, recovery, milestones);
         inherited = new InheritedGaps(store, header);
         packed = new Rows<>(store, Table.REGISTERS, Parcel.class);
+        left = new Rows<>(store, Table.REGISTERS, Left.class);
         arrived = new Rows<>(store, Table.REGISTERS, Rows.Present.class);
         this.header = header;
         this.ownedSlots = ownedSlots;
@@ -117,12 +124,13 @@ public final class Moves {
         return leaving();
     }
 
-    /** A second driver would only copy everything again. Once the slots are paused, any help is welcome. */
+    /** A second driver would only copy everything again. In a short pause, any help is welcome. */
     public Reply unattended() {
         Move move = ownedSlots.leaving();
         boolean copying = move != null && ownedSlots.owns(move.from())
                 && header.clock - Math.max(copiedAt, move.started()) < PATIENCE_MICROS;
-        return copying ? Reply.ABSENT : leaving();
+        boolean paging = move != null && pagedAt > move.started() && header.clock - pagedAt < PATIENCE_MICROS;
+        return copying || paging ? Reply.ABSENT : leaving();
     }
 
     private Reply leaving() {
@@ -232,6 +240,10 @@ public final class Moves {
         if (move.equals(ownedSlots.leaving())) copiedAt = header.clock;
     }
 
+    public void notePaging(Move move, byte[] cursor) {
+        if (cursor.length > 0 && move.equals(ownedSlots.leaving())) pagedAt = header.clock;
+    }
+
     /** The pages of the claims, then those of unknown slots, and then those of the keys' uses. See also {@link #LATE}. */
     public Reply claims(Move move, byte[] cursor) {
         if (!move.equals(ownedSlots.leaving()) && !hasEnded(move)) return Reply.ABSENT;
@@ -321,6 +333,7 @@ public final class Moves {
             if (header.follows(RuleVersion.V0_5)) return packNext(move, RowKeys.FIRST);
         }
         if (header.follows(RuleVersion.V0_5) && (cursor.length == 0 || ParkedNotices.isCursor(cursor))) {
+            notePaging(move, cursor);
             byte[] next = early.packSome(move, cursor, this::keepNotices);
             return next.length > 0 ? new Reply.Parcels(List.of(), next) : packAccounts(move, RowKeys.FIRST);
         }
@@ -358,6 +371,7 @@ public final class Moves {
     /** A source that still serves the slots has lost what it packed. */
     public Reply packed(Move move, byte[] cursor) {
         if (ownedSlots.owns(move.from())) return Reply.LATER;
+        notePaging(move, cursor);
         Rows.Page<Parcel> page = packedPage(cursor);
         List<Parcel> parcels = new ArrayList<>();
         int notices = 0;
@@ -438,9 +452,19 @@ public final class Moves {
         milestones.beginToEnd(move);
         // Release 0.3.0 noted no handover, and the source must remember the arrival.
         if (header.follows(RuleVersion.V0_6) && !log.hasSent(move)) log.note(move, Stage.SENT);
-        Rows.Page<Parcel> page = packedPage(RowKeys.FIRST);
+        Left rest = left.get(RowKeys.PACKED_LEFT);
+        Rows.Page<Parcel> page = packedPage(rest == null ? RowKeys.FIRST : rest.cursor);
         page.rows().forEach(row -> packed.delete(row.key()));
-        if (page.next().length > 0) return new Reply.More(page.next());
+        notePaging(move, page.next());
+        if (!page.isLast()) {
+            if (header.follows(RuleVersion.V0_7)) left.put(RowKeys.PACKED_LEFT, new Left(page.next()));
+            return new Reply.More(page.next());
+        }
+        if (rest != null) {
+            // A mending may have packed more meanwhile.
+            left.delete(RowKeys.PACKED_LEFT);
+            return end(move);
+        }
         ownedSlots.setLeaving(null);
         return Reply.OK;
     }

@@ -261,15 +261,10 @@ public final class EarlyNotices {
     public int endOfFew(int from, int to) {
         if (header.parkedKeys == 0) return to;
         int notices = 0;
-        byte[] cursor = RowKeys.FIRST;
-        do {
-            Rows.Page<Queue> page = parked.keys(cursor, from, to);
-            for (Rows.Row<Queue> row : page.rows()) {
-                notices += parked.count(row.value());
-                if (notices > PACKED_PER_STEP) return Math.max(from + 1, ParkedNotices.keyOf(row.key()).slot());
-            }
-            cursor = page.next();
-        } while (cursor.length > 0);
+        for (Rows.Row<Queue> row : parked.keys(RowKeys.FIRST, from, to, PACKED_PER_STEP + 1).rows()) {
+            notices += parked.count(row.value());
+            if (notices > PACKED_PER_STEP) return Math.max(from + 1, ParkedNotices.keyOf(row.key()).slot());
+        }
         return to;
     }
 
@@ -282,7 +277,9 @@ public final class EarlyNotices {
     public byte[] packSome(Move move, byte[] cursor, BiConsumer<byte[], Parcel> packer) {
         if (header.parkedKeys == 0) return RowKeys.FIRST;
         if (parked.inherit()) return ParkedNotices.cursorAt(move.from());
-        Rows.Page<Queue> page = parked.keys(cursor, move.from(), move.to());
+        Rows.Page<Queue> page = header.follows(RuleVersion.V0_7)
+                ? parked.keys(cursor, move.from(), move.to(), PACKED_PER_STEP)
+                : parked.keys(cursor, move.from(), move.to());
         int notices = 0;
         for (Rows.Row<Queue> row : page.rows()) {
             if (notices >= PACKED_PER_STEP) return row.key();

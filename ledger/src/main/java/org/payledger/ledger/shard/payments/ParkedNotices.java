@@ -174,8 +174,12 @@ public final class ParkedNotices {
 
     /** The keys from a cursor on, or from a slot if the cursor is empty, up to but without another slot. */
     Rows.Page<Queue> keys(byte[] cursor, int fromSlot, int toSlot) {
+        return keys(cursor, fromSlot, toSlot, KEYS_PER_PAGE);
+    }
+
+    Rows.Page<Queue> keys(byte[] cursor, int fromSlot, int toSlot, int limit) {
         return queues.page(cursor.length == 0 ? cursorAt(fromSlot) : cursor,
-                row -> row[0] == KEYS[0] && keyOf(row).slot() < toSlot, KEYS_PER_PAGE);
+                row -> row[0] == KEYS[0] && keyOf(row).slot() < toSlot, limit);
     }
 
     static byte[] cursorAt(int slot) {

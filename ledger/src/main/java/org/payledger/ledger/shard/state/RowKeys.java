@@ -52,6 +52,8 @@ public final class RowKeys {
     public static final byte[] PERIODS = {'u'};
     public static final byte[] TURN = {'T'};
     public static final byte[] PACKED = {'p'};
+    /** The first of the packed rows that the end of a move has yet to delete. */
+    public static final byte[] PACKED_LEFT = {'Q'};
     public static final byte[] BACKFILL = {'B'};
     public static final byte[] BACKFILL_WAIT = {'B', 'w'};
     /** The shard's first time, before which it wrote no row. */
