@@ -28,6 +28,8 @@ of its own avoids that. [A payment's totals](payment-totals.md) has the rest.
 
 ## The rules in 0.6.0
 
+[Cluster version 7](refund-labels.md) changes some of these.
+
 | The request's `refund` | Its notice is | If that notice came first |
 |---|---|---|
 | The processor's id, or the id in [Stripe's label](../docs/using/stripe.md#setting-it-up) | The one with that id | The request is accepted and moves nothing. If the refund has failed, or stands in for a request with no id, it gets 422 `refund_exists` |

@@ -17,3 +17,8 @@ two are the same, but its absence does not show that they differ.
 **Test.** `NoticeOrderTest.aSeparateRefundIsNotTakenForARequestThatWaitsForItsNotice`, which is expected to fail.
 
 **What did not work.** Listing each such pairing would list every refund that has no id. Demanding an id would break the callers that ask the ledger before the processor.
+
+Two more cures were weighed later. Holding the presumed amount back from `available` never ends in the usual case, where the notice is the request's own
+and no second one comes. So every refund with no id would freeze as much again for good. Demanding an id makes those callers invent one, and unless the
+processor echoes it, each of their refunds counts twice for good. The present fault lasts only while one of the processor's notices is undelivered. It leaves
+the balance that a ledger with ids has while the separate refund's notice is late, and that money can be paid out too.
