@@ -12,9 +12,10 @@ request's row kept whatever any notice with its label had said, and requests wer
 
 The first three were rejected on paper. **Choice.** A refund stores each label that it has borne, with its latest time,
 and a label stores its bearers. After each notice or request, `RefundLabels` matches the rows that those link. A refund
-belongs to the request with its own id, or else to its latest label that has a request. A request that has lost its only
-refund takes it back from one that has two. Each label's row is then made afresh from its refunds, and the totals follow
-as [before](payment-totals.md). Both lists end at 16, which bounds the work.
+belongs to the requests with its own id and its latest label. Failing those, a former label counts, if its request has
+that amount and no other refund. A request that has lost its only refund takes it back from one that has two. Each
+label's row is then made afresh from its refunds, and the totals follow as [before](payment-totals.md). Both lists end
+at 16, which bounds the work.
 
 A request for a failed refund is still refused, since a second try must not get 201 and return nothing. But the match
 would then depend on whether the request came first. So the refusal marks its id as a request's. If that would move

@@ -23,6 +23,7 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.simulation.World;
+import org.payledger.testkit.KnownIssue;
 
 /** A move of slots, or a gateway's death, changes nothing that a caller can see of parked facts and exceptions. */
 final class MovedNoticesTest extends LedgerScript {
@@ -44,6 +45,17 @@ final class MovedNoticesTest extends LedgerScript {
         sweepAfter(2 * DAY);
         assertThat(openCases()).containsExactly(Case.Kind.UNMATCHED);
         assertNothingIsParked();
+    }
+
+    @Test
+    @KnownIssue(symptom = "the exceptions.*UNMATCHED")
+    void aFactThatWasGivenUpIsNoLongerListedOnceItIsApplied() {
+        world.await(gateway.notifyByKey(key, REFUND));
+        sweepAfter(2 * DAY);
+        submit(key, payment(ann, shop, 100, 0));
+        world.await(gateway.notifyByKey(key, REFUND));
+        sweepAfter(0);
+        assertThat(openCases()).as("the exceptions").isEmpty();
     }
 
     @Test

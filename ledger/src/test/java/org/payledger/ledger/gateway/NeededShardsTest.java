@@ -12,9 +12,11 @@ import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.Split;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.testkit.KnownIssue;
 
@@ -107,6 +109,33 @@ final class NeededShardsTest extends LedgerScript {
     @KnownIssue(symptom = "the balance.*Unavailable: timed out")
     void aBusyAccountsBalanceNeedsOnlyItsHome() {
         applied(order);
+        leaveOnly(2);
+        assertThatCode(() -> balance(shop)).as("the balance").doesNotThrowAnyException();
+    }
+
+    @Test
+    @KnownIssue(symptom = "the refund.*Unavailable: timed out")
+    void aRefundNeedsNoHomeOfTheFeeAccountOnceTheFeesArePaidOut() {
+        Recorded payment = value(submit(keyOn(besideFees), paymentBesideFees()));
+        applied(transfer("fees:USD", "funding:USD", 10));
+        leaveOnly(besideFees);
+        assertThatCode(() -> notify(payment, Fact.Type.REFUND_SUCCEEDED, "re", 100)).as("the refund")
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    void aRefundNeedsNoHomeOfTheFeeAccountWhileItsShardHasTheFee() {
+        Recorded payment = applied(paymentBesideFees());
+        leaveOnly(besideFees);
+        value(submit(keyOn(besideFees), CardScript.refund(payment, "re", 100, null, null)));
+    }
+
+    @Test
+    @KnownIssue(symptom = "the balance.*Unavailable: timed out")
+    void aBalanceNeedsNoShardThatHasOnlyOldPendingMoney() {
+        value(submit(keyOn(0),
+                new Order.Sale(List.of(new Split(shop, 100, 0)), false, "acme", null, USD, Metadata.NONE)));
+        sweepAfter(11 * 60_000_000);
         leaveOnly(2);
         assertThatCode(() -> balance(shop)).as("the balance").doesNotThrowAnyException();
     }

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,6 +24,7 @@ import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Split;
 import org.payledger.ledger.shard.state.RuleVersion;
 
@@ -68,6 +70,14 @@ final class SellersOrderTest {
         cart.play(steps.subList(0, stepsBefore));
         cart.ledger.version = RuleVersion.LATEST;
         assertThat(cart.play(steps.subList(stepsBefore, steps.size())).kept).containsExactly(6000L, 3000L);
+    }
+
+    @Test
+    void aRequestThatRefundsMoreNeedsTheFundsThoughItsIdIsReported() {
+        Cart cart = new Cart();
+        cart.play(Story.steps("ask amount=1000; refund amount=1000; payout"));
+        assertThat(LedgerScript.reason(cart.ledger.refund(cart.payment, "x", 1000)))
+                .isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
     }
 
     /** A payment to both sellers, and a caller who sends a request again only where the manual lets it be refused. */
@@ -119,7 +129,7 @@ final class SellersOrderTest {
             return ledger.balance(seller) + ledger.balance("owed:" + seller);
         }
 
-        /** For lack of funds until it is reported, or while what is reported of it has failed or has another amount. */
+        /** For lack of funds until it is reported and stands in for no other, or while what is reported of it has failed or has another amount. */
         private boolean mayBeRefused(String request, List<String> before) {
             if (ledger.view(payment).totals().status() == Facts.Status.FAILED) return true;
             String id = Story.id(request);
@@ -128,7 +138,8 @@ final class SellersOrderTest {
                     .map(Story::id).toList();
             List<String> told = before.stream()
                     .filter(step -> step.contains("refund") && reports.contains(Story.id(step))).toList();
-            boolean isReported = told.stream().anyMatch(step -> !Story.charge(step).equals("b"))
+            boolean isReported = before.stream().noneMatch(("ask amount=" + Story.amount(request))::equals)
+                    && told.stream().anyMatch(step -> !Story.charge(step).equals("b"))
                     && told.stream().allMatch(step -> List.of("", id).contains(Story.label(step)));
             return (!isReported && before.contains("payout")) || told.stream()
                     .anyMatch(
@@ -176,7 +187,7 @@ final class SellersOrderTest {
                     default -> {
                     }
                 }
-                if (random.nextInt(3) == 0)
+                if (random.nextInt(3) == 0 && !steps.getLast().endsWith("typo"))
                     steps.add(pick("unrefund charge=c", "unrefund charge=b", "refund charge=b") + words + "first");
             }
             if (random.nextInt(3) == 0) steps.add("unrefund charge=c" + words);

@@ -48,9 +48,9 @@ class PackingWorkTest {
     @Test
     void parkedNoticesArePackedOverManyEntries() {
         for (int key = 0; key < KEYS; key++) {
-            apply(new Command.Park(new ParkedPage("key" + key, clock, List.of(Notice.of(Fact.SUCCEEDED))), 0));
+            apply(new Command.Park(new ParkedPage("{tag}" + key, clock, List.of(Notice.of(Fact.SUCCEEDED))), 0));
         }
-        Move move = ((Reply.Moving) apply(new Command.BeginMove(0, SlotMap.SLOTS, 1))).move();
+        Move move = ((Reply.Moving) apply(new Command.BeginMove(SlotMap.slotOf("tag"), SlotMap.SLOTS, 1))).move();
         byte[] cursor = {};
         do {
             written = 0;

@@ -19,11 +19,11 @@ import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Consignment;
 import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.LateClaims;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.shard.moves.Moves;
 
 /** Drives a move of slots. Every step may be repeated, so anyone may take over a move from its start, at any time. */
 public final class SlotMover {
@@ -171,10 +171,11 @@ public final class SlotMover {
         int most = sentPages + CATCH_UP_FACTOR * sentPages;
         return calls.hasVersion(move.source(), Calls.VERSION_7).thenCompose(can -> !can
                 ? completedFuture(true)
-                : pages(cursor -> read(move, new Query.Claims(move, cursor.length == 0 ? Moves.LATE : cursor))
+                : pages(cursor -> read(move,
+                        new Query.Claims(move, cursor.length == 0 ? LateClaims.firstCursor() : cursor))
                         .thenCompose(reply -> {
                             if (!(reply instanceof Reply.Parcels page)) return completedFuture(reply);
-                            if (page.parcels().size() < Moves.ROWS_PER_STEP || sentPages >= most
+                            if (page.parcels().size() < LateClaims.PER_PAGE || sentPages >= most
                                     || Arrays.equals(cursor, page.cursor()))
                                 return completedFuture(Reply.OK);
                             packedFrom = page.cursor();

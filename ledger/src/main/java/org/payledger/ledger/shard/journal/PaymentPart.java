@@ -97,30 +97,32 @@ public sealed interface PaymentPart {
      * @param own the attempts of the notices under its id
      * @param standing the attempts under which it, or the refund that carries it out, has not failed
      * @param refused whether a request with its id was refused because the refund had failed
+     * @param doubled whether a refund that carries it out was also asked for under its own id, and counts there
      */
-    record Labels(List<Alias> borne, List<String> bearers, List<Integer> own, List<Integer> standing, boolean refused) {
+    record Labels(List<Alias> borne, List<String> bearers, List<Integer> own, List<Integer> standing, boolean refused,
+            boolean doubled) {
         public Labels bearing(Alias label) {
             Map<String, Alias> latest = new TreeMap<>();
             Stream.concat(borne.stream(), Stream.of(label)).filter(one -> !one.id.isEmpty())
                     .forEach(one -> latest.merge(one.id, one, Alias::later));
-            return new Labels(List.copyOf(latest.values()), bearers, own, standing, refused);
+            return new Labels(List.copyOf(latest.values()), bearers, own, standing, refused, doubled);
         }
 
         public Labels borneBy(String refund) {
             return new Labels(borne, Stream.concat(bearers.stream(), Stream.of(refund)).distinct().sorted().toList(),
-                    own, standing, refused);
+                    own, standing, refused, doubled);
         }
 
         public Labels noticedUnder(List<Integer> attempts) {
-            return new Labels(borne, bearers, attempts, standing, refused);
+            return new Labels(borne, bearers, attempts, standing, refused, doubled);
         }
 
-        public Labels standingUnder(List<Integer> attempts) {
-            return new Labels(borne, bearers, own, attempts, refused);
+        public Labels standingUnder(List<Integer> attempts, boolean twice) {
+            return new Labels(borne, bearers, own, attempts, refused, twice);
         }
 
         public Labels asRefused() {
-            return new Labels(borne, bearers, own, standing, true);
+            return new Labels(borne, bearers, own, standing, true, doubled);
         }
     }
 
@@ -228,7 +230,7 @@ public sealed interface PaymentPart {
         public Labels labels() {
             return storedLabels != null
                     ? storedLabels
-                    : new Labels(List.of(), List.of(), ownAttempts(), failed ? List.of() : attempts(), false);
+                    : new Labels(List.of(), List.of(), ownAttempts(), failed ? List.of() : attempts(), false, false);
         }
 
         /** Whether a caller has sent a request with its id. */
@@ -311,10 +313,20 @@ public sealed interface PaymentPart {
         /** By the processor's word too, under one of its attempts. */
         public Effect asReported(int tried) {
             long amount = exists() ? fact().amount() : 0;
-            boolean waiting = cited > 0 && exists() && !failed;
-            return new Effect(tried, refunding(failed ? 0 : amount, standsUnder(tried) ? amount : 0),
+            boolean waiting = cited > 0 && exists() && !givesWay();
+            return new Effect(tried, refunding(failed || givesWay() ? 0 : amount, standsUnder(tried) ? amount : 0),
                     amount, waiting ? 1 : 0,
                     isFree() ? 1 : 0);
+        }
+
+        /** Whether the refunds that carry it out count in its place, with no pairing. */
+        public boolean givesWay() {
+            return cited > 0 && (failed || (storedLabels != null && storedLabels.doubled));
+        }
+
+        /** The one that its request named, or {@link Share#ALL}. */
+        public int split() {
+            return shareOrNone().split;
         }
 
         private boolean isFree() {

@@ -13,6 +13,7 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Consignment;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Handover;
+import org.payledger.ledger.protocol.LateClaims;
 import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
@@ -46,9 +47,8 @@ import org.payledger.ledger.store.Table;
  * part that keeps its entries and gives its rights to the new home. Only then does the target serve.
  */
 public final class Moves {
-    /** The first cursor of the late claims. They are the first of the packed rows. */
-    public static final byte[] LATE = RowKeys.concat(RowKeys.PACKED, new byte[]{'a'});
-    public static final int ROWS_PER_STEP = 1000;
+    private static final byte[] LATE = LateClaims.firstCursor();
+    private static final int ROWS_PER_STEP = 1000;
     private static final int LINKS_PER_STEP = 5000;
     private static final long PATIENCE_MICROS = 3_000_000;
 
@@ -244,7 +244,7 @@ public final class Moves {
         if (cursor.length > 0 && move.equals(ownedSlots.leaving())) pagedAt = header.clock;
     }
 
-    /** The pages of the claims, then those of unknown slots, and then those of the keys' uses. See also {@link #LATE}. */
+    /** The pages of the claims, then those of unknown slots, and then those of the keys' uses. See also {@link LateClaims}. */
     public Reply claims(Move move, byte[] cursor) {
         if (!move.equals(ownedSlots.leaving()) && !hasEnded(move)) return Reply.ABSENT;
         // A claim in doubt may yet give way to an earlier one, and the target would keep the later.
@@ -267,7 +267,7 @@ public final class Moves {
 
     /** These pages have no end. Their cursor also serves {@link #packed}, which then leaves out what they held. */
     private Reply late(byte[] cursor) {
-        Rows.Page<Parcel> page = packed.page(cursor, key -> RowKeys.startsWith(key, LATE), ROWS_PER_STEP);
+        Rows.Page<Parcel> page = packed.page(cursor, key -> RowKeys.startsWith(key, LATE), LateClaims.PER_PAGE);
         return new Reply.Parcels(page.rows().stream().flatMap(this::parcelsOf).toList(),
                 page.isLast() ? lateFrom(header.clock) : page.next());
     }

@@ -147,7 +147,7 @@ final class PaymentDraft {
             case Notice.Failed(Charge charge, _) -> joinAttempt(charge, false, false, true);
             case Notice.Refund(Charge charge, Fact fact, String request, long time) -> {
                 joinAttempt(charge, false, true, false);
-                joinRefund(fact, request.equals(fact.id()) ? Alias.NONE : new Alias(request, time));
+                joinRefund(fact, request.equals(fact.id()) && !version7 ? Alias.NONE : new Alias(request, time));
             }
             case Notice.Dispute dispute -> {
                 joinAttempt(dispute.charge(), false, dispute.collects(), false);

@@ -37,8 +37,8 @@ final class PaymentViews {
             } else if (part instanceof Refund refund) {
                 boolean reported = refund.attempts().stream().anyMatch(binding::counts);
                 Effect effect = reported ? refund.asReported(refund.attempt()) : refund.asAsked();
-                boolean failedTwice = reported && refund.failed() && refund.cited() > 0;
-                if (effect.amount() > 0 && !failedTwice) refunds.add(new Counted(refund, reported, effect));
+                if (effect.amount() > 0 && !(reported && refund.givesWay()))
+                    refunds.add(new Counted(refund, reported, effect));
             }
         }
         Map<Long, Integer> presumed = new HashMap<>();
@@ -47,7 +47,9 @@ final class PaymentViews {
         listed.forEach(counted -> ids.add(counted.refund.id()));
         Set<String> paidOut = new HashSet<>();
         Map<String, Integer> splits = new HashMap<>();
+        Set<String> doubled = new HashSet<>();
         for (PaymentPart part : parts) {
+            if (part instanceof Refund refund && refund.labels().doubled()) doubled.add(refund.id());
             if (part instanceof Refund refund && refund.share() != null
                     && refund.share().split() != PaymentPart.Share.ALL)
                 splits.put(refund.id(), refund.share().split());
@@ -56,8 +58,8 @@ final class PaymentViews {
         }
         Set<String> standIns = version6 ? standIns(refunds, presumed) : Set.of();
         for (Counted counted : listed) {
-            Line line = line(counted, ids, paidOut);
-            line = line.of(splits.get(line.fact().id()));
+            Line line = line(counted, ids, paidOut, doubled);
+            line = line.of(splits.getOrDefault(counted.refund.id(), splits.get(line.fact().id())));
             lines.add(standIns.contains(counted.refund.id()) ? line.asPresumed() : line);
         }
         lines.sort(ORDER);
@@ -102,11 +104,13 @@ final class PaymentViews {
      * A refund is listed under the ledger's id that its notice gave, unless another is listed under that.
      *
      * @param paidOut the labels of the refunds that failed charges have paid out
+     * @param doubled the requests that were also made under the processor's id
      */
-    private static Line line(Counted counted, Set<String> ids, Set<String> paidOut) {
+    private static Line line(Counted counted, Set<String> ids, Set<String> paidOut, Set<String> doubled) {
         Refund refund = counted.refund;
         String alias = refund.alias().id();
-        boolean renamed = counted.reported && !refund.isWanted() && !alias.isEmpty() && ids.add(alias);
+        boolean renamed = counted.reported && (refund.asked() == 0 || doubled.contains(alias)) && !alias.isEmpty()
+                && ids.add(alias);
         if (!counted.reported && refund.tries().cancelled()) {
             // What a failed charge has paid out counts for nothing, but a caller must not take it for undone.
             boolean failed = (refund.failed() || refund.noticed() == 0)

@@ -252,7 +252,7 @@ public final class Payments {
             // Earlier versions left a notice with such a request, once it stood in for one.
             if (moves && !tried.isEmpty() && !version7) return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
         }
-        boolean mayOwe = order.ifShort() == IfShort.OWE || (version7 && !tried.isEmpty());
+        boolean mayOwe = order.ifShort() == IfShort.OWE || (version7 && !tried.isEmpty() && !moves);
         Function<String, Debit> debits = account -> {
             if (mayOwe) return Debit.FORCED;
             if (terms.splitOf(account) >= 0) return Debit.REFUND;

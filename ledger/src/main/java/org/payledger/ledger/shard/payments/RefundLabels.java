@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.payledger.ledger.shard.journal.PaymentPart.Alias;
 import org.payledger.ledger.shard.journal.PaymentPart.Labels;
 import org.payledger.ledger.shard.journal.PaymentPart.Refund;
+import org.payledger.ledger.shard.journal.PaymentPart.Share;
 
 /**
  * Decides which request each of a processor's refunds <b>carries</b> out, from all the labels that it has <b>borne</b>. The
@@ -37,14 +38,14 @@ final class RefundLabels {
                 : draft.storedRefunds().filter(other -> other.alias().id().equals(id)).map(Refund::id).limit(MOST)
                         .toList();
         draft.put(row.with(new Labels(row.alias().id().isEmpty() ? List.of() : List.of(row.alias()), bearers,
-                row.ownAttempts(), row.attempts().stream().filter(row::standsUnder).toList(), false)));
+                row.ownAttempts(), row.attempts().stream().filter(row::standsUnder).toList(), false, false)));
         return draft.refund(id);
     }
 
-    /** Notes a label of a refund, and returns it, or none if it is passed over. */
+    /** Notes a label of a refund, and returns it, or none if it is passed over. Its own id stands for a label's removal. */
     Alias bear(String id, Alias label) {
         Labels own = row(id).labels();
-        if (label.id().isEmpty()) return label;
+        if (label.id().isEmpty() || label.id().equals(id)) return label;
         Refund request = row(label.id());
         Labels ofRefund = own.bearing(label);
         Labels ofRequest = request.labels().borneBy(id);
@@ -69,14 +70,22 @@ final class RefundLabels {
         for (String request : linked) {
             if (row(request).asked() > 0) takeBack(row(request), carried);
         }
-        carried.forEach((refund, label) -> draft.put(row(refund).carrying(label)));
+        carried.forEach(
+                (refund, label) -> draft.put(row(refund).carrying(label.id().equals(refund) ? Alias.NONE : label)));
         linked.forEach(label -> recount(row(label)));
     }
 
     /** The latest label that a request has. A processor's times may tie, and then the amounts decide. */
     private Comparator<Alias> preferenceOf(Refund refund) {
-        return Comparator.comparing((Alias label) -> row(label.id()).isWanted()).thenComparingLong(Alias::time)
+        return Comparator.comparing((Alias label) -> claims(row(label.id()), refund)).thenComparingLong(Alias::time)
                 .thenComparing(label -> row(label.id()).asked() == refund.noticed()).thenComparing(Alias::id);
+    }
+
+    /** A label that has been replaced counts only for a request of that amount, of which nothing else has been reported. */
+    private boolean claims(Refund request, Refund refund) {
+        if (!request.isWanted()) return false;
+        return stillBears(refund, request) || ((request.asked() == 0 || request.asked() == refund.noticed())
+                && request.noticed() == 0 && bearers(request).noneMatch(other -> stillBears(other, request)));
     }
 
     /** A request that has lost all its refunds gets one back from a request that has another, or both would count. */
@@ -86,7 +95,7 @@ final class RefundLabels {
             Refund refund = row(id);
             Alias own = refund.labels().borne().stream().filter(label -> label.id().equals(request.id())).findAny()
                     .orElse(null);
-            if (own == null || refund.isWanted() || draft.isOfStrangers(refund) || refund.noticed() != request.asked())
+            if (own == null || refund.asked() > 0 || draft.isOfStrangers(refund) || refund.noticed() != request.asked())
                 continue;
             Alias rival = carried.getOrDefault(id, own);
             // A failed try and the next are one request's, unless the times leave that open.
@@ -100,9 +109,24 @@ final class RefundLabels {
     }
 
     private Stream<Refund> carriers(Refund request, Map<String, Alias> carried) {
-        return request.labels().bearers().stream().map(this::row)
-                .filter(refund -> !refund.isWanted() && !draft.isOfStrangers(refund)
-                        && carried.getOrDefault(refund.id(), refund.alias()).id().equals(request.id()));
+        return bearers(request)
+                .filter(refund -> carried.getOrDefault(refund.id(), refund.alias()).id().equals(request.id()));
+    }
+
+    /** Those that may carry it out. One that has a request of its own does so only if the two are plainly the same. */
+    private Stream<Refund> bearers(Refund request) {
+        return request.labels().bearers().stream().map(this::row).filter(refund -> !draft.isOfStrangers(refund))
+                .filter(refund -> refund.asked() == 0
+                        || (request.asked() == refund.noticed() && stillBears(refund, request)
+                                && (refund.failed() || refund.split() == request.split() || refund.split() == Share.ALL
+                                        || request.split() == Share.ALL)));
+    }
+
+    private static boolean stillBears(Refund refund, Refund request) {
+        List<Alias> borne = refund.labels().borne();
+        return borne.stream().anyMatch(
+                label -> label.id().equals(request.id())
+                        && borne.stream().allMatch(other -> other.time() <= label.time()));
     }
 
     private void recount(Refund label) {
@@ -115,8 +139,12 @@ final class RefundLabels {
         if (!attempts.isEmpty()) next = next.under(attempts);
         if (all.stream().anyMatch(draft::hasEnded)) next = next.cancel();
         long amount = next.amount();
-        draft.put(next.with(label.labels().standingUnder(attempts.stream().filter(attempt -> carriers.stream()
+        // A refund that names a split of its own is not charged to the label's too.
+        List<Integer> standing = attempts.stream().filter(attempt -> carriers.stream()
                 .filter(carrier -> carrier.noticed() == amount && draft.meets(carrier, attempt))
-                .map(carrier -> !carrier.failed()).reduce(Boolean::logicalOr).orElse(!label.failed())).toList())));
+                .map(carrier -> !carrier.failed() && carrier.split() == Share.ALL).reduce(Boolean::logicalOr)
+                .orElse(!label.failed())).toList();
+        draft.put(
+                next.with(label.labels().standingUnder(standing, carriers.stream().anyMatch(one -> one.asked() > 0))));
     }
 }
