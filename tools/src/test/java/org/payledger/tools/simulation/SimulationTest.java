@@ -35,13 +35,17 @@ final class SimulationTest {
         assertThat(results).allSatisfy(result -> assertThat(result.attempts()).isPositive());
     }
 
+    /** Any change to the nodes' messages changes which seeds reach that state, so further seeds run until one has. */
     @Test
     void nothingPaysTwiceAcrossRepeatedLossesWithGrowthAndWrongClocks() {
-        List<Run.Result> results = LongStream.range(0, 12).parallel()
-                .mapToObj(seed -> Run.ofLosses(seed, _ -> {}, _ -> {})).toList();
-
-        assertThat(results.stream().flatMap(result -> result.reached().stream()))
-                .contains(Rare.SECOND_LOSS_WITH_GROWTH_AND_WRONG_CLOCKS);
+        Rare wanted = Rare.SECOND_LOSS_WITH_GROWTH_AND_WRONG_CLOCKS;
+        List<Rare> reached = List.of();
+        for (long first = 0; first < 60 && !reached.contains(wanted); first += 12) {
+            reached = LongStream.range(first, first + 12).parallel()
+                    .mapToObj(seed -> Run.ofLosses(seed, _ -> {}, _ -> {})).flatMap(result -> result.reached().stream())
+                    .toList();
+        }
+        assertThat(reached).contains(wanted);
     }
 
     @Test
