@@ -6,7 +6,7 @@
 
 **Cause.** [The earlier fix](import-amount-spills-into-limit.md) looked for a split number only in rows that were wider than the header.
 
-**Fix.** An unquoted amount that makes one number with the next cell is refused, unless both are plain numbers and no row of the file is shorter than its header. `reconcile` shares the rule.
+**Fix.** An unquoted amount that makes one number with the next cell is refused, unless both are plain numbers and no row of the file is shorter than its header. `reconcile` shares the rule. The tester of this fix, a model, got past it with `5, 000`, so spaces beside the comma no longer matter.
 
 Refusing every short row was simpler, but points at the wrong rows: whoever added the missing commas to those would leave `1,250` to be misread.
 

@@ -136,7 +136,7 @@ final class AccountFile implements AutoCloseable {
     private long amount(Column column, String code, int decimals) {
         if (!majorUnits && decimals > 0 && csv.showsMajorUnits(column, code)) {
             throw csv.problem(csv.quote(column)
-                    + " looks like major units. Write minor units (1250 for 12.50) with no currency sign, or give --major-units");
+                    + " looks like major units. Write minor units (1250 for 12.50) with no currency sign in or above them, or give --major-units");
         }
         long amount = Objects.requireNonNullElse(csv.units(column, code, majorUnits ? decimals : 0), 0L);
         if (amount < 0 || amount > MAX_AMOUNT)

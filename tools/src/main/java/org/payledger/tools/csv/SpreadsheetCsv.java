@@ -58,8 +58,11 @@ public final class SpreadsheetCsv implements AutoCloseable {
     public static final class Column {
         private final String name;
         private final int index;
+        /** Its name with the cells above it, any of which may give its unit. */
+        private final String heading;
 
-        private Column(String name, int index) {
+        private Column(String name, int index, String heading) {
+            this.heading = heading;
             this.name = name;
             this.index = index;
         }
@@ -86,6 +89,7 @@ public final class SpreadsheetCsv implements AutoCloseable {
     private final CsvReader<CsvRecord> reader;
     private final Iterator<CsvRecord> records;
     private final FileEnd end;
+    private final boolean titleHasSign;
     private final Conventions conventions;
     private CsvRecord row;
     private BitSet quoted = new BitSet();
@@ -138,6 +142,8 @@ public final class SpreadsheetCsv implements AutoCloseable {
                     .collect(Collectors.joining(", and no column "))
                     + (header.matches == 0 ? ". Is it a CSV file with a header row?" : ""));
         }
+        titleHasSign = header.sample.stream().limit(header.row).flatMap(title -> title.getFields().stream())
+                .anyMatch(CurrencyNames::hasSign);
         end = new FileEnd(in);
         reader = parser(end, header.separator);
         records = reader.iterator();
@@ -203,12 +209,18 @@ public final class SpreadsheetCsv implements AutoCloseable {
     /** The column with the first of these names, separated by {@code |}, that the header has. It may be absent. */
     public Column column(String alternatives) {
         int index = find(header.names, alternatives);
-        if (index < 0) return new Column(alternatives, index);
+        if (index < 0) return new Column(alternatives, index, "");
         String name = header.sample.get(header.row).getField(index).strip();
         if (header.names.lastIndexOf(header.names.get(index)) != index) {
             throw new CommandFailure(file + " has two columns named " + name);
         }
-        return new Column(name, index);
+        return columnAt(index);
+    }
+
+    private Column columnAt(int index) {
+        return new Column(header.sample.get(header.row).getField(index).strip(), index,
+                header.sample.stream().limit(header.row + 1L).filter(above -> index < above.getFieldCount())
+                        .map(above -> above.getField(index)).collect(Collectors.joining(" ")));
     }
 
     private Stream<String> sampled(int index, long beforeLine) {
@@ -235,7 +247,7 @@ public final class SpreadsheetCsv implements AutoCloseable {
     public List<Column> columnsExcept(Column... used) {
         return IntStream.range(0, header.names.size())
                 .filter(i -> Stream.of(used).noneMatch(column -> column.index == i))
-                .mapToObj(i -> new Column(header.sample.get(header.row).getField(i).strip(), i))
+                .mapToObj(this::columnAt)
                 .toList();
     }
 
@@ -332,16 +344,17 @@ public final class SpreadsheetCsv implements AutoCloseable {
         return guarded ? cell.substring(1) : cell;
     }
 
-    /** Whether the current row's amount has decimals, or names its currency, in its cell or in its column's name. */
+    /** Whether the current row's amount has decimals, or names its currency, in its cell, its column's name or a title. */
     public boolean showsMajorUnits(Column column, String currency) {
         String cell = CurrencyNames.toSign(textSoFar(column), currency);
         return !cell.isEmpty() && otherUnit(column, currency).isEmpty()
-                && (Amounts.hasDecimals(cell) || CurrencyNames.hasSign(cell) || CurrencyNames.hasSign(column.name));
+                && (Amounts.hasDecimals(cell) || CurrencyNames.hasSign(cell) || CurrencyNames.hasSign(column.name)
+                        || titleHasSign);
     }
 
     private Optional<String> otherUnit(Column column, String currency) {
         return CurrencyNames.otherUnitIn(textSoFar(column), currency)
-                .or(() -> CurrencyNames.otherUnitIn(column.name, currency));
+                .or(() -> CurrencyNames.otherUnitIn(column.heading, currency));
     }
 
     /**
@@ -386,7 +399,7 @@ public final class SpreadsheetCsv implements AutoCloseable {
         int next = column.index + 1;
         if (header.separator != ',' || next >= row.getFieldCount() || quoted.get(column.index) || quoted.get(next))
             return;
-        String cells = (row.getField(column.index) + "," + row.getField(next)).strip();
+        String cells = row.getField(column.index).strip() + "," + row.getField(next).strip();
         if (!Amounts.isOneAmount(CurrencyNames.toSign(cells, currency), Money.decimals(currency))) return;
         Supplier<String> doubt = () -> aboutRow(cells + " could be one number or two cells; put all of "
                 + column.name + " in quotes, or save the file with tabs");

@@ -63,6 +63,7 @@ class ImportTest {
             balance ($)/a,customer,USD,1/b,customer,EUR,1/                           | line 3: balance ($) "1" is not a number of EUR
             credit limit %/a,customer,USD,10/                                        | USD, which is not written with %
             balance,credit_limit/a,customer,USD,5,000/                               | line 2: 5,000 could be one number
+            balance,credit_limit/a, customer, USD, 5, 000/                           | line 2: 5,000 could be one number
             balance,credit_limit/a,customer,USD,$1,250/                              | line 2: $1,250 could be one number
             balance,credit_limit/a,customer,USD,1,250.00/                            | line 2: 1,250.00 could be one number
             balance,credit_limit/a,customer,SEK,12,50 kr/                            | line 2: 12,50 kr could be one number
@@ -105,6 +106,16 @@ class ImportTest {
     void majorUnitsNeedTheirOption(String rest) throws IOException {
         assertThat(check("id,kind,currency," + rest).err()).contains("line 2", "give --major-units");
         assertThat(check("id,kind,currency," + rest, "--major-units").status()).isZero();
+    }
+
+    @Test
+    void aUnitInARowAboveTheHeaderCounts() throws IOException {
+        String table = "/id,kind,currency,balance/a,customer,USD,1250/";
+        for (String above : List.of(",,,($)", "All amounts in $")) {
+            assertThat(check(above + table).err()).contains("line 3", "give --major-units");
+            assertThat(check(above + table, "--major-units").out()).contains("1,250.00 USD");
+        }
+        assertThat(check(",,,(¢)" + table, "--major-units").err()).contains("not written with ¢");
     }
 
     @Test
