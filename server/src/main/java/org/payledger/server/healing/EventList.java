@@ -2,9 +2,12 @@ package org.payledger.server.healing;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Case;
@@ -15,6 +18,15 @@ public interface EventList {
     /** The events created from one epoch second up to, but without, another. */
     record Window(long from, long to, boolean undeliveredOnly) {
         public static final long NO_END = Long.MAX_VALUE;
+
+        /** The days that it touches, in UTC. */
+        public Stream<LocalDate> days() {
+            return dayOf(from).datesUntil(dayOf(to - 1).plusDays(1));
+        }
+
+        public static LocalDate dayOf(long second) {
+            return LocalDate.ofInstant(Instant.ofEpochSecond(second), ZoneOffset.UTC);
+        }
 
         /** Stands in for the name of one of its events that has no usable id. */
         public String nameless() {

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.server.api.Notification;
@@ -19,6 +20,8 @@ import org.payledger.server.http.Fields;
  * @param old whether its events are read again after days
  */
 public record NativeEventList(Remote remote, boolean old) implements EventList {
+    private static final String NAME = "processor";
+
     private record Event(RawPage.Event raw, Window window, boolean old) implements Listed {
         @Override
         public String name() {
@@ -30,15 +33,30 @@ public record NativeEventList(Remote remote, boolean old) implements EventList {
             Notification notification = Notification.read(Fields.parse(raw.json()));
             long listedMicros = window.to() * 1_000_000;
             if (!old || !notification.byKey()) return notification.deliver(gateway, listedMicros);
-            // It may have had its day already. It must not wait again, go to a later payment, or be listed since its key has expired.
+            // It may have had its day already. It must not wait again, or go to a later payment.
             long latestMicros = listedMicros + gateway.rules().windowMicros();
             return gateway.findByKey(notification.payment()).thenCompose(found -> {
                 boolean paidInTime = found.orElse(null) instanceof Outcome.Applied<Tracked> paid
                         && paid.value().recorded().time() <= latestMicros;
                 return paidInTime
                         ? notification.deliver(gateway, listedMicros).thenApply(_ -> true)
-                        : CompletableFuture.completedFuture(false);
+                        : listPassedOver(gateway, notification).thenApply(_ -> false);
             });
+        }
+
+        /**
+         * One whose key has expired has most likely been applied before, but nothing tells. So those are listed by the day.
+         * Any other gets the exception that it would have got, or did get, after waiting.
+         */
+        private CompletableFuture<Void> listPassedOver(Gateway gateway, Notification notification) {
+            String key = notification.payment();
+            return gateway.hasEndedUse(key).thenCompose(expired -> expired
+                    ? CompletableFuture.allOf(window.days()
+                            .map(day -> gateway.flag(Case.Kind.HEALING_GAP, "list " + NAME,
+                                    "undelivered events of about " + day + " name keys that have since expired, so any"
+                                            + " that were listed over 12 hours late may not have been applied; reconcile that day"))
+                            .toArray(CompletableFuture<?>[]::new))
+                    : gateway.flag(Case.Kind.UNMATCHED, key, notification.notice().describe()));
         }
     }
 
@@ -53,7 +71,7 @@ public record NativeEventList(Remote remote, boolean old) implements EventList {
 
     @Override
     public String name() {
-        return "processor";
+        return NAME;
     }
 
     @Override

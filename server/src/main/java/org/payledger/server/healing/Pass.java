@@ -76,6 +76,11 @@ final class Pass implements Runnable {
     private long windowSeconds = MAX_WINDOW_SECONDS;
     private long quietSince;
     private long gapListedUpTo;
+    private Moment rereadQuiet;
+    /** Where the last window ends that is left to the revisits. */
+    private long revisitedUpTo;
+    /** Whether the list's last answer left out the processor's time. */
+    private volatile boolean undated;
     private volatile long readUpTo;
     /** Null while this node does not read. */
     private volatile @Nullable Position saved;
@@ -97,6 +102,7 @@ final class Pass implements Runnable {
         trail = new Trail(register + "/trail", host, plan.backfillSeconds);
         stragglers = new Stragglers(host, revisits);
         readingSince = Moment.now(host.clock());
+        rereadQuiet = readingSince;
         Tags tags = Tags.of("list", list.name(), "pass", plan.name);
         events = Counter.builder("payledger.healing.events").description("Listed events that were read").tags(tags)
                 .register(host.registry());
@@ -280,6 +286,7 @@ final class Pass implements Runnable {
         if (caughtUp != null) readingSince = Moment.now(host.clock());
         caughtUp = null;
         if (readUpTo > now()) goBack();
+        rereadQuietWindows();
         long horizon = horizon();
         if (inHand.isEmpty()) {
             for (long from = readUpTo; from < horizon && inHand.size() < plan.readers; from += windowSeconds) {
@@ -332,6 +339,20 @@ final class Pass implements Runnable {
         inHand.clear();
     }
 
+    /**
+     * Only an event shows how far the time of a list with no dates has come, so the windows after the last one may have been
+     * in its future. The sweeps read those that are older. An event that is waiting would start its wait anew.
+     */
+    private void rereadQuietWindows() {
+        if (!undated || plan.undeliveredOnly || list.metered() || !inHand.isEmpty() || oldestWait().isPresent()
+                || !rereadQuiet.isOlderThan(Duration.ofSeconds(plan.lagSeconds))) {
+            return;
+        }
+        rereadQuiet = Moment.now(host.clock());
+        long earliest = Math.max(revisitedUpTo, now() - Sweep.FIRST.age().toSeconds());
+        readUpTo = Math.min(readUpTo, Math.max(quietSince, earliest));
+    }
+
     private Reading read(Reading reading) throws InterruptedException, ExecutionException {
         while (!reading.finished && !reading.isTooWide() && !stragglers.isFull()) {
             if (reading.blocked) {
@@ -342,6 +363,7 @@ final class Pass implements Runnable {
             }
             Page page = fetch(reading);
             if (page == null) continue;
+            undated = page.date() == null;
             if (page.date() != null) {
                 long ahead = host.clock().instant().getEpochSecond() - page.date().getEpochSecond();
                 aheadSeconds = ahead > CLOCK_SLACK_SECONDS ? ahead : 0;
@@ -394,7 +416,10 @@ final class Pass implements Runnable {
             Reading reading = inHand.getFirst();
             listGap(reading.window.from());
             inHand.removeFirst();
-            if (reading.lost != null) revisits.add(reading.lost, reading.lostEvents);
+            if (reading.lost != null) {
+                revisits.add(reading.lost, reading.lostEvents);
+                revisitedUpTo = reading.window.to();
+            }
             if (reading.events > 0) quietSince = reading.window.from();
             if (reading.window.from() > reading.listedAt) {
                 goBack();

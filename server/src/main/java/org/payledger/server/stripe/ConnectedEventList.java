@@ -1,8 +1,6 @@
 package org.payledger.server.stripe;
 
 import java.time.Instant;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -18,11 +16,13 @@ import org.payledger.server.routing.BackgroundGateway;
 final class ConnectedEventList extends StripeEventList {
     private final ConnectedAccounts accounts;
     private final BackgroundGateway ledger;
+    private final UnreadAccounts unread;
 
     ConnectedEventList(Remote api, StripeEvents events, BackgroundGateway ledger, ConnectedAccounts accounts) {
         super(api, events, ledger);
         this.accounts = accounts;
         this.ledger = ledger;
+        unread = new UnreadAccounts(api, ledger, accounts);
     }
 
     @Override
@@ -44,6 +44,7 @@ final class ConnectedEventList extends StripeEventList {
     public CompletableFuture<Page> read(Window window, @Nullable String cursor, int limit) {
         return CompletableFuture.supplyAsync(() -> {
             if (cursor == null) accounts.begin(ledger, window);
+            if (cursor == null && !window.undeliveredOnly()) unread.checkAt(window.to());
             String place = cursor == null ? cursorAfter("") : cursor;
             if (place == null) return new Page(List.of(), null, null);
             String[] parts = place.split(" ", 2);
@@ -84,13 +85,13 @@ final class ConnectedEventList extends StripeEventList {
         long since = accounts.noteRefusal(ledger, account, window);
         if (accounts.isListed(account)) {
             Instant lapse = Instant.ofEpochSecond(since);
-            dayOf(window.from()).datesUntil(dayOf(window.to() - 1).plusDays(1))
+            window.days()
                     .forEach(day -> ConnectedAccounts.listGap(ledger, account,
                             "healing cannot read its events of " + day + ", and has been refused since those up to "
                                     + lapse + "; reconcile its report once that day is over." + cause));
         } else {
             ConnectedAccounts.listGap(ledger, account,
-                    "healing was refused its events on " + dayOf(since) + ", and will try again." + cause);
+                    "healing was refused its events on " + Window.dayOf(since) + ", and will try again." + cause);
             accounts.dropIfLongRefused(ledger, account, since);
         }
     }
@@ -98,9 +99,5 @@ final class ConnectedEventList extends StripeEventList {
     private @Nullable String cursorAfter(String account) {
         String next = accounts.byId().higherKey(account);
         return next == null ? null : next + " ";
-    }
-
-    private static LocalDate dayOf(long seconds) {
-        return LocalDate.ofInstant(Instant.ofEpochSecond(seconds), ZoneOffset.UTC);
     }
 }

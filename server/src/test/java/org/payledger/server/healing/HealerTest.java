@@ -155,6 +155,7 @@ class HealerTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aForcedQuorumTakesThePassesBackToWhereTheyWereBeforeTheLoss(boolean newLeader) throws InterruptedException {
+        processor.clock = () -> Instant.ofEpochSecond(now.get());
         var background = new BackgroundGateway(ledger.gateway(loop), loop);
         Healer healer = healer(new SimpleMeterRegistry(), true);
         try {
@@ -231,6 +232,7 @@ class HealerTest {
 
     @Test
     void anotherNodeGoesOnFromTheSavedPositionAndSkipsNothingThatFailed() throws InterruptedException {
+        processor.clock = () -> Instant.ofEpochSecond(now.get());
         refund(9_800, false, 1);
         var registry = new SimpleMeterRegistry();
         try (var _ = healer(registry, true); var _ = healer(new SimpleMeterRegistry(), false)) {
@@ -443,6 +445,17 @@ class HealerTest {
             await(() -> !windowStarts.isEmpty());
             refund(10_050, true, 2);
             await(() -> truth.addAndGet(10) + now.addAndGet(10) > 0 && refunded() == 3);
+        }
+    }
+
+    @Test
+    void clocksThatAreAheadMissNothingThoughTheProcessorStatesNoTime() throws InterruptedException {
+        refund(9_820, true, 1);
+        try (var _ = healer(new SimpleMeterRegistry(), true)) {
+            await(() -> refunded() == 1);
+            refund(9_830, true, 2);
+            now.addAndGet(600);
+            await(() -> refunded() == 3);
         }
     }
 

@@ -134,7 +134,7 @@ class LateEventsTest {
     }
 
     @Test
-    void anEventThatWasAppliedIsNoExceptionOnceItsKeyHasExpired() throws Exception {
+    void anEventWhoseKeyHasExpiredMovesNothingAndOnlyItsDayIsListed() throws Exception {
         listRefund("k", 1);
         try (var _ = healer()) {
             awaitStart();
@@ -145,7 +145,24 @@ class LateEventsTest {
             goOnTo(100);
         }
         assertThat(refunded()).isZero();
-        assertThat(node.get("/v1/exceptions").json().required("data")).isEmpty();
+        assertOnlyGapsAreListed();
+    }
+
+    @Test
+    void aLateEventWhoseKeyNeverPaidIsListed() throws Exception {
+        try (var _ = healer()) {
+            awaitStart();
+            goOnTo(14);
+            listRefund("unpaid", 1);
+            goOnTo(100);
+        }
+        assertThat(node.get("/v1/exceptions").json().required("data")).singleElement().asString()
+                .contains("unmatched", "unpaid");
+    }
+
+    private void assertOnlyGapsAreListed() {
+        assertThat(node.get("/v1/exceptions").json().required("data")).isNotEmpty()
+                .allSatisfy(listed -> assertThat(listed.toString()).contains("healing_gap", "expired"));
     }
 
     @Test

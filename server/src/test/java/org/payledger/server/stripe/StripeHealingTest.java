@@ -251,13 +251,13 @@ class StripeHealingTest {
     @Test
     void anUnlistedAccountThatHasLeftRaisesAGapWhenItIsRefusedAndWhenItIsLeftAlone() {
         saleOf("acct_unlisted", "first");
-        rig.answers = _ -> "403";
-        int before = rig.api.requests.get();
+        var refused = new AtomicLong();
+        rig.answers = query -> query.path().equals("/v1/events") && refused.incrementAndGet() > 0 ? "403" : "404";
         readOnANewNode(DAY, DAY + 10);
         skipped.set(DAY);
         readOnANewNode(2 * DAY, 2 * DAY + 10);
         readOnANewNode(3 * DAY, 3 * DAY + 10);
-        assertThat(rig.api.requests).hasValue(before + 2);
+        assertThat(refused).hasValue(2);
         assertThat(rig.exceptions()).hasSize(2)
                 .allSatisfy(listed -> assertThat(listed.toString()).contains("healing_gap", "acct_unlisted"))
                 .satisfiesExactlyInAnyOrder(listed -> assertThat(listed.toString()).contains("will try again"),

@@ -18,6 +18,7 @@ import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.simulator.Machine;
+import org.payledger.testkit.KnownIssue;
 
 /** What outages and wrong clocks do to the time of whole nodes' shards, and so to their holds. */
 final class LedgerTimeTest extends LedgerTimeScript {
@@ -238,5 +239,18 @@ final class LedgerTimeTest extends LedgerTimeScript {
 
     private static List<Integer> followersOf(Cluster cluster) {
         return cluster.ids().stream().filter(id -> !cluster.leadersOf(0).contains(id)).toList();
+    }
+
+    /** The nodes read just what they would after a stop of six days. */
+    @Test
+    @KnownIssue(symptom = "days that ledger time has leapt")
+    void clocksThatAreDaysAheadAtAStartDoNotMoveLedgerTime() {
+        Cluster cluster = started(Plan.calm());
+        long before = call(cluster, gateway -> gateway.tick(0));
+        cluster.ids().forEach(id -> cluster.machine(id).losePower());
+        shiftClocks(cluster, Duration.ofDays(6));
+        started(cluster);
+        long leapt = call(cluster, gateway -> gateway.tick(0)) - before;
+        assertThat(Duration.ofMillis(leapt / 1000).toDays()).as("days that ledger time has leapt").isZero();
     }
 }

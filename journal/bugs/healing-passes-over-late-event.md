@@ -1,0 +1,13 @@
+# Healing passed over a late event without a word
+
+**Found by** a developer, a model, who had listed it as a known issue.
+
+**How it showed.** An event in the ledger's format that was listed over 12 hours late raised no exception if its key had expired, or had not paid in time.
+
+**Cause.** A sweep cannot tell a late event from one that an earlier pass has dealt with, and assumed the second.
+
+**Fix.** If the key did not pay in time, the event is listed as `unmatched`. If the key has expired, its day is listed as a `healing_gap`. Remembering every event that was read would be exact, but shard 0 would have to keep a month of them.
+
+**Tests.** `LateEventsTest.aLateEventWhoseKeyNeverPaidIsListed` and `anEventWhoseKeyHasExpiredMovesNothingAndOnlyItsDayIsListed`. The second used to demand that nothing be listed.
+
+**Cost.** A dropped refund by key that was healed in time also lists its day, if the key expires within the 30 days of the sweeps.
