@@ -54,11 +54,21 @@ final class Contents {
 
     /** Forgets the entries of the oldest segment. */
     synchronized void forget(Segment oldest) {
+        int count = countIn(oldest);
+        slots.subList(0, count).clear();
+        firstIndex += count;
+    }
+
+    /** The last entry that the oldest segment still supplies, or the one before the first. */
+    synchronized long lastIndexIn(Segment oldest) {
+        return firstIndex + countIn(oldest) - 1;
+    }
+
+    private int countIn(Segment oldest) {
         int count = 0;
         while (count < slots.size() && slots.get(count).segment().number == oldest.number)
             count++;
-        slots.subList(0, count).clear();
-        firstIndex += count;
+        return count;
     }
 
     /** The record that would open a new segment now, or null if no segment has been seen. */

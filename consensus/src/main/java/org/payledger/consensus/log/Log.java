@@ -38,6 +38,7 @@ public final class Log implements Closeable {
 
     private final int segmentBytes;
     private final SegmentFiles files;
+    private final Shelf shelf;
     private final Format earlier;
     private final Contents contents;
     private Change.Start identity;
@@ -47,7 +48,8 @@ public final class Log implements Closeable {
     private boolean failed;
     private long serial;
 
-    private Log(int segmentBytes, SegmentFiles files, Scan scan, Format earlier, Change.Start identity) {
+    private Log(int segmentBytes, SegmentFiles files, Shelf shelf, Scan scan, Format earlier, Change.Start identity) {
+        this.shelf = shelf;
         this.segmentBytes = segmentBytes;
         this.files = files;
         this.earlier = earlier;
@@ -63,7 +65,8 @@ public final class Log implements Closeable {
         Disk.deleteTree(draft);
         Disk.createDirectories(draft);
         Format none = _ -> identity;
-        try (Log log = new Log(Batch.PAGE_BYTES, new SegmentFiles(draft), new Scan(none), none, identity)) {
+        try (Log log = new Log(Batch.PAGE_BYTES, new SegmentFiles(draft), new Shelf(draft), new Scan(none), none,
+                identity)) {
             List<Change> changes = new ArrayList<>();
             entries.forEach(entry -> changes.add(new Change.Appended(entry)));
             changes.add(new Change.Committed(identity.nextIndex() + entries.size() - 1));
@@ -87,7 +90,7 @@ public final class Log implements Closeable {
             files.load(scan);
             Change.Start identity = scan.contents.restate();
             if (identity == null) throw new Damaged(directory, "it holds no sound batch");
-            return new Log(segmentBytes, files, scan, earlier, identity);
+            return new Log(segmentBytes, files, new Shelf(directory), scan, earlier, identity);
         } catch (IOException | RuntimeException e) {
             files.close();
             throw e;
@@ -158,12 +161,31 @@ public final class Log implements Closeable {
 
     /** Reads and checks a range of entries, up to the first that the log no longer holds. */
     public List<Entry> read(long from, long to) throws IOException {
+        return read(contents, from, to, Long.MAX_VALUE, earlier);
+    }
+
+    /**
+     * Reads about so many bytes of the entries up to a committed one, even if they have been {@linkplain #shelve shelved}. The
+     * result is empty if the first has gone.
+     */
+    public List<Entry> readOld(long from, Position committed, int bytes) throws IOException {
+        List<Entry> entries = leadsTo(committed) ? read(contents, from, committed.index(), bytes, earlier) : List.of();
+        return entries.isEmpty() ? shelf.read(from, bytes, earlier) : entries;
+    }
+
+    /** A log that a leader's checkpoint is about to replace may hold entries that were never committed. */
+    private boolean leadsTo(Position committed) {
+        return committed.equals(at(committed.index()));
+    }
+
+    static List<Entry> read(Contents contents, long from, long to, long bytes, Format earlier) throws IOException {
         List<Entry> entries = new ArrayList<>();
-        for (long index = from; index <= to; index++) {
+        for (long index = from, left = bytes; index <= to && left > 0; index++) {
             Contents.Slot slot = contents.slot(index);
             if (slot == null) break;
+            left -= slot.length();
             try {
-                entries.add(read(slot));
+                entries.add(read(slot, earlier));
             } catch (ClosedChannelException e) {
                 if (contents.slot(index) != null) throw e;
                 break;
@@ -213,9 +235,34 @@ public final class Log implements Closeable {
         if (active == null) return;
         for (Segment oldest; (oldest = files.obsolete(firstIndexKept)) != null;) {
             contents.forget(oldest);
-            files.retireOldest();
+            files.retireOldest(true);
         }
         if (needsSpare()) files.addSpare(segmentBytes);
+    }
+
+    /** Whether {@link #shelve} would delete something. It does not block. */
+    public boolean hasShelvedUpTo(long wantedAfter) {
+        return shelf.hasUpTo(wantedAfter);
+    }
+
+    /**
+     * Keeps the wanted files among those that {@link #tidy} is about to give up, unless the log would then take more than so many
+     * bytes. It deletes those that it no longer keeps.
+     */
+    public void shelve(Position firstKept, long wantedAfter, long mostBytes) throws IOException {
+        shelf.dropUpTo(wantedAfter);
+        if (wantedAfter >= firstKept.index() || shelf.bytes() + bytesAfter(wantedAfter) >= mostBytes) {
+            shelf.dropUpTo(Long.MAX_VALUE);
+            return;
+        }
+        if (active == null || !leadsTo(firstKept)) return;
+        for (Segment oldest; (oldest = files.obsolete(firstKept.index())) != null;) {
+            long last = contents.lastIndexIn(oldest);
+            boolean isWanted = last > wantedAfter && last >= contents.firstIndex();
+            if (isWanted) shelf.add(oldest, contents.firstIndex(), last);
+            contents.forget(oldest);
+            files.retireOldest(!isWanted);
+        }
     }
 
     @Override
@@ -228,7 +275,7 @@ public final class Log implements Closeable {
         return current != null && current.end > Math.min(MAX_ZEROS_AHEAD, segmentBytes / 2) && !files.hasSpare();
     }
 
-    private Entry read(Contents.Slot slot) throws IOException {
+    private static Entry read(Contents.Slot slot, Format earlier) throws IOException {
         Segment segment = slot.segment();
         ByteBuffer body = Batch.body(segment.read(slot.offset(), slot.length()), 0, segment.number, slot.offset());
         if (body != null && Batch.decode(body, earlier) instanceof Change.Appended(Entry entry)) return entry;

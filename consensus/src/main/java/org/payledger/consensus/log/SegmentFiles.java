@@ -111,13 +111,18 @@ final class SegmentFiles implements Closeable {
     }
 
     /** Takes the oldest segment out of the log. Only one thread may call this and {@link #addSpare}. */
-    void retireOldest() throws IOException {
+    void retireOldest(boolean reuses) throws IOException {
         Segment oldest;
         synchronized (this) {
             oldest = used.removeFirst();
         }
         oldest.close();
-        recycle(oldest.path);
+        if (reuses) {
+            recycle(oldest.path);
+        } else {
+            Files.delete(oldest.path);
+            Disk.sync(directory);
+        }
     }
 
     private void recycle(Path file) throws IOException {

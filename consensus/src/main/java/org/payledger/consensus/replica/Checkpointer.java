@@ -127,10 +127,14 @@ final class Checkpointer {
         }
         floor = keeping(Math.max(machine.logWantedAfter(), log.base().index()), floor);
         log.compact(Math.max(floor, unreadableIndex));
-        long firstKept = log.base().index();
-        if (!tidying && disk.isUntidy(firstKept)) {
+        Position base = log.base();
+        long wantedAfter = machine.logWantedAfter();
+        if (!tidying && (disk.isUntidy(base.index()) || disk.hasShelvedUpTo(wantedAfter))) {
             tidying = true;
-            jobs.perform(Loop.Workers.BACKGROUND, () -> disk.tidy(firstKept), () -> tidying = false);
+            jobs.perform(Loop.Workers.BACKGROUND, () -> {
+                disk.shelve(base, wantedAfter, GROWTH_WHILE_WANTED * site.options().checkpointLogBytes());
+                disk.tidy(base.index());
+            }, () -> tidying = false);
         }
         if (busy) return;
         unswept |= kept.headMap(latest().index(), false).keySet().retainAll(offered);

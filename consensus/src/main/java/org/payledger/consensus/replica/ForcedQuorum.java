@@ -197,6 +197,11 @@ final class ForcedQuorum {
         if (run != null && !overruled) {
             Position own = run.raft.log().last();
             if (run.raft.leader() != Raft.NOBODY) return Verdict.of(site, Answer.HAS_LEADER);
+            if (run.lineage.overrules(claim.lineage()) && own.index() == 0) {
+                return Verdict.objecting(site,
+                        "has no copy, but has heard of a forced quorum that this one lacks. Force a copy"
+                                + " from after that, or if none is left, stop that node and give the order here again");
+            }
             if (run.lineage.overrules(claim.lineage()) || claim.last().isBehind(own)) {
                 return Verdict.of(site, Answer.HAS_MORE);
             }

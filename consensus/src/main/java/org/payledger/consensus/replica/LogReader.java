@@ -1,12 +1,14 @@
 package org.payledger.consensus.replica;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.consensus.ConsensusException;
 import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
+import org.payledger.consensus.core.Entry;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Position;
 import org.payledger.consensus.core.RaftLog;
@@ -16,6 +18,10 @@ import org.payledger.runtime.Loop;
 
 /** Reads one run's applied entries for whoever copies them. A failed read is noted as damage, and never halts the replica. */
 record LogReader(Loop loop, Jobs jobs, RaftLog log, Log disk, Applier<?> applier, Lineage lineage, Damage damage) {
+    private interface Source {
+        Optional<List<Entry>> read() throws IOException;
+    }
+
     static Lineage lineageOf(LogMark mark) {
         return new Lineage(mark.forcedQuorums(), mark.lineageId(), mark.lineageFrom());
     }
@@ -32,20 +38,37 @@ record LogReader(Loop loop, Jobs jobs, RaftLog log, Log disk, Applier<?> applier
 
     CompletableFuture<Optional<List<LogEntry>>> read(long after, long afterHash, LogMark upTo, int bytes) {
         if (!lineageOf(upTo).equals(lineage)) return Jobs.refusal("a quorum has been forced meanwhile");
-        if (after < log.base().index()) return CompletableFuture.completedFuture(Optional.empty());
+        Position base = log.base();
+        if (after < base.index()) return onWorker(() -> old(new Position(0, after, afterHash), base, bytes));
         long last = Math.min(upTo.index(), Math.min(applier.applied(), log.synced()));
         if (after <= last && log.at(after).hash() != afterHash)
             return Jobs.refusal("this replica has another history at entry " + after);
         if (after >= last) return CompletableFuture.completedFuture(Optional.of(List.of()));
         long to = Math.min(last, log.endOfRun(after + 1, bytes));
+        return onWorker(() -> Optional.of(disk.read(after + 1, to)));
+    }
+
+    /** Entries that the protocol has forgotten. The replica does not need them, so damage only means that they have gone. */
+    private Optional<List<Entry>> old(Position after, Position base, int bytes) throws IOException {
+        try {
+            List<Entry> entries = disk.readOld(after.index() + 1, base, bytes);
+            return entries.stream().findFirst().filter(first -> first.position()
+                    .equals(Entry.after(after, first.position().term(), first.kind(), first.data()).position()))
+                    .map(_ -> entries);
+        } catch (Damaged | NoSuchFileException _) {
+            return Optional.empty();
+        }
+    }
+
+    private CompletableFuture<Optional<List<LogEntry>>> onWorker(Source source) {
         var read = new CompletableFuture<Optional<List<LogEntry>>>();
         // The run may end meanwhile, after which no callback of a job is run.
         jobs.offload(Loop.Workers.URGENT, () -> {
             try {
-                List<LogEntry> entries = disk.read(after + 1, to).stream().map(entry -> new LogEntry(
+                Optional<List<LogEntry>> entries = source.read().map(all -> all.stream().map(entry -> new LogEntry(
                         entry.position().term(), entry.position().hash(), entry.kind().ordinal(), entry.data()))
-                        .toList();
-                loop.execute(() -> read.complete(Optional.of(entries)));
+                        .toList());
+                loop.execute(() -> read.complete(entries));
             } catch (IOException | RuntimeException e) {
                 loop.execute(() -> fail(read, e));
             }

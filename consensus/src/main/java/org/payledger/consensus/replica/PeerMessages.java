@@ -34,7 +34,7 @@ final class PeerMessages {
                     "a forced quorum has overruled it");
         } else if (lineage.overrules(packet.lineage())) {
             boolean led = running.raft.leader() != Raft.NOBODY;
-            if (packet.isFromLeader() && joinIfStray(running, packet.lineage())) return;
+            if (packet.isFromLeader() && joinIfStray(running, packet.lineage(), false)) return;
             // Hearsay does not set a survivor's copy aside, since nobody may hold that lineage any more.
             if (message != null && !(hasOnlyHearsay(running) && packet.lineage().forcedQuorums() > 0))
                 site.send(from, Wire.Packet.overruling(lineage, led));
@@ -70,7 +70,7 @@ final class PeerMessages {
     Verdict judge(int from, Request.Claim claim, Claims.Found found) {
         Run<?> run = replica.run();
         if (run != null && claim.purpose() != Request.Purpose.INQUIRE && !order.isDecided() && !found.leftovers()
-                && joinIfStray(run, claim.lineage()))
+                && joinIfStray(run, claim.lineage(), claim.lineage().forcedQuorums() > 0))
             return Verdict.of(site, Request.Answer.NOT_YET);
         Halt why = replica.halt();
         if (run != null || order.isDecided() || (why != null && why.remedy == Remedy.FILL && !found.log())) {
@@ -81,9 +81,14 @@ final class PeerMessages {
                 : Claims.unreadable(site, why.reason());
     }
 
-    /** Gives up a lineage that it took from a survivor which has itself been given up, if it holds nothing of it. */
-    private boolean joinIfStray(Run<?> running, Lineage later) {
-        if (!hasOnlyHearsay(running) || !replica.lineage().disputes(later)) return false;
+    /**
+     * Gives up a lineage that it took from a survivor which has itself been given up, if it holds nothing of it.
+     *
+     * @param isChosen whether an operator has chosen a forced copy of the other, so that their dates do not matter
+     */
+    private boolean joinIfStray(Run<?> running, Lineage later, boolean isChosen) {
+        Lineage own = replica.lineage();
+        if (!hasOnlyHearsay(running) || !(isChosen ? own.overrules(later) : own.disputes(later))) return false;
         replica.restart(new Plan.Join(later), "a later forced quorum wants it");
         return true;
     }

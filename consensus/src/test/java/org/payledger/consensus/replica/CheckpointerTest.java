@@ -2,9 +2,16 @@ package org.payledger.consensus.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.payledger.consensus.LogEntry;
+import org.payledger.consensus.LogMark;
+import org.payledger.consensus.core.Entry;
+import org.payledger.consensus.core.Position;
 import org.payledger.consensus.core.RaftLog;
+import org.payledger.storage.files.Disk;
 
 /** What a replica keeps between checkpoints must not add up with the number of replicas on its node. */
 class CheckpointerTest {
@@ -14,6 +21,38 @@ class CheckpointerTest {
         group.checkpointLogBytes = 128 << 20;
         group.startAll();
         group.awaitAgreement();
+    }
+
+    @Test
+    void wantedEntriesOutlastTheirIndexAndALossOfPower() throws IOException {
+        group.write(1);
+        Position read = Objects.requireNonNull(group.raft(0)).log().last();
+        for (int run = 0; run < 3; run++) {
+            group.losePower(0);
+            group.start(0);
+            group.node(0).diary().logWantedAfter = read.index();
+            group.node(0).diary().logCacheBytes = 10 * 128;
+            group.awaitAgreement();
+            group.write(200);
+            group.runFor(1000);
+        }
+        RaftLog log = Objects.requireNonNull(group.raft(0)).log();
+        assertThat(log.last().index() - log.base().index()).isLessThan(100);
+        Path shelf = group.directory(0).log().resolve("shelf");
+        assertThat(Disk.list(shelf)).isNotEmpty();
+
+        var end = new LogMark(0, 0, 0, 0, log.last().index(), 0, new byte[0]);
+        while (read.index() < end.index()) {
+            var reading = group.replica(0).appliedLog().read(read.index(), read.hash(), end, 4096);
+            group.await("the entries", reading::isDone);
+            for (LogEntry entry : reading.join().orElseThrow())
+                read = Entry.after(read, entry.term(), Entry.Kind.values()[entry.kind()], entry.data()).position();
+        }
+        assertThat(read).isEqualTo(log.last());
+
+        group.node(0).diary().logWantedAfter = read.index();
+        group.runFor(1000);
+        assertThat(Disk.list(shelf)).isEmpty();
     }
 
     @Test

@@ -50,6 +50,7 @@ final class Diary implements StateMachine<Diary.Receipt> {
     /** The indexes of the entries that it has been told to expect. */
     final List<Long> expected = new ArrayList<>();
     long logCacheBytes = Long.MAX_VALUE;
+    long logWantedAfter = Long.MAX_VALUE;
 
     /** Checks an order, given the ids that came with it. */
     @Nullable
@@ -153,6 +154,11 @@ final class Diary implements StateMachine<Diary.Receipt> {
             write(directory.resolve("index"), List.of(Long.toString(index)));
             return true;
         })).thenCompose(_ -> afterWriting.get());
+    }
+
+    @Override
+    public long logWantedAfter() {
+        return logWantedAfter;
     }
 
     @Override

@@ -13,4 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param elsewhere the other locations where they still have volumes
  */
 public record ArchiveReport(String location, @Nullable Long identity, List<Coverage> shards, long evictedMicros,
-        List<String> elsewhere) {}
+        List<String> elsewhere) {
+    /** What it means for a later location, of which the node has yet to hear. */
+    public ArchiveReport beforeAMove() {
+        return new ArchiveReport(location, null, List.of(), evictedMicros,
+                evictedMicros == 0 ? List.of() : List.of(location));
+    }
+}

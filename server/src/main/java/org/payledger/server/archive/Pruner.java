@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.DirectoryStore;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.server.objects.ObjectStore.Listed;
@@ -28,6 +30,7 @@ public final class Pruner {
     private final Duration window;
     private final List<RestorePoint.Route> pinned = new ArrayList<>();
     private final Set<String> neededFiles = new HashSet<>();
+    private long neededUpToMillis = Long.MIN_VALUE;
     private long nowMillis;
     private long nowMicros;
 
@@ -38,7 +41,7 @@ public final class Pruner {
     }
 
     /**
-     * It fails before it deletes any file that a damaged backup or checkpoint might need.
+     * It fails before it deletes anything that a damaged backup might need.
      *
      * @param latest has just been uploaded, and so tells the time
      */
@@ -49,9 +52,7 @@ public final class Pruner {
 
     private void run(Stretch current, Checkpoint.Name latest) throws IOException {
         nowMicros = latest.timeMicros();
-        nowMillis = store.list(archive.folderOf(current) + ShardArchive.CHECKPOINTS).stream()
-                .filter(each -> each.name().equals(latest.text())).mapToLong(Listed::modifiedMillis).findAny()
-                .orElse(0);
+        nowMillis = dateOf(current, latest).orElse(0);
         readBackups();
         List<Extent> extents = archive.survey();
         if (extents.stream()
@@ -64,13 +65,17 @@ public final class Pruner {
         }
         for (Listed file : store.list(archive.files())) {
             if (!neededFiles.contains(file.name()) && file.modifiedMillis() < nowMillis - GRACE.toMillis()
+                    && file.modifiedMillis() > neededUpToMillis + GRACE.toMillis()
                     && CheckpointFiles.couldHave(DirectoryStore.withoutDraft(file.name())))
                 store.delete(archive.files() + file.name());
         }
     }
 
     private void readBackups() throws IOException {
-        for (Listed each : store.list("")) {
+        List<Listed> top = store.list("");
+        if (top.stream().noneMatch(each -> each.name().equals(archive.cluster().folder())))
+            throw BadObject.missing(store, archive.cluster().folder());
+        for (Listed each : top) {
             if (!RestorePoint.isBackup(each.name())) continue;
             RestorePoint.Replays replays = RestorePoint.read(store, each.name()).replays();
             if (replays != null && replays.cluster().equals(archive.cluster().cluster())
@@ -103,10 +108,24 @@ public final class Pruner {
         pruneLog(folder + ShardArchive.LOG, firstNeeded, pins);
         for (Checkpoint.Name name : Stream.concat(left.stream(), pins.stream().map(RestorePoint.Route::checkpoint))
                 .toList())
-            archive.checkpoint(stretch, name).files().forEach(file -> neededFiles.add(file.name()));
+            noteFilesOf(stretch, name);
         if (!hasEnded) return;
         for (String empty : List.of(ShardArchive.LOG, ShardArchive.CHECKPOINTS, ShardArchive.KEPT, ""))
             store.delete(folder + empty);
+    }
+
+    /** A damaged checkpoint may yet be put right, and might need any file that is older than itself. */
+    private void noteFilesOf(Stretch stretch, Checkpoint.Name name) throws IOException {
+        try {
+            archive.checkpoint(stretch, name).files().forEach(file -> neededFiles.add(file.name()));
+        } catch (BadObject e) {
+            neededUpToMillis = Math.max(neededUpToMillis, dateOf(stretch, name).orElseThrow(() -> e));
+        }
+    }
+
+    private OptionalLong dateOf(Stretch stretch, Checkpoint.Name name) throws IOException {
+        return store.list(archive.folderOf(stretch) + ShardArchive.CHECKPOINTS).stream()
+                .filter(each -> each.name().equals(name.text())).mapToLong(Listed::modifiedMillis).findAny();
     }
 
     /** Whether the whole stretch lies before the window. */

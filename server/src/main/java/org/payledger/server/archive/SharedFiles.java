@@ -25,6 +25,15 @@ public record SharedFiles(ObjectStore store, String folder) {
                 .collect(Collectors.toMap(ObjectStore.Listed::name, ObjectStore.Listed::bytes));
     }
 
+    /** Throws unless the {@link #sizes} have each of a checkpoint's files. */
+    void requireListed(Checkpoint checkpoint, Map<String, Long> sizes) throws BadObject {
+        for (Checkpoint.File file : checkpoint.files()) {
+            Long size = sizes.get(file.name());
+            if (size == null) throw BadObject.missing(store, folder + file.name());
+            if (size != file.bytes()) throw damaged(file.name());
+        }
+    }
+
     /** Copies a manifest to a file, and reads it. */
     public CheckpointFiles manifest(String name, Path copy) throws IOException {
         store.download(folder + name, copy);

@@ -15,7 +15,7 @@
  * </pre>
  *
  * <p>A <b>stretch</b> is an unbroken part of one lineage's log. A forced quorum begins a new one, and so does an outage of the
- * archive that outlasts the log on the nodes. No chunk or checkpoint is ever replaced, and a cluster writes only under its own id.
+ * archive that outlasts the log on the nodes. No sound chunk or checkpoint is ever replaced, and a cluster writes only under its own id.
  * A time is <b>restorable</b> if every shard that the ledger then had has a stretch with a checkpoint before that time and a chunk
  * after it. Each shard is then replayed to its {@linkplain org.payledger.server.backup cut}.
  */

@@ -28,8 +28,10 @@ final class ArchivedRecords {
             Consumer<BadObject> report = bad -> findings.add(Finding.Kind.ARCHIVE, bad.object(), bad.fault());
             report.accept(first);
             try {
-                for (Volume volume : volumes)
-                    site.filesOf(volume).faultsOf(VolumeFiles.Name.of(volume)).forEach(report);
+                for (Volume volume : volumes) {
+                    site.filesOf(volume).faultsOf(VolumeFiles.Name.of(volume))
+                            .forEach(report.andThen(bad -> site.met(volume, bad)));
+                }
             } catch (IOException e) {
                 findings.add(Finding.Kind.ARCHIVE, "the rest of the archived history",
                         "cannot be read: " + e.getMessage());

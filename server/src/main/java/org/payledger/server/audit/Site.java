@@ -14,6 +14,7 @@ import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Volume;
 import org.payledger.ledger.shard.accounts.ReplacedRows;
+import org.payledger.server.objects.BadObject;
 import org.payledger.server.volumes.VolumeFiles;
 import org.payledger.storage.FileCheck;
 import org.payledger.storage.StoreView;
@@ -87,4 +88,7 @@ public interface Site {
     }
 
     <T> CompletableFuture<T> ask(Function<Gateway, CompletableFuture<T>> call);
+
+    /** Hears of a bad object in the archive, which is no fault of a replica's. */
+    default void met(Volume volume, BadObject bad) {}
 }

@@ -18,6 +18,7 @@ import org.payledger.storage.files.NamedOutputStream;
 import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
@@ -121,6 +122,7 @@ public final class S3Store implements ObjectStore {
             List<Listed> listed = new ArrayList<>();
             for (ListObjectsV2Response page : s3.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(start)
                     .delimiter("/").startAfter(after.isEmpty() ? null : start + after))) {
+                requireInAnswer(page.isTruncated(), "IsTruncated");
                 page.commonPrefixes()
                         .forEach(each -> listed.add(new Listed(each.prefix().substring(start.length()), 0, 0)));
                 page.contents().forEach(each -> listed.add(new Listed(each.key().substring(start.length()), each.size(),
@@ -152,8 +154,13 @@ public final class S3Store implements ObjectStore {
 
     /** Not every server checks the SDK's own checksums, but all check this one. */
     private void put(S3Client s3, String name, byte[] bytes, @Nullable String ifNoneMatch) {
-        s3.putObject(put -> put.bucket(bucket).key(prefix + name).ifNoneMatch(ifNoneMatch)
-                .contentMD5(Md5Utils.md5AsBase64(bytes)), body(bytes));
+        requireInAnswer(s3.putObject(put -> put.bucket(bucket).key(prefix + name).ifNoneMatch(ifNoneMatch)
+                .contentMD5(Md5Utils.md5AsBase64(bytes)), body(bytes)).eTag(), "ETag");
+    }
+
+    /** The SDK takes any 200 for a success, even one that is empty or holds an error. */
+    private static void requireInAnswer(@Nullable Object field, String name) {
+        if (field == null) throw SdkClientException.create("the server's answer has no " + name);
     }
 
     private void putInParts(S3Client s3, String key, Path file, int partBytes) throws IOException {

@@ -22,6 +22,7 @@ import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
+import org.payledger.server.objects.BadObject;
 import org.payledger.server.routing.BackgroundGateway;
 import org.payledger.server.shipping.Volumes;
 import org.payledger.server.volumes.VolumeFiles;
@@ -39,6 +40,11 @@ public record AuditSite(Maps maps, Hosts hosts, BackgroundGateway background, Vo
     @Override
     public Path findingsFile(int shard) {
         return hosts.storeDirectory(shard).resolve("findings");
+    }
+
+    @Override
+    public void met(Volume volume, BadObject bad) {
+        volumes.met(volume, bad);
     }
 
     @Override

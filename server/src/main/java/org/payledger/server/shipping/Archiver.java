@@ -65,10 +65,11 @@ public final class Archiver implements AutoCloseable {
     private final Peers peers;
     private final Map<Integer, Shipper> shippers = new TreeMap<>();
     private final Map<Integer, Long> shipped = new ConcurrentHashMap<>();
-    private final Volumes volumes;
     private final Evictions evictions;
     private final Chore rounds;
     private final Chore evicting;
+    private final VolumeChecks volumeChecks;
+    private final Chore checking;
     private @Nullable Destination destination;
     private @Nullable Overview overview;
     private boolean naming;
@@ -86,7 +87,6 @@ public final class Archiver implements AutoCloseable {
     public Archiver(Loop loop, Maps maps, MapRegister register, Hosts hosts, Network network, NodeDirectory directory,
             Archiving archiving,
             Calls calls, Volumes volumes, MeterRegistry registry) {
-        this.volumes = volumes;
         this.register = register;
         this.loop = loop;
         this.maps = maps;
@@ -103,6 +103,11 @@ public final class Archiver implements AutoCloseable {
                 directory.data().resolve("volume.draft"));
         evicting = new Chore(loop, "archive old history", archiving.chunkEvery().dividedBy(ROUNDS_PER_CHUNK),
                 () -> destination == null ? Chore.DONE : evictions.round(destination));
+        volumeChecks = new VolumeChecks(loop, volumes, directory.data().resolve("piece.draft"));
+        checking = new Chore(loop, "check old history", archiving.chunkEvery().dividedBy(ROUNDS_PER_CHUNK),
+                () -> destination == null || destination.identity() == null
+                        ? Chore.DONE
+                        : volumeChecks.round(destination.settings.location(), evictions.led()));
         hosts.keepLogsAfter(
                 shard -> maps.current().archive() == null ? Long.MAX_VALUE : shipped.getOrDefault(shard, 0L));
         network.serve(Service.ARCHIVE, (_, request, responder) -> {
@@ -159,6 +164,7 @@ public final class Archiver implements AutoCloseable {
     public void close() {
         rounds.close();
         evicting.close();
+        checking.close();
     }
 
     private void round() {
@@ -176,6 +182,8 @@ public final class Archiver implements AutoCloseable {
                 shippers.computeIfAbsent(host.number(),
                         _ -> new Shipper(host, loop, maps, current, archiving.chunkEvery(),
                                 new Checkpointing(host, loop, network, current, archiving.checkpointEvery()), peers,
+                                new LogCheck(host, loop, current, peers,
+                                        directory.data().resolve("chunk-" + host.number() + ".draft")),
                                 this::show));
             }
         }
@@ -268,7 +276,7 @@ public final class Archiver implements AutoCloseable {
                 evictions.beside(location, destination == null ? null : destination.identity()).stream()
                         .map(other -> "Some history is only in " + other
                                 + ". Keep that until it has been copied to the cluster's archive"),
-                Stream.of(evictions.problem(), volumes.problem(loop.nanoTime())).flatMap(Optional::stream)).toList();
+                Stream.of(evictions.problem(), volumeChecks.problem()).flatMap(Optional::stream)).toList();
     }
 
     private void show() {
@@ -286,10 +294,10 @@ public final class Archiver implements AutoCloseable {
             problems.add("It cannot reach the archive: "
                     + Objects.requireNonNullElse(unreachable, current.location + " does not answer"));
         }
-        shippers.values().stream().filter(shipper -> shipper.checkpointProblem() != null).limit(1)
+        shippers.values().stream().filter(shipper -> shipper.problem() != null).limit(1)
                 .forEach(shipper -> problems
                         .add("The archive of shard " + shipper.host.number() + " needs care: "
-                                + shipper.checkpointProblem()));
+                                + shipper.problem()));
         shown = new Shown(new ArchiveReport(current.settings.location(), current.identity(),
                 shippers.values().stream().map(Shipper::coverage).filter(Objects::nonNull).toList(),
                 evictions.evictedMicros(), evictions.beside(current.settings.location(), current.identity())), problems,

@@ -16,6 +16,7 @@ import org.payledger.server.archive.CheckpointUpload;
 import org.payledger.server.archive.Pruner;
 import org.payledger.server.archive.ShardArchive;
 import org.payledger.server.archive.Stretch;
+import org.payledger.server.cluster.Chore;
 import org.payledger.server.host.ShardHost;
 import org.payledger.storage.files.Disk;
 import org.slf4j.Logger;
@@ -45,14 +46,15 @@ final class Archivist {
     private final Loop loop;
     private final Path work;
     private final Map<Integer, Job> jobs = new HashMap<>();
-    private CompletableFuture<?> queue;
+    private CompletableFuture<?> cleared = Chore.DONE;
+    private CompletableFuture<?> queue = Chore.DONE;
+    private @Nullable Destination queuedFor;
 
     /** @param work a directory of its own, on the stores' file system */
     Archivist(int self, Loop loop, Path work) {
         this.self = self;
         this.loop = loop;
         this.work = work;
-        queue = CompletableFuture.completedFuture(true);
     }
 
     /** A leader that has been told that a checkpoint is done looks for it, and asks again only if it wants another. */
@@ -61,7 +63,7 @@ final class Archivist {
         if (job != null) {
             Notice.State state = job.answer.state();
             boolean isSame = job.destination.equals(destination) && job.stretch.equals(wanted.stretch());
-            if (state == Notice.State.WORKING) return job.answer;
+            if (state == Notice.State.WORKING && job.destination.equals(destination)) return job.answer;
             if (state == Notice.State.FAILED && isSame && loop.nanoTime() - job.endedNanos < RETRY_NANOS)
                 return job.answer;
             jobs.remove(host.number());
@@ -70,7 +72,11 @@ final class Archivist {
         if (!host.fitness().isTrusted() || !host.replica().status().caughtUp()) return Notice.Answer.UNABLE;
         var next = new Job(destination, wanted.stretch());
         jobs.put(host.number(), next);
-        queue = queue.thenCompose(_ -> upload(host, destination, wanted)).handleAsync((answer, failure) -> {
+        // An archive may have been given up because an upload to it never ends.
+        if (!destination.equals(queuedFor)) queue = cleared;
+        queuedFor = destination;
+        Path state = work.resolve(Long.toHexString(loop.random().nextLong()));
+        queue = queue.thenCompose(_ -> upload(host, destination, wanted, state)).handleAsync((answer, failure) -> {
             if (failure != null) {
                 host.replica().reportFault(Destination.causeOf(failure));
                 LOG.warn("Could not upload a checkpoint of shard {}: {}", host.number(), Destination.reasonOf(failure));
@@ -81,17 +87,17 @@ final class Archivist {
                     : new Notice.Answer(Notice.State.FAILED,
                             "cannot upload a checkpoint: " + Destination.reasonOf(failure));
             return true;
-        }, loop).thenCompose(_ -> clear()).exceptionally(_ -> false);
+        }, loop).thenCompose(_ -> clear(state)).exceptionally(_ -> false);
         return next.answer;
     }
 
-    /** Deletes the links that a process has left. */
+    /** Deletes the links that an earlier process has left. */
     void clearUp() {
-        queue = queue.thenCompose(_ -> clear()).exceptionally(_ -> false);
+        if (queuedFor == null) cleared = cleared.thenCompose(_ -> clear(work)).exceptionally(_ -> false);
     }
 
-    private CompletableFuture<Notice.Answer> upload(ShardHost host, Destination destination, Notice.Wanted wanted) {
-        Path state = work.resolve(Long.toHexString(loop.random().nextLong()));
+    private CompletableFuture<Notice.Answer> upload(ShardHost host, Destination destination, Notice.Wanted wanted,
+            Path state) {
         ShardArchive archive = destination.archive.shard(host.number());
         return host.locally((shard, store) -> {
             LogMark mark = host.replica().appliedLog().end();
@@ -117,9 +123,9 @@ final class Archivist {
         }
     }
 
-    private CompletableFuture<Boolean> clear() {
+    private CompletableFuture<Boolean> clear(Path links) {
         return loop.offload(Loop.Workers.BACKGROUND, () -> {
-            Disk.deleteTree(work);
+            Disk.deleteTree(links);
             return true;
         });
     }

@@ -52,16 +52,18 @@ final class Checkpointing {
      * Tells each replica how far the log has been shipped. It completes with whether a checkpoint has been uploaded, and never fails.
      *
      * @param checkpoints the stretch's; null while it has no chunk, and so cannot be given one
+     * @param spoiled one that does not lead to the present, so that the next is due at once
      */
     CompletableFuture<Boolean> tell(Stretch stretch, long shipped, @Nullable List<Checkpoint.Name> checkpoints,
-            long nowMicros) {
+            Checkpoint.@Nullable Name spoiled, long nowMicros) {
         List<Integer> members = host.replica().status().members();
         var plain = new Notice(host.number(), destination.settings.location(), shipped, null);
         for (int node : members)
             send(node, plain);
         Checkpoint.Name latest = checkpoints == null || checkpoints.isEmpty() ? null : checkpoints.getLast();
         boolean isDue = checkpoints != null && (latest == null
-                || (shipped > latest.index() && nowMicros - latest.timeMicros() >= every.toNanos() / 1000));
+                || (shipped > latest.index()
+                        && (latest.equals(spoiled) || nowMicros - latest.timeMicros() >= every.toNanos() / 1000)));
         if (!isDue || members.isEmpty()) {
             dueSince = null;
             return CompletableFuture.completedFuture(false);

@@ -113,6 +113,13 @@ final class Evictions {
         return done;
     }
 
+    /** The catalogues of the shards that this node leads. */
+    Map<Integer, List<Volume>> led() {
+        Map<Integer, List<Volume>> led = new TreeMap<>(listed);
+        led.keySet().retainAll(hosts.all().stream().filter(ShardHost::leads).map(ShardHost::number).toList());
+        return led;
+    }
+
     long evictedMicros() {
         return listed.values().stream().flatMap(List::stream).mapToLong(volume -> volume.era().time()).max().orElse(0);
     }

@@ -48,7 +48,11 @@ final class Overview {
         List<ArchiveReport> current = new ArrayList<>();
         for (NodeReport node : reports) {
             ArchiveReport report = node.archive();
-            if (report == null || !report.location().equals(destination.settings.location())) continue;
+            if (report == null) continue;
+            if (!report.location().equals(destination.settings.location())) {
+                current.add(report.beforeAMove());
+                continue;
+            }
             current.add(report);
             if (report.identity() != null)
                 byIdentity.computeIfAbsent(report.identity(), _ -> new ArrayList<>()).add(node.node());

@@ -53,6 +53,7 @@ final class Shipper {
 
     final ShardHost host;
     private final Peers peers;
+    private final LogCheck check;
     private final Loop loop;
     private final Maps maps;
     private final Destination destination;
@@ -77,7 +78,8 @@ final class Shipper {
 
     /** @param changed is run when there is something new to report */
     Shipper(ShardHost host, Loop loop, Maps maps, Destination destination, Duration chunkEvery,
-            Checkpointing checkpointing, Peers peers, Runnable changed) {
+            Checkpointing checkpointing, Peers peers, LogCheck check, Runnable changed) {
+        this.check = check;
         this.peers = peers;
         this.changed = changed;
         this.host = host;
@@ -122,8 +124,8 @@ final class Shipper {
     }
 
     @Nullable
-    String checkpointProblem() {
-        return checkpointing.problem();
+    String problem() {
+        return checkpointing.problem() != null ? checkpointing.problem() : check.problem();
     }
 
     private void add(Mark mark) {
@@ -155,7 +157,10 @@ final class Shipper {
             if (failed != null || !host.leads()) return;
             Tail end = tail;
             if (more) ship(chunkBytes);
-            else if (end != null) tellReplicas(end, latest);
+            else if (end != null) {
+                tellReplicas(end, latest);
+                extentOf(end).ifPresent(extent -> check.runIfDue(extent, latest.log(), chunkBytes));
+            }
         }, loop);
     }
 
@@ -291,7 +296,9 @@ final class Shipper {
         boolean hasChunk = end.last >= end.stretch.firstIndex();
         // Rounds come a second apart, so this falls between two of them.
         if (hasChunk && hasCheckpoint(end)) dueNanos = latest.takenNanos() + chunkEvery.toNanos() * 7 / 8;
-        checkpointing.tell(end.stretch, end.last, hasChunk ? checkpointsOf(end) : null, latest.standing().timeMicros())
+        checkpointing
+                .tell(end.stretch, end.last, hasChunk ? checkpointsOf(end) : null, check.spoiled(),
+                        latest.standing().timeMicros())
                 .thenAccept(uploaded -> {
                     if (!uploaded) return;
                     identity = null;
@@ -309,13 +316,15 @@ final class Shipper {
     }
 
     private List<Checkpoint.Name> checkpointsOf(Tail end) {
-        return extents.stream().filter(extent -> extent.stretch().equals(end.stretch)).map(Extent::checkpoints)
-                .findAny()
-                .orElse(List.of());
+        return extentOf(end).map(Extent::checkpoints).orElse(List.of());
+    }
+
+    private Optional<Extent> extentOf(Tail end) {
+        return extents.stream().filter(extent -> extent.stretch().equals(end.stretch)).findAny();
     }
 
     /** Each entry has the time that its leader's state had reached, which is not later than its own. */
-    private static long earliestEnd(List<LogEntry> entries) {
+    static long earliestEnd(List<LogEntry> entries) {
         return batches(entries.reversed()).mapToLong(Batch::digestTime).findFirst().orElse(0);
     }
 

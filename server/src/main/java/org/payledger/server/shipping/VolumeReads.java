@@ -43,14 +43,18 @@ final class VolumeReads implements VolumePort {
         List<Subject> run() {
             return reads.apply(position -> {
                 if (reader == null || !reader.era().covers(position))
-                    reader = volumes.reader(
-                            sources.stream().filter(volume -> volume.era().covers(position)).findFirst().orElseThrow());
+                    reader = volumes.reader(sourceOf(position));
                 try {
                     return reader.read(position);
                 } catch (IOException e) {
+                    if (e instanceof BadObject bad) volumes.met(sourceOf(position), bad);
                     throw new UncheckedIOException(e);
                 }
             });
+        }
+
+        private Volume sourceOf(long position) {
+            return sources.stream().filter(volume -> volume.era().covers(position)).findFirst().orElseThrow();
         }
     }
 
@@ -94,7 +98,6 @@ final class VolumeReads implements VolumePort {
                 workers--;
                 timer.cancel();
                 if (read.isDone()) overdue--;
-                if (failure != null && failure.getCause() instanceof BadObject bad) volumes.met(bad, loop.nanoTime());
                 if (failure == null) read.complete(found);
                 else
                     read.completeExceptionally(

@@ -2,10 +2,9 @@ package org.payledger.server.shipping;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +23,6 @@ import org.slf4j.LoggerFactory;
 /** The volumes that this node can reach, wherever the catalogues say that they are. Thread-safe. */
 public final class Volumes {
     private static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 32;
-    private static final long SHOWN_NANOS = TimeUnit.MINUTES.toNanos(1);
     private static final Logger LOG = LoggerFactory.getLogger(Volumes.class);
 
     private final Map<String, ObjectStore> stores = new ConcurrentHashMap<>();
@@ -32,9 +30,8 @@ public final class Volumes {
     private final Function<Location, ObjectStore> opener;
     private final Path nodeDirectory;
     private final LongSupplier ledgerId;
-    private volatile @Nullable Damage damage;
-
-    private record Damage(String what, long metNanos) {}
+    private final Map<Volume, BadObject> suspects = new LinkedHashMap<>();
+    private @Nullable String logged;
 
     public Volumes(Archiving archiving, Path nodeDirectory, LongSupplier ledgerId, MeterRegistry registry) {
         opener = location -> new MeteredStore(archiving.stores().apply(location), registry);
@@ -65,16 +62,16 @@ public final class Volumes {
         return new VolumeReader(at(volume.location(), volume.shard()), volume, cache, false);
     }
 
-    void met(BadObject bad, long nowNanos) {
-        Damage last = damage;
-        String what = String.valueOf(bad.getMessage());
-        if (last == null || !last.what.equals(what)) LOG.error("Archived history cannot be read: {}", what);
-        damage = new Damage(what, nowNanos);
+    /** Reports an object that a reader has found missing or damaged, for the {@link VolumeChecks}. */
+    public synchronized void met(Volume volume, BadObject bad) {
+        if (!bad.object().equals(logged)) LOG.error("Archived history cannot be read: {}", bad.getMessage());
+        logged = bad.object();
+        suspects.putIfAbsent(volume, bad);
     }
 
-    /** A sentence for an operator, if a request has lately met a damaged or missing object. */
-    Optional<String> problem(long nowNanos) {
-        return Optional.ofNullable(damage).filter(last -> nowNanos - last.metNanos < SHOWN_NANOS)
-                .map(last -> "Archived history could not be read: " + last.what);
+    synchronized Map<Volume, BadObject> takeSuspects() {
+        var taken = new LinkedHashMap<>(suspects);
+        suspects.clear();
+        return taken;
     }
 }

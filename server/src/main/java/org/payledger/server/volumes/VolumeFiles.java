@@ -9,12 +9,15 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.ledger.model.Digest;
@@ -116,9 +119,27 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard) {
 
     /** Reads all of a volume. If its root is bad, nothing is known of its pieces. */
     public List<BadObject> faultsOf(Name volume) throws IOException {
+        return faultsOf(volume, _ -> true);
+    }
+
+    /** Each object's size, by name. */
+    public Map<String, Long> sizes() throws IOException {
+        return store.list(folder()).stream()
+                .collect(Collectors.toMap(ObjectStore.Listed::name, ObjectStore.Listed::bytes));
+    }
+
+    /** Reads only the root, the pieces that do not have their {@link #sizes}, and those whose description is suspect. */
+    public List<BadObject> faultsOf(Name volume, Map<String, Long> sizes, Predicate<String> isSuspect)
+            throws IOException {
+        return faultsOf(volume,
+                piece -> sizes.getOrDefault(piece.name(), -1L) != piece.bytes
+                        || isSuspect.test(describe(piece.name())));
+    }
+
+    private List<BadObject> faultsOf(Name volume, Predicate<Piece> isRead) throws IOException {
         List<Piece> pieces;
         try {
-            pieces = root(volume).pieces;
+            pieces = root(volume).pieces.stream().filter(isRead).toList();
         } catch (BadObject e) {
             return List.of(e);
         }

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.payledger.server.archive.ArchiveSettings;
+import org.payledger.server.shipping.ArchiveChanges;
 
 /** The nodes use one archive, and keep their log until that one has it. */
 final class ArchiveIdentityTest {
@@ -71,6 +73,15 @@ final class ArchiveIdentityTest {
         archive.store.namesWith("/origin").forEach(archive.store.objects::remove);
         assertCaughtUpWith(archive.deposit());
         assertThat(archive.planner().origin().identity()).isEqualTo(identity);
+    }
+
+    @Test
+    void aChangeOfOneSettingLeavesTheOthersAsTheLatestMapHasThem() {
+        var change = new ArchiveChanges(null, 90, null).prepare(script.node(1).node().archiver(),
+                archive.cluster.map());
+        archive.setArchive(0, "s3://moved");
+        assertThat(script.change(1, change.join()).archive())
+                .extracting(ArchiveSettings::location, ArchiveSettings::restoreDays).containsExactly("s3://moved", 90);
     }
 
     private long rebuildTheLeaderDuringAnOutage() {

@@ -34,7 +34,7 @@ final class Rescue {
     private final Set<Holder> outdated = new HashSet<>();
     /** The shards whose last order was declined beside a copy from another forced quorum. */
     private final Set<Integer> atOdds = new HashSet<>();
-    /** For some shards, a survivor that was declined for a longer copy, though that one is empty or lacks a forced quorum. */
+    /** For some shards, a survivor that was declined for a longer copy, though that lacks a forced quorum, or has only heard of one. */
     private final Map<Integer, Holder> hidden = new HashMap<>();
     private final Map<Integer, Long> retryNanos = new HashMap<>();
     /** When each node that may still hold an abandoned copy was started. */
@@ -176,7 +176,8 @@ final class Rescue {
         if (fate == Fate.RIVAL_RUNS) atOdds.add(copy.shard());
         if (fate == Fate.PEER_HAS_MORE && cluster.lineages.isOfTheLatest(copy)
                 && rivalsAheadOf(copy).stream().anyMatch(
-                        rival -> outdated.contains(rival) || cluster.lineages.logOf(rival).last().index() == 0))
+                        rival -> outdated.contains(rival) || (cluster.lineages.logOf(rival).last().index() == 0
+                                && cluster.lineages.logOf(copy).lineage().forcedQuorums() == 0)))
             hidden.put(copy.shard(), copy);
     }
 

@@ -171,6 +171,14 @@ final class ReturningNodesTest {
         assertKept(List.of(deposit("order")));
     }
 
+    @Test
+    void aNodeThatHoldsNothingHoldsUpNoSurvivorsOrderThoughItsLineageLooksLater() {
+        script.kill(2);
+        cluster.machine(2).shiftClock(Duration.ofMinutes(-5));
+        cluster.simulation.network().cut(0, 2);
+        aNodeThatHoldsNothingButSuchASurvivorsLineageHoldsUpNoOrderAndUndoesNone(0, false);
+    }
+
     private void emptyTheEarlierSurvivor() {
         script.kill(0);
         cluster.invariants.excuseLoss(0);

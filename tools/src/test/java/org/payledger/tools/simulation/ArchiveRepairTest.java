@@ -1,0 +1,82 @@
+package org.payledger.tools.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage to the archive is found while the nodes can still make up for it. */
+final class ArchiveRepairTest {
+    @AutoClose
+    private final ArchiveScript archive = new ArchiveScript(Plan.calm());
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBadChunkIsWrittenAgain(boolean isDeleted) throws IOException {
+        archive.depositAndShip();
+        long time = archive.depositAndShip();
+        String chunk = archive.store.namesWith("/log/").getLast();
+        archive.depositAndShip();
+        spoil(archive.store, chunk, isDeleted);
+        archive.script.runFor(70);
+        assertThat(archive.balanceAt(time)).isEqualTo(2);
+        assertThat(archive.balanceAfterADeposit()).isEqualTo(4);
+        assertThat(archive.problems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/log/", "/checkpoints/"})
+    void damageThatTheLogCannotRepairIsReportedUntilANewCheckpointPassesIt(String kind) throws IOException {
+        archive.depositAndShip();
+        archive.depositAndShip();
+        String object = archive.store.namesWith(kind).getLast();
+        archive.depositAndShip();
+        archive.store.namesWith(kind).stream().filter(name -> name.compareTo(object) <= 0)
+                .forEach(name -> spoil(archive.store, name, false));
+        archive.cluster.demand("a problem", () -> archive.problems().toString().contains("is damaged"));
+        archive.script.runFor(70);
+        assertThat(archive.balanceAfterADeposit()).isEqualTo(4);
+        assertThat(archive.problems()).isEmpty();
+    }
+
+    @Test
+    void aLostPieceOfOldHistoryIsReportedUntilItIsBack() {
+        String piece = evict();
+        SimulatedStore.Stored sound = Objects.requireNonNull(archive.store.objects.remove(piece));
+        archive.passDays(0, 0);
+        archive.script.runFor(70);
+        assertThat(archive.problems()).anyMatch(problem -> problem.contains(piece + " is missing"));
+        archive.store.objects.put(piece, sound);
+        archive.script.runFor(10);
+        assertThat(archive.problems()).isEmpty();
+    }
+
+    @Test
+    void aLostPieceIsCopiedAgainFromTheFormerArchive() {
+        String piece = evict();
+        var moved = new SimulatedStore(() -> 0);
+        archive.bucket.apart.put("s3://moved", _ -> moved);
+        archive.setArchive(0, "s3://moved");
+        archive.script.runFor(20);
+        assertThat(moved.objects.remove(piece)).isNotNull();
+        archive.passDays(0, 0);
+        assertThat(moved.objects).containsKey(piece);
+    }
+
+    private String evict() {
+        archive.deposit();
+        archive.bucket.evictAfter = Duration.ofSeconds(1);
+        archive.passDays(0, 0);
+        return archive.store.namesWith(".piece").getFirst();
+    }
+
+    private static void spoil(SimulatedStore store, String name, boolean deletes) {
+        byte[] bytes = Objects.requireNonNull(deletes ? store.objects.remove(name) : store.objects.get(name)).bytes();
+        bytes[bytes.length - 1] ^= 1;
+    }
+}
