@@ -10,7 +10,7 @@ and told the replicas to drop that log.
 | Compare the nodes' identities | It misses a mount that all nodes lose together |
 | Each node remembers the identity | A new disk remembers nothing, and an emptied archive would need a step on every node |
 | Derive it from the cluster's id | It cannot say whether an archive has been begun already |
-| The map | Chosen. `cluster archive` writes it with the location. After `init`, `restore` or `finalize`, shard 0's leader writes the one that it sees |
+| The map | Chosen. `cluster archive` writes it with the location. After `init`, `restore` or `finalize`, the one that most of shard 0's nodes see is written |
 
 An origin that is lost alone must not stop the archive. Shard folders are no proof that the rest is there, since an upload that an unmount interrupts leaves one in the mount point. So the identity is also the name of a second object,
 and either restores the other.

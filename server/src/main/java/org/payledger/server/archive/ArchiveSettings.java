@@ -14,9 +14,11 @@ import org.payledger.server.objects.Location;
  * @param hotDays how long history stays on the nodes at least, or null for what suits the location
  * @param identity that of the only archive that the nodes may use there, in hexadecimal. Null until one has been begun
  * @param hasHistory true from before the first history leaves the nodes, and otherwise null
+ * @param sinceMicros the ledger time at which a running cluster was given this archive, which has yet to catch up until it reaches that
  */
 public record ArchiveSettings(String location, int restoreDays, @Nullable Integer hotDays,
-        @Since(7) @Nullable String identity, @Since(7) @Nullable Boolean hasHistory) {
+        @Since(7) @Nullable String identity, @Since(7) @Nullable Boolean hasHistory,
+        @Since(7) @Nullable Long sinceMicros) {
     /** The cluster version that brought the archive. */
     public static final int FIRST_VERSION = 6;
     public static final int DEFAULT_RESTORE_DAYS = 30;
@@ -32,7 +34,7 @@ public record ArchiveSettings(String location, int restoreDays, @Nullable Intege
     }
 
     public ArchiveSettings(String location, int restoreDays, @Nullable Integer hotDays) {
-        this(location, restoreDays, hotDays, null, null);
+        this(location, restoreDays, hotDays, null, null, null);
     }
 
     public ArchiveSettings {
@@ -46,11 +48,16 @@ public record ArchiveSettings(String location, int restoreDays, @Nullable Intege
     }
 
     public ArchiveSettings withIdentity(long of) {
-        return new ArchiveSettings(location, restoreDays, hotDays, HexFormat.of().toHexDigits(of), hasHistory);
+        return new ArchiveSettings(location, restoreDays, hotDays, HexFormat.of().toHexDigits(of), hasHistory,
+                sinceMicros);
     }
 
     public ArchiveSettings withHistory() {
-        return new ArchiveSettings(location, restoreDays, hotDays, identity, true);
+        return new ArchiveSettings(location, restoreDays, hotDays, identity, true, sinceMicros);
+    }
+
+    public ArchiveSettings since(long micros) {
+        return new ArchiveSettings(location, restoreDays, hotDays, identity, hasHistory, micros);
     }
 
     public @Nullable Long identityAsNumber() {

@@ -149,11 +149,7 @@ public final class RestorePlanner {
             Checkpoint start;
             try {
                 start = source.checkpoint(extent.stretch(), name);
-                for (Checkpoint.File file : start.files()) {
-                    Long size = sizes.get(file.name());
-                    if (size == null) throw BadObject.missing(archive.store(), source.files() + file.name());
-                    if (size != file.bytes()) throw files.damaged(file.name());
-                }
+                files.requireListed(start, sizes);
             } catch (BadObject e) {
                 if (failure == null) failure = e;
                 continue;

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.http.Problem;
+import org.payledger.server.routing.BackgroundGateway;
 
 /**
  * What an operator has asked of the archive. A null stays as it is in the map that is changed, which may be later than any that
@@ -17,13 +19,23 @@ import org.payledger.server.cluster.ClusterMap;
 public record ArchiveChanges(@Nullable String location, @Nullable Integer restoreDays, @Nullable Integer hotDays) {
     static final String HAS_HISTORY = "some history is only in the archive, so that can be moved but not turned off";
 
-    /** Tries the location out, if there is one, and completes with the change of the map. */
-    public CompletableFuture<UnaryOperator<ClusterMap>> prepare(Archiver archiver, ClusterMap known) {
+    /**
+     * Tries the location out, if there is one, and completes with the change of the map.
+     *
+     * @param ledger tells the time
+     */
+    public CompletableFuture<UnaryOperator<ClusterMap>> prepare(Archiver archiver, ClusterMap known,
+            BackgroundGateway ledger) {
         if (location == null) return completedFuture(map -> map.withArchive(over(map.archive())));
-        return archiver.tryOut(over(known.archive())).thenApply(identity -> map -> {
-            ArchiveSettings next = over(map.archive());
-            return map.withArchive(map.clusterVersion() < Gateway.VERSION_7 ? next : next.withIdentity(identity));
-        });
+        return archiver.tryOut(over(known.archive())).exceptionally(failure -> {
+            throw new Problem(422, "cluster_change_refused",
+                    "the node cannot write to the archive: " + Destination.reasonOf(failure));
+        }).thenCompose(identity -> ledger.call(gateway -> gateway.tick(0)).thenApply(now -> map -> {
+            ArchiveSettings old = map.archive();
+            if (map.clusterVersion() < Gateway.VERSION_7) return map.withArchive(over(old));
+            ArchiveSettings next = over(old).withIdentity(identity);
+            return map.withArchive(old != null && old.isKeptBy(next) ? next : next.since(now));
+        }));
     }
 
     /** Ask the shards first, since history that left under 0.6.0 or before a restore is not noted in the map. */
@@ -47,6 +59,6 @@ public record ArchiveChanges(@Nullable String location, @Nullable Integer restor
         String next = requireNonNullElse(location, old.location());
         return new ArchiveSettings(next, requireNonNullElse(restoreDays, old.restoreDays()),
                 hotDays == null ? old.hotDays() : hotDays, next.equals(old.location()) ? old.identity() : null,
-                old.hasHistory());
+                old.hasHistory(), old.sinceMicros());
     }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +37,9 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes) {
     /** @param sentence for the operator, with no full stop. Unless nothing is needed, it names the next step */
     record Finding(Need need, String sentence) {}
 
+    /** @param sinceMicros see {@link ArchiveSettings}, or 0 */
+    record Present(ClusterArchive archive, long sinceMicros) {}
+
     private static final String DO_WITHOUT = "`--archive none` does without the archive, and loses what only that holds";
     private static final int ATTEMPTS = 3;
     private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -61,11 +65,11 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes) {
     }
 
     /** The archive at a location, or the one that the cluster has since moved to. */
-    CompletableFuture<ClusterArchive> presentFrom(String location) {
+    CompletableFuture<Present> presentFrom(String location) {
         return loop.offload(Loop.Workers.URGENT, () -> follow(location, maps.current()));
     }
 
-    private ClusterArchive follow(String first, ClusterMap map) throws IOException {
+    private Present follow(String first, ClusterMap map) throws IOException {
         ArchiveSettings known = map.archive();
         if (known != null && !volumes.resolve(known.location()).equals(volumes.resolve(first))) known = null;
         ClusterArchive archive = at(first);
@@ -86,7 +90,7 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes) {
                     "shows a shard " + lastShard + ", so this node's cluster map is too old, and a key could"
                             + " pay twice. Give a later one with --map, or restore the cluster");
         }
-        return archive;
+        return new Present(archive, known == null ? 0 : Objects.requireNonNullElse(known.sinceMicros(), 0L));
     }
 
     /** Empty only for a new shard, since any other's log has been there. */
@@ -102,19 +106,26 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes) {
     }
 
     /** Whether the replica may be forced as it is. */
-    CompletableFuture<Finding> judge(ShardHost host, ClusterArchive archive, ArchiveTerms terms) {
+    CompletableFuture<Finding> judge(ShardHost host, Present present, ArchiveTerms terms) {
+        ClusterArchive archive = present.archive;
         String subject = "The archive of shard " + host.number() + " in " + archive.store().describe("");
         return endOf(archive, host.number()).thenCompose(found -> found
-                .map(end -> needOf(host, end, terms).thenApply(need -> findingOf(subject, end, need)))
+                .map(end -> needOf(host, end, terms)
+                        .thenApply(need -> findingOf(subject, end, need, present.sinceMicros)))
                 .orElse(completedFuture(new Finding(Need.NOTHING, subject + " is empty, as the shard is new"))));
     }
 
-    private static Finding findingOf(String subject, LastState end, Need need) {
+    private static Finding findingOf(String subject, LastState end, Need need, long sinceMicros) {
         String reach = subject + " reaches " + Times.format(end.timeMicros());
         Optional<String> damage = end.damageBeyond();
         if (need == Need.NOTHING && damage.isPresent()) {
             return new Finding(Need.FETCH, reach + ", and after that " + damage.get()
                     + ". Put a sound copy in its place and give the command again. " + DO_WITHOUT);
+        }
+        if (need == Need.NOTHING && end.timeMicros() < sinceMicros) {
+            return new Finding(Need.FETCH,
+                    reach + ", and has not caught up since it was set. Any former archive may hold"
+                            + " more, so fetch that with `--archive FORMER`. After that, " + DO_WITHOUT);
         }
         return new Finding(need, reach + switch (need) {
             case NOTHING -> ", and the replica needs nothing more of it";

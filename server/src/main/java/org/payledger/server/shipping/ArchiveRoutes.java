@@ -26,10 +26,7 @@ public final class ArchiveRoutes {
             ClusterMap known = maps.current();
             ArchiveChanges asked = changesIn(request.fields("location", "restore_days", "hot_days"),
                     known.archive() == null);
-            return asked.prepare(archiver, known).exceptionally(failure -> {
-                throw new Problem(422, "cluster_change_refused",
-                        "the node cannot write to the archive: " + Destination.reasonOf(failure));
-            }).thenCompose(cluster::change);
+            return asked.prepare(archiver, known, background).thenCompose(cluster::change);
         });
         routes.delete(PATH, Permission.ADMIN, request -> {
             request.query();

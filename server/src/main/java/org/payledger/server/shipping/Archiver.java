@@ -29,6 +29,7 @@ import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.MapRegister;
 import org.payledger.server.cluster.Maps;
+import org.payledger.server.cluster.Member;
 import org.payledger.server.cluster.NodeReport;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.host.Hosts;
@@ -73,6 +74,7 @@ public final class Archiver implements AutoCloseable {
     private @Nullable Destination destination;
     private @Nullable Overview overview;
     private boolean naming;
+    private @Nullable String split;
     private boolean probing;
     private long probeNanos;
     private long reachedNanos;
@@ -152,11 +154,21 @@ public final class Archiver implements AutoCloseable {
         return Chore.DONE.thenComposeAsync(_ -> {
             Destination tried = open(settings);
             return tried.begin().whenComplete((_, _) -> release(tried));
-        }, loop).thenComposeAsync(identity -> peers.thatDoNotSee(settings.location(), identity).thenApply(others -> {
-            if (others.isEmpty()) return identity;
-            throw new Unavailable("the nodes " + others + " do not see what node " + network.self()
-                    + " writes there. Mount the same one on every node", false);
-        }), loop);
+        }, loop).thenComposeAsync(identity -> peers
+                .whoSees(maps.current().present().stream().map(Member::id).toList(), settings.location(), identity)
+                .thenApply(nodes -> {
+                    String reason = splitAmong(nodes);
+                    if (reason == null) return identity;
+                    throw new Unavailable(reason, false);
+                }), loop);
+    }
+
+    private @Nullable String splitAmong(Map<Boolean, List<Integer>> seeing) {
+        List<Integer> others = seeing.getOrDefault(false, List.of());
+        return others.isEmpty()
+                ? null
+                : "the nodes " + others + " do not see what node " + network.self()
+                        + " writes there. Mount the same one on every node";
     }
 
     /** Starts nothing more. What has begun may still be written. */
@@ -190,11 +202,11 @@ public final class Archiver implements AutoCloseable {
         long share = Math.max(MIN_CHUNK_BYTES, CHUNK_MEMORY_BYTES / Math.max(1, shippers.size()));
         shippers.values().forEach(shipper -> shipper.round((int) Math.min(archiving.chunkBytes(), share)));
         probe(current);
-        if (shippers.containsKey(0)) name(current);
+        if (hosts.get(0) != null) name(current);
         show();
     }
 
-    /** Puts the identity of an archive that has been begun into the map, after which no node uses or begins another. */
+    /** Puts the identity of the archive that most of shard 0's nodes see into the map, after which no node uses or begins another. */
     private void name(Destination current) {
         ArchiveSettings nameless = current.settings;
         Long identity = current.identity();
@@ -202,9 +214,14 @@ public final class Archiver implements AutoCloseable {
                 || maps.current().clusterVersion() < Gateway.VERSION_7)
             return;
         naming = true;
-        register.change(map -> nameless.equals(map.archive()) && map.clusterVersion() >= Gateway.VERSION_7
-                ? map.withArchive(nameless.withIdentity(identity))
-                : map).whenCompleteAsync((_, _) -> naming = false, loop);
+        List<Integer> jury = maps.current().holdersOf(0);
+        peers.whoSees(jury, nameless.location(), identity).thenCompose(nodes -> {
+            split = splitAmong(nodes);
+            if (2 * nodes.getOrDefault(true, List.of()).size() <= jury.size()) return Chore.DONE;
+            return register.change(map -> nameless.equals(map.archive()) && map.clusterVersion() >= Gateway.VERSION_7
+                    ? map.withArchive(nameless.withIdentity(identity))
+                    : map).thenRun(() -> {});
+        }).whenCompleteAsync((_, _) -> naming = false, loop);
     }
 
     /** Follows the map. */
@@ -216,6 +233,8 @@ public final class Archiver implements AutoCloseable {
         if (old == null) {
             archivist.clearUp();
         } else if (settings != null && old.settings.isKeptBy(settings)) {
+            // Until the map had an identity, a leader may have shipped to an archive of its own.
+            if (!Objects.equals(old.settings.identity(), settings.identity())) shipped.clear();
             old.settings = settings;
             return old;
         } else {
@@ -283,6 +302,7 @@ public final class Archiver implements AutoCloseable {
         Destination current = destination;
         if (current == null) return;
         List<String> problems = new ArrayList<>(historyProblems(current.settings.location()));
+        if (split != null && current.settings.identity() == null) problems.add("The archive needs care: " + split);
         List<Shipper> behind = shippers.values().stream().filter(shipper -> shipper.lagNanos() > PROMISED_NANOS)
                 .toList();
         long lagNanos = shippers.values().stream().mapToLong(Shipper::lagNanos).max().orElse(0);

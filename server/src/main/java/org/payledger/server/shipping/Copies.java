@@ -102,8 +102,8 @@ final class Copies {
                 ? Chore.DONE
                 : takeFrom(check.at(location), host, terms, fetch);
         return named.thenCompose(_ -> check.presentFrom(location))
-                .thenCompose(archive -> takeFrom(archive, host, terms, fetch)
-                        .thenCompose(_ -> check.judge(host, archive, terms)))
+                .thenCompose(present -> takeFrom(present.archive(), host, terms, fetch)
+                        .thenCompose(_ -> check.judge(host, present, terms)))
                 .thenApply(finding -> {
                     news.add(finding.sentence() + ".");
                     return switch (finding.need()) {

@@ -26,6 +26,8 @@ final class Destination {
 
     private final Maps maps;
     private final Loop loop;
+    /** A map of an earlier version has no identity even for an archive that has long been in use. */
+    private final boolean mayBegin;
     private volatile ClusterArchive.@Nullable Origin origin;
     /** The identity that it last accepted, and has stamped. */
     private volatile @Nullable Long stamped;
@@ -35,6 +37,7 @@ final class Destination {
         this.location = location;
         this.maps = maps;
         this.loop = loop;
+        mayBegin = maps.current().clusterVersion() >= Gateway.VERSION_7;
         archive = new ClusterArchive(store, maps.current().cluster());
     }
 
@@ -90,8 +93,7 @@ final class Destination {
     private long recognize(ClusterArchive.Origin fresh) throws IOException {
         Long own = settings.identityAsNumber();
         ClusterArchive.Origin found = find(fresh);
-        // A map of an earlier version has no identity even for an archive that has long been in use.
-        if (found == null && own == null && stamped == null && maps.clusterVersion() >= Gateway.VERSION_7)
+        if (found == null && own == null && stamped == null && mayBegin)
             found = archive.begin(fresh);
         if (found == null || (own != null && found.identity() != own)) {
             origin = null;

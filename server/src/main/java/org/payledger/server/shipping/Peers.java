@@ -5,9 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Fixed;
@@ -23,7 +25,6 @@ import org.payledger.net.Service;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.cluster.Maps;
-import org.payledger.server.cluster.Member;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.objects.BadObject;
@@ -73,14 +74,15 @@ final class Peers {
                 }));
     }
 
-    /** The nodes that find another archive at a location, or none. One that cannot say is left out. */
-    CompletableFuture<List<Integer>> thatDoNotSee(String location, long identity) {
-        List<Integer> nodes = maps.current().present().stream().map(Member::id).toList();
+    /** Sorts nodes by whether they find this archive at a location. One that cannot say is left out. */
+    CompletableFuture<Map<Boolean, List<Integer>>> whoSees(List<Integer> nodes, String location, long identity) {
         return Futures.all(nodes, node -> ask(node, Lane.CONTROL, new Look(location), LOOK_MILLIS)
-                .handle((reply, failure) -> Optional.of(node).filter(
-                        _ -> failure == null
-                                && !Objects.equals(Codec.of(Seen.class).decode(reply).identity, identity))))
-                .thenApply(all -> all.stream().flatMap(Optional::stream).toList());
+                .thenApply(reply -> Optional
+                        .of(Map.entry(node, Objects.equals(Codec.of(Seen.class).decode(reply).identity, identity))))
+                .exceptionally(_ -> Optional.empty()))
+                .thenApply(all -> all.stream().flatMap(Optional::stream).collect(
+                        Collectors.partitioningBy(Map.Entry::getValue,
+                                Collectors.mapping(Map.Entry::getKey, Collectors.toList()))));
     }
 
     /** Reads entries from another replica's log. The result is empty if each has said that it has dropped them. */

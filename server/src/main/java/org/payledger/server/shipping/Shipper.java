@@ -210,7 +210,7 @@ final class Shipper {
     /** Completes with whether there is more to ship at once. */
     private CompletableFuture<Boolean> read(Tail from, Mark latest, int chunkBytes) {
         return host.replica().appliedLog().read(from.last, from.lastHash, latest.log(), chunkBytes)
-                .thenComposeAsync(own -> own.isPresent() || from.last < from.stretch.firstIndex()
+                .thenComposeAsync(own -> own.isPresent() || !hasCaughtUpOnce(from)
                         ? CompletableFuture.completedFuture(own)
                         : borrow(from, latest, chunkBytes), loop)
                 .thenCompose(found -> {
@@ -233,6 +233,12 @@ final class Shipper {
                         freshNanos = latest.takenNanos();
                     return CompletableFuture.completedFuture(false);
                 });
+    }
+
+    /** Log from before the archive was set was not kept for it. */
+    private boolean hasCaughtUpOnce(Tail end) {
+        return end.last >= end.stretch.firstIndex()
+                && end.standing.timeMicros() >= Objects.requireNonNullElse(destination.settings.sinceMicros(), 0L);
     }
 
     /** A replica that was copied has no log before its checkpoint, but the others have kept theirs. */

@@ -175,10 +175,9 @@ public final class ClusterCommand {
         if (days != null) body.put("restore_days", days);
         if (hot != null) body.put("hot_days", ArchiveOptions.hotDaysOf(hot));
         ClusterMap map = record(cluster, client.post(ArchiveRoutes.PATH, body, "members"));
+        var progress = new ArchiveProgress(map.version(), client.snapshot().asOf());
         JsonNode status = statusOf(client);
-        for (int poll = 1; status.path("map_version").asLong() < map.version()
-                || !status.path("archive").path("restorable_until").isString()
-                || !status.path("archive").path("history_elsewhere").isEmpty(); poll++) {
+        for (int poll = 1; !progress.isComplete(status); poll++) {
             if (poll % POLLS_PER_LINE == 0)
                 sayWaiting("the first checkpoints, and any old history, are being uploaded", status);
             Thread.sleep(POLL_MILLIS);

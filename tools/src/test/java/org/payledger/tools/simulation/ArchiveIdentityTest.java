@@ -78,10 +78,25 @@ final class ArchiveIdentityTest {
     @Test
     void aChangeOfOneSettingLeavesTheOthersAsTheLatestMapHasThem() {
         var change = new ArchiveChanges(null, 90, null).prepare(script.node(1).node().archiver(),
-                archive.cluster.map());
+                archive.cluster.map(), script.node(1).node().background());
         archive.setArchive(0, "s3://moved");
         assertThat(script.change(1, change.join()).archive())
                 .extracting(ArchiveSettings::location, ArchiveSettings::restoreDays).containsExactly("s3://moved", 90);
+    }
+
+    @Test
+    void aLeadersBareMountPointDoesNotBecomeANewArchive() {
+        int leader = archive.cluster.leadersOf(0).getFirst();
+        var share = new SimulatedStore(() -> 0);
+        var bare = new SimulatedStore(() -> 0);
+        archive.bucket.apart.put("s3://new", node -> node == leader ? bare : share);
+        script.change(0, map -> map.withArchive(new ArchiveSettings("s3://new", 1)));
+        script.runFor(40);
+        assertThat(archive.problems()).hasSize(1).isEqualTo(script.node(leader).report().problems());
+        archive.bucket.apart.put("s3://new", _ -> share);
+        archive.passDays(0, 0);
+        assertThat(share.namesWith("/log/")).isNotEmpty();
+        assertThat(archive.problems()).isEmpty();
     }
 
     private long rebuildTheLeaderDuringAnOutage() {

@@ -57,7 +57,7 @@ final class ArchiveScript implements AutoCloseable {
     /** As {@code cluster archive LOCATION} does. */
     void setArchive(int via, String location) {
         var change = new ArchiveChanges(location, null, null).prepare(script.node(via).node().archiver(),
-                cluster.map());
+                cluster.map(), script.node(via).node().background());
         cluster.demand("the trial of the archive", change::isDone);
         script.change(via, change.join());
     }

@@ -3,6 +3,7 @@ package org.payledger.tools.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -133,6 +134,25 @@ final class ForcedArchiveTest {
         successor.objects.clear();
         script.terms = new ArchiveTerms(Bucket.SETTINGS.location(), null);
         assertRefused("origin is missing");
+        script.terms = ArchiveTerms.WITHOUT;
+        assertForcedWith(2);
+    }
+
+    @Test
+    void anArchiveThatTheClusterCameBackToCountsOnlyOnceItHasCaughtUp() throws IOException {
+        archive.setArchive(0, MOVED);
+        script.runFor(2);
+        archive.deposit();
+        script.runFor(12);
+        List<String> stale = archive.store.namesWith("shard-0");
+        archive.setArchive(0, Bucket.SETTINGS.location());
+        script.runFor(2);
+        script.kill(0, 1);
+        archive.store.objects.keySet().removeIf(name -> name.contains("shard-0") && !stale.contains(name));
+        script.start(2);
+        assertRefused("has not caught up");
+        script.terms = new ArchiveTerms(MOVED, null);
+        assertRefused("has not caught up");
         script.terms = ArchiveTerms.WITHOUT;
         assertForcedWith(2);
     }

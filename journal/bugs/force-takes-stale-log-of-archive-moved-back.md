@@ -1,0 +1,13 @@
+# A forced quorum took the stale log of an archive that had just come back into use
+
+**Found by** an independent tester, a model.
+
+**How it showed.** The archive moved from A to B and back. A majority was lost 15 s later, and the survivor was said to need nothing more of A. All that only B held was lost.
+
+**Cause.** A's log from before the first move passed for the present end. Our wait of 30 s for a dead replica's log widened the window.
+
+**Fix.** The map records the ledger time at which the archive was set, and an order is declined while the log there ends before that. A leader waits for no log from before that time.
+
+**Tests.** `ForcedArchiveTest.anArchiveThatTheClusterCameBackToCountsOnlyOnceItHasCaughtUp`.
+
+**Cost.** In that window the operator names the former archive, and then does without the present one.
