@@ -6,8 +6,8 @@
 
 **Cause.** A's log from before the first move passed for the present end. Our wait of 30 s for a dead replica's log widened the window.
 
-**Fix.** The map records the ledger time at which the archive was set, and an order is declined while the log there ends before that. A leader waits for no log from before that time.
+**Fix.** The map records the ledger time at which the archive was set, and an order is declined while the log there ends before that. Our first refusal left it to the operator to name the former archive, and the tester showed that following its advice lost all of that. So the map also records the former location, which the replica fetches first. A leader waits for no log from before that time.
 
 **Tests.** `ForcedArchiveTest.anArchiveThatTheClusterCameBackToCountsOnlyOnceItHasCaughtUp`.
 
-**Cost.** In that window the operator names the former archive, and then does without the present one.
+**Cost.** In that window the operator must do without the present archive.

@@ -320,6 +320,9 @@ final class ForcedQuorum {
                 wanting = blamesCopy && open.agreed.containsValue(Answer.AGREED) ? check.end : null;
                 decline(reason);
             }
+            case Examination.Wait _ when run.isStalled() ->
+                decline("it cannot apply its own log, since its files are damaged. Give the order on another node. Or move"
+                        + " this node's data/ aside and give it here again, which takes the archive's copy");
             case Examination.Wait(String reason) -> {
                 open.obstacle = reason;
                 refuse(ForceOrder.WAITS + reason);

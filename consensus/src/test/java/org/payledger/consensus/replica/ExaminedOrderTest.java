@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.Consensus;
-import org.payledger.consensus.Examination;
 import org.payledger.consensus.Examination.Ruling;
+import org.payledger.consensus.Examination;
 import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.core.Message;
 import org.payledger.consensus.core.Raft;
@@ -26,6 +26,23 @@ final class ExaminedOrderTest {
 
     private final Group group = Group.started(3);
     private final List<List<Long>> ordersSeen = new ArrayList<>();
+
+    @Test
+    void aReplicaThatCannotApplyItsLogDeclinesAndSaysWhatToDo() {
+        Group three = Group.started(3);
+        three.write(1);
+        three.awaitAgreement();
+        three.await(three.replica(0).checkpoint());
+        three.kill(2);
+        three.hurt.add(0);
+        three.node(0).diary().rottenLine = 6;
+        three.write(5);
+        three.runFor(20_000);
+        three.kill(1);
+        three.runFor(10_000);
+        three.order(0);
+        three.awaitProblem(0, ForceOrder.DECLINED + "it cannot apply its own log");
+    }
 
     @Test
     void aDeclineIsShownAndLeftForTheOrdersGiver() throws IOException {

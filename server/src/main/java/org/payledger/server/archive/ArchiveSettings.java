@@ -15,10 +15,11 @@ import org.payledger.server.objects.Location;
  * @param identity that of the only archive that the nodes may use there, in hexadecimal. Null until one has been begun
  * @param hasHistory true from before the first history leaves the nodes, and otherwise null
  * @param sinceMicros the ledger time at which a running cluster was given this archive, which has yet to catch up until it reaches that
+ * @param former the location that it had before then, if any
  */
 public record ArchiveSettings(String location, int restoreDays, @Nullable Integer hotDays,
         @Since(7) @Nullable String identity, @Since(7) @Nullable Boolean hasHistory,
-        @Since(7) @Nullable Long sinceMicros) {
+        @Since(7) @Nullable Long sinceMicros, @Since(7) @Nullable String former) {
     /** The cluster version that brought the archive. */
     public static final int FIRST_VERSION = 6;
     public static final int DEFAULT_RESTORE_DAYS = 30;
@@ -34,7 +35,7 @@ public record ArchiveSettings(String location, int restoreDays, @Nullable Intege
     }
 
     public ArchiveSettings(String location, int restoreDays, @Nullable Integer hotDays) {
-        this(location, restoreDays, hotDays, null, null, null);
+        this(location, restoreDays, hotDays, null, null, null, null);
     }
 
     public ArchiveSettings {
@@ -49,15 +50,16 @@ public record ArchiveSettings(String location, int restoreDays, @Nullable Intege
 
     public ArchiveSettings withIdentity(long of) {
         return new ArchiveSettings(location, restoreDays, hotDays, HexFormat.of().toHexDigits(of), hasHistory,
-                sinceMicros);
+                sinceMicros, former);
     }
 
     public ArchiveSettings withHistory() {
-        return new ArchiveSettings(location, restoreDays, hotDays, identity, true, sinceMicros);
+        return new ArchiveSettings(location, restoreDays, hotDays, identity, true, sinceMicros, former);
     }
 
-    public ArchiveSettings since(long micros) {
-        return new ArchiveSettings(location, restoreDays, hotDays, identity, hasHistory, micros);
+    public ArchiveSettings after(@Nullable ArchiveSettings old, long micros) {
+        return new ArchiveSettings(location, restoreDays, hotDays, identity, hasHistory, micros,
+                old == null || old.location.equals(location) ? null : old.location);
     }
 
     public @Nullable Long identityAsNumber() {

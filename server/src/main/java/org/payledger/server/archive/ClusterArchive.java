@@ -90,10 +90,6 @@ public record ClusterArchive(ObjectStore store, String cluster) {
         store.create(folder() + MOVES + HexFormat.of().toHexDigits(move.mapVersion), MOVE.seal(move));
     }
 
-    public boolean hasMoves() throws IOException {
-        return !store.list(folder() + MOVES).isEmpty();
-    }
-
     /** The latest note, if a cluster map of this version does not know of it. */
     public Optional<Move> moveAfter(long mapVersion) throws IOException {
         List<String> later = store.list(folder() + MOVES, HexFormat.of().toHexDigits(mapVersion)).stream()

@@ -34,7 +34,7 @@ public record ArchiveChanges(@Nullable String location, @Nullable Integer restor
             ArchiveSettings old = map.archive();
             if (map.clusterVersion() < Gateway.VERSION_7) return map.withArchive(over(old));
             ArchiveSettings next = over(old).withIdentity(identity);
-            return map.withArchive(old != null && old.isKeptBy(next) ? next : next.since(now));
+            return map.withArchive(old != null && old.isKeptBy(next) ? next : next.after(old, now));
         }));
     }
 
@@ -59,6 +59,6 @@ public record ArchiveChanges(@Nullable String location, @Nullable Integer restor
         String next = requireNonNullElse(location, old.location());
         return new ArchiveSettings(next, requireNonNullElse(restoreDays, old.restoreDays()),
                 hotDays == null ? old.hotDays() : hotDays, next.equals(old.location()) ? old.identity() : null,
-                old.hasHistory(), old.sinceMicros());
+                old.hasHistory(), old.sinceMicros(), old.former());
     }
 }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.AppliedLog;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.runtime.Loop;
@@ -37,8 +38,8 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes) {
     /** @param sentence for the operator, with no full stop. Unless nothing is needed, it names the next step */
     record Finding(Need need, String sentence) {}
 
-    /** @param sinceMicros see {@link ArchiveSettings}, or 0 */
-    record Present(ClusterArchive archive, long sinceMicros) {}
+    /** See {@link ArchiveSettings}. */
+    record Present(ClusterArchive archive, long sinceMicros, @Nullable String former) {}
 
     private static final String DO_WITHOUT = "`--archive none` does without the archive, and loses what only that holds";
     private static final int ATTEMPTS = 3;
@@ -90,7 +91,9 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes) {
                     "shows a shard " + lastShard + ", so this node's cluster map is too old, and a key could"
                             + " pay twice. Give a later one with --map, or restore the cluster");
         }
-        return new Present(archive, known == null ? 0 : Objects.requireNonNullElse(known.sinceMicros(), 0L));
+        return known == null
+                ? new Present(archive, 0, null)
+                : new Present(archive, Objects.requireNonNullElse(known.sinceMicros(), 0L), known.former());
     }
 
     /** Empty only for a new shard, since any other's log has been there. */
@@ -124,8 +127,9 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes) {
         }
         if (need == Need.NOTHING && end.timeMicros() < sinceMicros) {
             return new Finding(Need.FETCH,
-                    reach + ", and has not caught up since it was set. Any former archive may hold"
-                            + " more, so fetch that with `--archive FORMER`. After that, " + DO_WITHOUT);
+                    reach + ", and has not caught up since it was set. If the command has not"
+                            + " read the archive before it, fetch that with `--archive FORMER`. After that, "
+                            + DO_WITHOUT);
         }
         return new Finding(need, reach + switch (need) {
             case NOTHING -> ", and the replica needs nothing more of it";

@@ -239,7 +239,7 @@ public final class Archiver implements AutoCloseable {
             return old;
         } else {
             release(old);
-            new Farewell(loop, check.at(old.settings.location()), old.settings.identityAsNumber(),
+            new Farewell(loop, maps, old.settings, check.at(old.settings.location()),
                     new ClusterArchive.Move(map.version(), settings)).leave();
         }
         Destination next = settings == null ? null : open(settings);
@@ -272,7 +272,7 @@ public final class Archiver implements AutoCloseable {
         if (probing || loop.nanoTime() - probeNanos < 0) return;
         if (unreachable == null) reachedNanos = loop.nanoTime();
         probing = true;
-        current.write(identity -> identity).whenComplete((_, failure) -> {
+        current.write(_ -> current.reclaim()).whenComplete((_, failure) -> {
             if (!current.equals(destination)) return;
             probing = false;
             unreachable = failure == null ? null : Destination.reasonOf(failure);

@@ -17,6 +17,7 @@ import org.payledger.runtime.Loop;
 import org.payledger.server.api.Times;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.LastState;
+import org.payledger.server.archive.ShardArchive;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
@@ -78,7 +79,7 @@ final class Copies {
             return Stage.FAILED;
         }).thenComposeAsync(stage -> loop.offload(Loop.Workers.URGENT, () -> {
             news.forEach(LOG::warn);
-            request.answer(new CopyRequest.Answer(stage, news));
+            request.answer(new CopyRequest.Answer(stage, news.stream().distinct().toList()));
             Disk.deleteTree(work);
             return true;
         }), loop).whenComplete((_, _) -> busy.remove(shard));
@@ -102,7 +103,8 @@ final class Copies {
                 ? Chore.DONE
                 : takeFrom(check.at(location), host, terms, fetch);
         return named.thenCompose(_ -> check.presentFrom(location))
-                .thenCompose(present -> takeFrom(present.archive(), host, terms, fetch)
+                .thenCompose(present -> takeFromFormer(present, host, terms, fetch, news)
+                        .thenCompose(_ -> takeFrom(present.archive(), host, terms, fetch))
                         .thenCompose(_ -> check.judge(host, present, terms)))
                 .thenApply(finding -> {
                     news.add(finding.sentence() + ".");
@@ -111,6 +113,22 @@ final class Copies {
                         case FETCH -> Stage.FAILED;
                         case OPERATORS_CHOICE -> Stage.UNDECIDED;
                     };
+                });
+    }
+
+    /** Until a new archive can rebuild the shard, the one before it has the latest state. */
+    private CompletableFuture<Void> takeFromFormer(ArchiveCheck.Present present, ShardHost host, ArchiveTerms terms,
+            Function<LastState, CompletableFuture<Void>> fetch, List<String> news) {
+        String former = present.former();
+        if (former == null || maps.current().isNew(host.number())) return Chore.DONE;
+        ShardArchive shard = present.archive().shard(host.number());
+        return loop.offload(Loop.Workers.URGENT, () -> LastState.among(shard, shard.survey())
+                .flatMap(LastState::withCheckpoint).filter(state -> state.timeMicros() >= present.sinceMicros()))
+                .thenCompose(state -> {
+                    if (state.isPresent()) return Chore.DONE;
+                    news.add("Shard " + host.number() + " was still moving from the archive in " + former
+                            + ", which is read first.");
+                    return takeFrom(check.at(former), host, terms, fetch);
                 });
     }
 

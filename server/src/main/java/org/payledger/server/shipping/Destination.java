@@ -104,18 +104,21 @@ final class Destination {
                     + ". Mount the right one. If that is lost, begin again with `payledger cluster archive " + location
                     + "`");
         }
-        if (!Objects.equals(stamped, found.identity())) moveIn(found.identity());
+        if (!Objects.equals(stamped, found.identity())) archive.stamp(found.identity());
         stamped = found.identity();
         origin = found;
         return found.identity();
     }
 
-    /** A cluster may come back to an archive that it has marked as given up. */
-    private void moveIn(long identity) throws IOException {
-        archive.stamp(identity);
+    /** Overrules a note that the archive was given up, since the cluster has come back. Such a note may even arrive late. It blocks. */
+    boolean reclaim() throws IOException {
         ClusterMap map = maps.current();
-        if (settings.isKeptBy(map.archive()) && archive.hasMoves())
-            archive.note(new ClusterArchive.Move(map.version(), map.archive()));
+        boolean isDue = settings.isKeptBy(map.archive()) && archive.moveAfter(0)
+                .filter(last -> last.mapVersion() < map.version()
+                        && (last.successor() == null || !last.successor().isKeptBy(map.archive())))
+                .isPresent();
+        if (isDue) archive.note(new ClusterArchive.Move(map.version(), map.archive()));
+        return isDue;
     }
 
     /** The origin that is there. The cluster's own archive gets a new one if it has lost it. */

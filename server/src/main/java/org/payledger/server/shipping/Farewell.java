@@ -2,20 +2,18 @@ package org.payledger.server.shipping;
 
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.cluster.Maps;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Leaves a note in an archive that the cluster has given up, so that nobody with an older map takes it for the present one. Each
  * node that sees the change tries until it succeeds, since the archive may have been given up for being down.
- *
- * @param identity the former archive's, if the map had one
  */
-record Farewell(Loop loop, ClusterArchive former, @Nullable Long identity, ClusterArchive.Move move) {
+record Farewell(Loop loop, Maps maps, ArchiveSettings left, ClusterArchive former, ClusterArchive.Move move) {
     private static final Logger LOG = LoggerFactory.getLogger(Farewell.class);
     private static final long FIRST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long LONGEST_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(5);
@@ -25,6 +23,7 @@ record Farewell(Loop loop, ClusterArchive former, @Nullable Long identity, Clust
     }
 
     private void leave(long pauseNanos) {
+        if (left.isKeptBy(maps.current().archive())) return;
         loop.offload(Loop.Workers.URGENT, this::write).whenComplete((_, failure) -> {
             if (failure == null) return;
             if (pauseNanos == FIRST_PAUSE_NANOS)
@@ -35,6 +34,7 @@ record Farewell(Loop loop, ClusterArchive former, @Nullable Long identity, Clust
 
     /** An archive that was begun again in the same place takes the note itself. */
     private boolean write() throws IOException {
+        Long identity = left.identityAsNumber();
         Long found = former.origin().identity();
         ArchiveSettings successor = move.successor();
         if (identity != null && !found.equals(identity)

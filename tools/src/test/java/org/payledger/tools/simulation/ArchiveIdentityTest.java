@@ -8,6 +8,8 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.payledger.server.archive.ArchiveSettings;
+import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.shipping.ArchiveChanges;
 
 /** The nodes use one archive, and keep their log until that one has it. */
@@ -97,6 +99,19 @@ final class ArchiveIdentityTest {
         archive.passDays(0, 0);
         assertThat(share.namesWith("/log/")).isNotEmpty();
         assertThat(archive.problems()).isEmpty();
+    }
+
+    @Test
+    void aLateNoteDoesNotMarkThePresentArchiveAsGivenUp() throws IOException {
+        archive.setArchive(0, "s3://moved");
+        ClusterMap away = script.recorded;
+        archive.setArchive(0, Bucket.SETTINGS.location());
+        script.runFor(5);
+        archive.store.namesWith("/moves/").forEach(archive.store.objects::remove);
+        var present = new ClusterArchive(archive.store, away.cluster());
+        present.note(new ClusterArchive.Move(away.version(), away.archive()));
+        script.runFor(25);
+        assertThat(present.moveAfter(0).orElseThrow().successor()).isEqualTo(script.recorded.archive());
     }
 
     private long rebuildTheLeaderDuringAnOutage() {

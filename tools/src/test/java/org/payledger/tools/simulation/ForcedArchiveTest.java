@@ -151,8 +151,6 @@ final class ForcedArchiveTest {
         archive.store.objects.keySet().removeIf(name -> name.contains("shard-0") && !stale.contains(name));
         script.start(2);
         assertRefused("has not caught up");
-        script.terms = new ArchiveTerms(MOVED, null);
-        assertRefused("has not caught up");
         script.terms = ArchiveTerms.WITHOUT;
         assertForcedWith(2);
     }
