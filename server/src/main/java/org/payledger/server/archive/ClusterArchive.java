@@ -92,9 +92,22 @@ public record ClusterArchive(ObjectStore store, String cluster) {
 
     /** The latest note, if a cluster map of this version does not know of it. */
     public Optional<Move> moveAfter(long mapVersion) throws IOException {
-        List<String> later = store.list(folder() + MOVES, HexFormat.of().toHexDigits(mapVersion)).stream()
-                .map(ObjectStore.Listed::name).filter(name -> name.matches("[0-9a-f]{16}")).toList();
-        return later.isEmpty() ? Optional.empty() : Optional.of(MOVE.read(store, folder() + MOVES + later.getLast()));
+        List<String> later = notesAfter(mapVersion);
+        return later.isEmpty() ? Optional.empty() : Optional.of(MOVE.read(store, later.getLast()));
+    }
+
+    /** Every note, the latest last. */
+    public List<Move> moves() throws IOException {
+        List<Move> all = new ArrayList<>();
+        for (String name : notesAfter(0))
+            all.add(MOVE.read(store, name));
+        return all;
+    }
+
+    private List<String> notesAfter(long mapVersion) throws IOException {
+        return store.list(folder() + MOVES, HexFormat.of().toHexDigits(mapVersion)).stream()
+                .map(ObjectStore.Listed::name).filter(name -> name.matches("[0-9a-f]{16}"))
+                .map(name -> folder() + MOVES + name).toList();
     }
 
     /** The highest number of a shard that has anything here, or -1. */

@@ -17,7 +17,6 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.api.Times;
-import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.RestorePlanner;
 import org.payledger.server.archive.RestorePoint;
@@ -152,25 +151,23 @@ final class RestoreSource {
         RestorePlanner.Plan plan = asOf == null ? planner.newest() : planner.at(asOf);
         if (asOf == null) {
             long timeMicros = plan.point().timeMicros();
-            Optional<String> later = sequelOf(cluster).or(() -> planner.damageAfter(timeMicros));
+            Optional<String> later = sequelOf(cluster, timeMicros).or(() -> planner.damageAfter(timeMicros));
             if (later.isPresent())
                 throw new CommandFailure(
-                        later.get() + ". To do without what came later, give --as-of " + Times.format(timeMicros));
+                        later.get() + ". To do without anything later, give --as-of " + Times.format(timeMicros));
         }
         return new Found(List.of(vault.location), plan.point(), plan.later());
     }
 
-    /** What became of a cluster that has given this archive up. */
-    private Optional<String> sequelOf(String cluster) throws IOException {
-        ClusterArchive.Move move = new ClusterArchive(vault.store, cluster).moveAfter(0).orElse(null);
-        if (move == null) return Optional.empty();
-        if (move.successor() == null) return Optional.of("the cluster turned this archive off, and went on without it");
-        return Optional.of(successorOf(vault.location, move.successor())).filter(next -> !next.equals(vault.location))
-                .map(next -> "the cluster went on with the archive " + next + ", so give that to --from");
-    }
-
-    /** A relative location starts at a node's directory, which lies beside the archive of {@code up}. */
-    static Location successorOf(Location former, ArchiveSettings successor) {
-        return successor.from(Objects.requireNonNullElse(former.directory(), Path.of("")));
+    /** What the cluster may have done after a time without this archive. */
+    private Optional<String> sequelOf(String cluster, long timeMicros) throws IOException {
+        var archive = new ClusterArchive(vault.store, cluster);
+        List<String> others = MovedArchives.beyond(timeMicros, archive, vault.location, threads);
+        if (!others.isEmpty()) {
+            return Optional.of("the cluster has used other archives, so give the one that reaches furthest to --from: "
+                    + String.join("; ", others));
+        }
+        return archive.moveAfter(0).filter(move -> move.successor() == null)
+                .map(_ -> "the cluster turned this archive off, and went on without it");
     }
 }

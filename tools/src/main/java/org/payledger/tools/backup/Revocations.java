@@ -74,10 +74,9 @@ final class Revocations {
         if (known.add(lead)) leads.add(lead);
     }
 
-    private void noteSuccessorOf(ClusterArchive archive, Location place) throws IOException {
+    private void noteSuccessorsOf(ClusterArchive archive, Location place) throws IOException {
         try {
-            archive.moveAfter(0).map(ClusterArchive.Move::successor)
-                    .ifPresent(next -> note(new Lead(RestoreSource.successorOf(place, next), archive.cluster())));
+            MovedArchives.notedIn(archive, place).forEach(next -> note(new Lead(next, archive.cluster())));
         } catch (BadObject e) {
             warnOf(CommandFailure.describe(e));
         }
@@ -101,7 +100,7 @@ final class Revocations {
             List<ClusterArchive> archives = ClusterArchive.in(store);
             for (ClusterArchive archive : archives) {
                 hashes.addAll(archive.revoked());
-                noteSuccessorOf(archive, place);
+                noteSuccessorsOf(archive, place);
             }
             return archives.stream().map(ClusterArchive::cluster).toList();
         }

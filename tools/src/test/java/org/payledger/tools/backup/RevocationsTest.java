@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.objects.DirectoryStore;
 import org.payledger.tools.cluster.TestCluster;
@@ -28,8 +30,15 @@ class RevocationsTest {
         }
         TestCluster.Run refused = ledgers.restore("new", "--from", ledgers.archive());
         assertThat(refused.status()).as("%s", refused).isOne();
-        assertThat(refused.err()).contains("went on with the archive " + next);
+        assertThat(refused.err()).contains(next.toString());
         assertThat(ledgers.restore("latest", "--from", next).status()).isZero();
+
+        // The cluster moves back, and is lost before the first archive has caught up.
+        var back = new ClusterArchive.Move(Long.MAX_VALUE, new ArchiveSettings(ledgers.archive().toString(), 30));
+        for (Path place : List.of(ledgers.archive(), next))
+            ClusterArchive.in(new DirectoryStore(place)).getFirst().note(back);
+        assertThat(ledgers.restore("new", "--from", ledgers.archive()).err()).isEqualTo(refused.err());
+        assertThat(ledgers.restore("still-latest", "--from", next).status()).isZero();
         try (TestCluster restored = ledgers.startRestored("new", "--from", ledgers.archive(), "--as-of",
                 refused.err().strip().replaceFirst("(?s).*--as-of ", ""))) {
             assertThat(restored.run("keys", "list")).doesNotContain(leaked);
