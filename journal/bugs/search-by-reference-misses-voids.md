@@ -13,3 +13,6 @@ where its end is.
 **Test.** `BackOfficeApiTest.aReferenceFindsTheEndOfItsHold`, and `SearchesTest.aHoldThatEndedBeforeVersion7IsFoundWithItsEndOrNotAtAll`.
 
 **Cost.** A row for each such end. The walk reads 5 to 50 pages of 1,000 records a second, evicted ones too. It has not been timed on a large shard.
+
+The tester of this fix, a model, timed the walk at about 6,000 records a second over its first 500,000. It found that searches for payments waited too, though they show no hold's end, and that `status`
+said nothing. Those searches now pass, as does a page that has its holds' ends already, and `status` lists the walk.

@@ -354,7 +354,7 @@ public final class Gateway {
     /** Finds transactions by their reference, and payments by that or their charge. */
     public Searches searches() {
         requireVersion(VERSION_6);
-        return new Searches(calls, snapshots);
+        return new Searches(calls, snapshots, () -> clusterVersion() >= VERSION_7);
     }
 
     public CompletableFuture<TrialBalance> trialBalance(@Nullable Long from, @Nullable Long to) {

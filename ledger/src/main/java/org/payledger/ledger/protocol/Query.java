@@ -245,11 +245,15 @@ public sealed interface Query {
     @Since(6)
     record RivalResults(List<Deed> deeds, long after, long until, byte[] cursor) implements Query {}
 
-    /** The transactions that are indexed under a text and follow a time and position, oldest first. Some may be of another text. */
+    /**
+     * The transactions that are indexed under a text and follow a time and position, oldest first. Some may be of another text.
+     *
+     * @param paymentsOnly true if the page may lack the ends of holds, or else null
+     */
     @Tag(230)
     @Since(6)
     record Indexed(SearchBy by, String text, long afterTime, long afterPosition, long asOf,
-            int limit) implements Query {}
+            int limit, @Since(7) @Nullable Boolean paymentsOnly) implements Query {}
 
     /**
      * Sums a page of the journal, towards a time or with {@code asOf} 0 towards its end.

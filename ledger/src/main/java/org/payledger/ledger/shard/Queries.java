@@ -95,7 +95,7 @@ final class Queries {
             case Query.Records(long position, long time, int limit) -> state.journal.after(position, time, limit);
             case Query.Indexed indexed -> indexed.by() == SearchBy.CHARGE && !state.turnovers.hasIndexedOldCharges()
                     ? Reply.LATER
-                    : state.oldHoldEnds.ifWhole(state.journal.index.find(indexed, state.journal));
+                    : state.oldHoldEnds.search(indexed);
             case Query.UnindexedRecords _ -> state.oldHoldEnds.page();
             case Query.Summing summing -> state.turnovers.sum(summing);
             case Query.Evictable evictable -> state.eviction.next(evictable, state.packer.isDue());

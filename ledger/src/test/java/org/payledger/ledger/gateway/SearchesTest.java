@@ -70,14 +70,14 @@ final class SearchesTest extends CardScript {
             expected.add(applied(new Order.Hold(ann, shop, 10, USD, 600, referring("cart"))));
             expected.add(applied(new Order.Release(expected.getLast().id())));
         }
-        Recorded sale = saleOn(1, "sale");
-        assertThat(all(cursor -> gateway.searches().transactions("cart", cursor, 1000))).hasSize(600);
+        expected.add(saleOn(1, "cart"));
+        assertThat(all(cursor -> gateway.searches().transactions("cart", cursor, 1000))).hasSize(601);
 
         world.follow(RuleVersion.V0_7);
         saleOn(1, "later");
         assertThatThrownBy(() -> world.await(gateway.searches().transactions("cart", null, 10)))
                 .hasMessageContaining("still indexing");
-        assertThat(payments(SearchBy.REFERENCE, "sale")).containsExactly(sale);
+        assertThat(payments(SearchBy.REFERENCE, "cart")).containsExactly(expected.getLast());
         sweepAfter(1_000_000);
         sweepAfter(1_000_000);
         assertThat(all(cursor -> gateway.searches().transactions("cart", cursor, 1000))).isEqualTo(expected);

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.payledger.testkit.KnownIssue;
 import tools.jackson.databind.JsonNode;
 
 class SilentShardTest {
@@ -18,26 +19,47 @@ class SilentShardTest {
                 .required("results").valueStream().toList();
     }
 
+    private static List<String> placeHolds(TestNode node) {
+        String sale = "'body':{'processor':'acme','merchant':'m','amount':1,'currency':'USD'";
+        batch(node, IntStream.range(0, 30)
+                .mapToObj(i -> "{'path':'/v1/payments','key':'p" + i + "'," + sale + ",'fee':0}}"));
+        return batch(node,
+                IntStream.range(0, 900).mapToObj(i -> "{'path':'/v1/holds','key':'h" + i + "'," + sale + "}}"))
+                .stream().map(result -> result.at("/body/id").asString()).toList();
+    }
+
+    private static List<JsonNode> capture(TestNode node, List<String> holds) {
+        return batch(node, holds.stream().map(
+                id -> "{'path':'/v1/holds/" + id + "/capture','key':'c" + id + "','body':{'amount':1,'fee':0}}"));
+    }
+
     /** Each frame for such a shard waits for its deadline, while the captures behind it wait for room. */
     @Test
     void aBatchOfCapturesWaitsForItOnceAndMakesAllThatDoNotNeedIt(@TempDir Path directory) {
         var ledger = new MemoryLedger(3);
         try (TestNode node = new TestNode(ledger, directory).withAccounts()) {
-            String sale = "'body':{'processor':'acme','merchant':'m','amount':1,'currency':'USD'";
-            batch(node, IntStream.range(0, 30)
-                    .mapToObj(i -> "{'path':'/v1/payments','key':'p" + i + "'," + sale + ",'fee':0}}"));
-            List<String> holds = batch(node,
-                    IntStream.range(0, 900).mapToObj(i -> "{'path':'/v1/holds','key':'h" + i + "'," + sale + "}}"))
-                    .stream().map(result -> result.at("/body/id").asString()).toList();
+            List<String> holds = placeHolds(node);
             AtomicLong frames = ledger.silence(2);
-            List<JsonNode> results = batch(node, holds.stream().map(
-                    id -> "{'path':'/v1/holds/" + id + "/capture','key':'c" + id + "','body':{'amount':1,'fee':0}}"));
+            List<JsonNode> results = capture(node, holds);
             assertThat(frames).as("only those of the first captures").hasValueBetween(1, 12);
             for (int i = 0; i < holds.size(); i += 10) {
                 boolean needsIt = node.get("/v1/holds/" + holds.get(i)).status() == 503
                         || node.get("/v1/keys?key=c" + holds.get(i)).status() == 503;
                 assertThat(results.get(i).required("status").asInt()).isEqualTo(needsIt ? 503 : 201);
             }
+        }
+    }
+
+    /** A slow shard holds the others' captures up for each of them. */
+    @Test
+    @KnownIssue(symptom = "the statuses.* unexpected: \\[503]")
+    void aBatchOfSmallCapturesTakesFewRoundTrips(@TempDir Path directory) {
+        var ledger = new MemoryLedger(1);
+        try (TestNode node = new TestNode(ledger, directory).withAccounts()) {
+            List<String> holds = placeHolds(node);
+            ledger.refuseAfter(8);
+            assertThat(capture(node, holds).stream().map(result -> result.required("status").asInt()).distinct())
+                    .as("the statuses").containsOnly(201);
         }
     }
 }

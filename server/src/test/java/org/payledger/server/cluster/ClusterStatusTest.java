@@ -79,6 +79,13 @@ class ClusterStatusTest {
         assertThat(status.openExceptions()).isEqualTo(7);
     }
 
+    @Test
+    void waitingForTheIndexOfOldVoidsIsToBeDone() {
+        List<ShardStatus> shards = List.of(new ShardStatus(0, 0, List.of(), List.of(), 0, 1, null, 7, true));
+        assertThat(Finalization.toDo(Clusters.founded(1, 0, 1, 1), List.of(LEADER), shards)).singleElement().asString()
+                .contains("voids and expiries");
+    }
+
     /** Node 2 does not say, as one of 0.4.0. */
     @Test
     void givingANodeTheEventListsThatOthersHealFromIsToBeDone() {

@@ -3,6 +3,7 @@ package org.payledger.ledger.gateway.history;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +43,10 @@ public final class Searches {
     private final Calls calls;
     private final Snapshots snapshots;
     private final Traces traces;
+    private final BooleanSupplier isAtVersion7;
 
-    public Searches(Calls calls, Snapshots snapshots) {
+    public Searches(Calls calls, Snapshots snapshots, BooleanSupplier isAtVersion7) {
+        this.isAtVersion7 = isAtVersion7;
         this.calls = calls;
         this.snapshots = snapshots;
         traces = new Traces(calls);
@@ -99,7 +102,10 @@ public final class Searches {
 
     private CompletableFuture<Merge.Slice<Recorded>> rows(int shard, Cursor from, int count) {
         long position = shard == from.shard ? from.position : shard < from.shard ? Long.MAX_VALUE : 0;
-        return calls.read(shard, new Query.Indexed(from.by, from.text, from.time, position, from.asOf, count))
+        return calls
+                .read(shard,
+                        new Query.Indexed(from.by, from.text, from.time, position, from.asOf, count,
+                                (isAtVersion7.getAsBoolean() && Boolean.TRUE.equals(from.paymentsOnly)) ? true : null))
                 .thenApply(reply -> {
                     if (reply instanceof Reply.Transactions(List<Recorded> rows, boolean full))
                         return new Merge.Slice<>(shard, rows, full);

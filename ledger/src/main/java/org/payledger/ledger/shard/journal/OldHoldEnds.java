@@ -1,11 +1,15 @@
 package org.payledger.ledger.shard.journal;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
@@ -40,12 +44,18 @@ public final class OldHoldEnds {
     }
 
     /** A page of a search, or a request to wait if it has a hold whose end may not be in the index yet. */
-    public Reply ifWhole(Reply page) {
+    public Reply search(Query.Indexed query) {
+        Reply page = journal.index.find(query, journal);
         Walk now = walk;
-        return now != null && page instanceof Reply.Transactions(List<Recorded> found, _) && found.stream()
-                .anyMatch(row -> row.position() <= now.end && journal.sequel(row.position()) instanceof Sequel.Released)
-                        ? Reply.LATER
-                        : page;
+        if (now == null || query.paymentsOnly() != null) return page;
+        List<Recorded> found = ((Reply.Transactions) page).transactions();
+        Set<Long> unended = new HashSet<>();
+        for (Recorded row : found) {
+            if (row.position() <= now.end && journal.sequel(row.position()) instanceof Sequel.Released)
+                unended.add(row.position());
+            if (row.cause() instanceof Cause.HoldEnd end) unended.remove(row.position() - end.hold().positions());
+        }
+        return unended.isEmpty() ? page : Reply.LATER;
     }
 
     public Reply page() {
