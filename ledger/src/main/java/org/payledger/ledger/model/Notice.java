@@ -1,5 +1,9 @@
 package org.payledger.ledger.model;
 
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Since;
 import org.payledger.codec.Tag;
@@ -22,6 +26,15 @@ public sealed interface Notice {
             case Refund refund -> refund.charge;
             case Dispute dispute -> dispute.charge;
         };
+    }
+
+    /** Of those that waited for a key's payment, the ones whose charges have not {@linkplain Charge#departed left} that key. */
+    static List<Notice> withoutDeparted(List<Notice> waiting) {
+        Set<String> departed = waiting.stream().flatMap(notice -> Stream.ofNullable(chargeOf(notice)))
+                .filter(charge -> charge.departed() != null).map(Charge::id).collect(Collectors.toSet());
+        return waiting.stream()
+                .filter(notice -> Stream.ofNullable(chargeOf(notice)).map(Charge::id).noneMatch(departed::contains))
+                .toList();
     }
 
     /** Whether it says that the processor has taken money, as a refund or a dispute implies too. */

@@ -26,10 +26,25 @@ public record PaymentState(boolean confirmed, boolean failed, Deductions deducti
      * A charge that names the payment, and what has been reported of it.
      *
      * @param deductions what counts while this charge is bound, so that binding another needs no recount
+     * @param dates null if no success or failure gave a time
      */
-    public record Attempt(Charge charge, boolean processing, boolean collected, boolean failed, Deductions deductions) {
+    public record Attempt(Charge charge, boolean processing, boolean collected, boolean failed, Deductions deductions,
+            @Since(7) @Nullable Dates dates) {
         public Attempt with(Deductions next) {
-            return new Attempt(charge, processing, collected, failed, next);
+            return new Attempt(charge, processing, collected, failed, next, dates);
+        }
+
+        public Attempt dated(Dates more) {
+            return new Attempt(charge, processing, collected, failed, deductions, dates == null
+                    ? more
+                    : new Dates(Math.max(dates.success, more.success), Math.max(dates.failure, more.failure)));
+        }
+    }
+
+    /** The latest times that the processor gave a charge's success and its failure, or 0. */
+    public record Dates(long success, long failure) {
+        public boolean succeededAfterFailing() {
+            return failure > 0 && success > failure;
         }
     }
 }

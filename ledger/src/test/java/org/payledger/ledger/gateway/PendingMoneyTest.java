@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.notices.Delivery;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Hashes;
@@ -160,6 +161,24 @@ final class PendingMoneyTest extends CardScript {
         assertThat(figures(shop)).containsExactly(1000L, 1000L, 0L, 0L);
         notify(payment, captured("ch", 300));
         assertThat(figures(shop)).containsExactly(250L, 0L, 0L, 250L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSuccessThatIsDatedAfterItsChargesFailureIsListedUntilAnotherChargeCollects(boolean inOrder) {
+        Recorded payment = cardOn(1, 1000, 0);
+        notify(payment, new Notice.Captured(Charge.own("ch", 1000), 1L));
+        List<Notice> later = List.of(new Notice.Failed(Charge.own("ch", 0), 2L),
+                new Notice.Captured(Charge.own("ch", 1000), 3L));
+        for (Notice notice : inOrder ? later : later.reversed()) {
+            assertThat(openCases()).isEmpty();
+            notify(payment, notice);
+        }
+        assertThat(openCases()).containsExactly(Case.Kind.CONTRADICTION);
+        assertThat(balance(shop)).isZero();
+        notify(payment, captured("ch-2", 1000));
+        assertThat(figures(shop)).containsExactly(1000L, 0L, 0L, 1000L);
+        assertThat(openCases()).isEmpty();
     }
 
     @Test

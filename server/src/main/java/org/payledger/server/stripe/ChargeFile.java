@@ -215,9 +215,10 @@ final class ChargeFile {
     }
 
     /** The name that the charge has now does not vouch for it under that key. */
-    Notice failureUnderLeftKey() {
+    Notice failureUnderLeftKey(boolean version7) {
         String currency = state.currency().isEmpty() ? all().getFirst().currency() : state.currency();
-        return new Notice.Failed(charge(currency, false));
+        Charge charge = charge(currency, false);
+        return new Notice.Failed(version7 ? charge.asDeparted() : charge);
     }
 
     void learn(String refund, Nature nature) {
@@ -322,8 +323,10 @@ final class ChargeFile {
         if (name == null) return List.of();
         Adjustments verdicts = adjustments();
         Charge plain = charge(state.currency());
-        Charge whole = provenRelease().stream().filter(_ -> version7).findFirst()
-                .map(release -> plain.with(new Charge.Release(release.id(), release.amount()))).orElse(plain);
+        Charge whole = !version7 || state.rest() == 0
+                ? plain
+                : plain.with(provenRelease().stream().findFirst().map(one -> new Charge.Release(one.id(), one.amount()))
+                        .orElse(Charge.Release.NONE_KNOWN));
         List<Notice> notices = new ArrayList<>(state.notice(whole).stream().toList());
         List<Adjustment> dismissals = version6 ? List.of() : oldDisputes().sentDismissals();
         List<Adjustment> reports = new ArrayList<>();

@@ -50,7 +50,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             Saving saving = opened.save(file.stored(), notices, asked);
             if (saving == Saving.OVERTAKEN) continue;
 
-            agrees &= naming.finishMove(event);
+            agrees &= naming.finishMove(event, version7);
             Result result = deliver(file, naming, notices, saving);
             if (new Recollection(ledger, naming, file).recallRecordedRest()) {
                 opened.save();

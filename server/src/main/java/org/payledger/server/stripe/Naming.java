@@ -100,15 +100,19 @@ final class Naming {
     }
 
     /**
-     * Fails the charge under a key that it has left, since what waits there cannot be recalled, and would confirm a
-     * second payment. That is final, so call it only once the file is saved. Returns as {@link #add} does.
+     * Fails the charge under a key that it has left, since what waits there would confirm a second payment. From version
+     * 7 a payment that comes later takes none of it. That is final, so call it only once the file is saved. Returns as
+     * {@link #add} does.
      */
-    boolean finishMove(Envelope event) {
+    boolean finishMove(Envelope event, boolean version7) {
         if (!file.moves.isUnfinishedAt(event)) return true;
         var left = new PaymentName(file.moves.leftKey(), true);
         contradict(left, Objects.requireNonNull(file.name),
                 "; it follows that one, and has failed for any payment that the first key makes");
-        deliver(left, file.failureUnderLeftKey());
+        // A repeat must not fail a sale that was spared the charge.
+        boolean spared = !file.moves.failedBy().isEmpty()
+                && sale(resolve(left, Long.MAX_VALUE)).filter(found -> !hasThisCharge(found)).isPresent();
+        if (!spared && !madeBy(left, file.payment)) deliver(left, file.failureUnderLeftKey(version7));
         file.moves = file.moves.finishedBy(event);
         return false;
     }
@@ -195,16 +199,21 @@ final class Naming {
             return true;
         }
         if (name.equals(replaced) && !file.payment.isEmpty()) return true;
+        if (isEndedHold(file.payment)) {
+            // It has listed what it was told, and nobody must book that as well.
+            boolean agrees = told == null
+                    || contradict(first, name,
+                            "; it follows that one, since the first is a hold that ended with no capture");
+            moveTo(name, payment);
+            return agrees;
+        }
         if (payment.isEmpty()) return contradict(first, name, "");
         if (!file.payment.isEmpty()) {
-            Optional<Tracked> left = sale(file.payment);
-            Tracked named = left.filter(Naming::stands).isPresent() ? null : sale(payment).orElse(null);
+            Tracked named = sale(file.payment).isPresent() ? null : sale(payment).orElse(null);
             if (named == null) return contradict(first, name, "");
-            // An ended hold has listed what it was told, and nobody must book that as well.
-            boolean agrees = left.isEmpty()
-                    ? hasThisCharge(named) || contradict(first, name, "; it follows that one, since the first is lost")
-                    : told == null || contradict(first, name,
-                            "; it follows that one, since the first is a hold that ended with no capture");
+            // The first id was lost, and leads nowhere.
+            boolean agrees = hasThisCharge(named)
+                    || contradict(first, name, "; it follows that one, since the first is lost");
             moveTo(name, payment);
             return agrees;
         }
@@ -215,15 +224,19 @@ final class Naming {
             return payment.equals(file.payment) || contradict(first, name, "");
         }
         if (delivery == Delivery.PARKED) file.moves = file.moves.withNoticesUnder(first.text());
+        // No search finds the notices that wait with a hold.
+        boolean mayBeHeld = earlier != null && delivery == Delivery.UNKNOWN_PAYMENT && mayHaveOutlivedItsKey()
+                && ledger.call(gateway -> gateway.hasEndedUse(first.text())).join();
         moveTo(name, payment);
-        return true;
+        return !mayBeHeld || contradict(first, name,
+                "; it follows that one, so void any hold that the first key placed, whose capture it would confirm too");
     }
 
     /** Earlier events still bear a name that meant no payment, and may come at any time. */
     private boolean isCorrected(PaymentName name, String payment) {
         boolean mistyped = !name.byKey() && payment.isEmpty();
-        if (file.payment.isEmpty()) return mistyped && file.isMistyped();
-        return mistyped || sale(payment).map(found -> !stands(found)).orElse(file.moves.former().contains(name))
+        if (file.payment.isEmpty()) return file.isMistyped() ? mistyped : isEndedHold(payment);
+        return mistyped || sale(payment).map(Naming::hasEnded).orElse(file.moves.former().contains(name))
                 || isRefusedKey(name);
     }
 
@@ -318,9 +331,13 @@ final class Naming {
         return bound != null && !file.id.isEmpty() && bound.id().equals(file.id);
     }
 
-    /** Whether a sale is a payment, or may yet become one. */
-    private static boolean stands(Tracked sale) {
-        return !(sale.sequel() instanceof Sequel.Released);
+    private boolean isEndedHold(String id) {
+        return sale(id).filter(Naming::hasEnded).isPresent();
+    }
+
+    /** Whether a sale is a hold that will never be captured. */
+    private static boolean hasEnded(Tracked sale) {
+        return sale.sequel() instanceof Sequel.Released;
     }
 
     private static boolean isCardHold(Tracked found) {

@@ -174,6 +174,20 @@ class StripeCapturesTest extends StripeScript {
         expectCard("succeeded", 2000);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRequestForTheRestOfACaptureFromBeforeTheUpgradeIsListedUntilAnEventDecides(boolean isRelease)
+            throws IOException, InterruptedException {
+        Sale sale = cardSale(false, RuleVersion.V0_6).authorize().captureWithOldSdk(6000);
+        List<Event> old = rig.account.take();
+        rig.send(old);
+        rig.finalizeUpgrade();
+        record("rest", 4000, isRelease ? sale.lastRefund.getId() : "own");
+        expectCard("succeeded", 2000, "contradiction");
+        rig.send(List.of(old.getLast()));
+        expectCard("succeeded", isRelease ? 6000 : 2000);
+    }
+
     @Test
     void aRecordedRefundThatOvertakesAReleaseOfItsAmountDoesNotFail() throws IOException {
         Sale sale = cardSale(false).authorize().captureWithOldSdk(6000);

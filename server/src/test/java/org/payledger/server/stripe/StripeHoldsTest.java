@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A charge that is labelled with a card's hold is about that hold's capture. */
 class StripeHoldsTest extends StripeScript {
@@ -115,5 +116,60 @@ class StripeHoldsTest extends StripeScript {
         sale.relabel(Map.of("payledger_key", key));
         rig.push();
         assertThat(rig.exceptions()).isEmpty();
+    }
+
+    @Test
+    void aChargeThatNamedItsCapturesKeyTooEarlyMayBeLabelledWithItsHold() {
+        Sale sale = rig.sale("capture", 5000).pay();
+        rig.push();
+        sale.relabel(Map.of("payledger_payment", hold));
+        List<Event> relabelling = rig.account.take();
+        rig.send(relabelling);
+        rig.capture(hold, "capture", 5000);
+        assertThat(available()).isEqualTo(5000);
+        rig.send(relabelling);
+        assertThat(available()).isEqualTo(5000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSaleIsUntouchedByAChargeThatHadLeftItsKey(boolean isHold) {
+        Sale sale = rig.sale("later", 5000).pay();
+        sale.refund(700);
+        rig.push();
+        sale.relabel(Map.of("payledger_payment", hold));
+        List<Event> relabelling = rig.account.take();
+        rig.send(relabelling);
+        String made = isHold ? rig.hold("later", 5000) : rig.payByCard("later", 5000);
+        rig.send(relabelling);
+        String payment = isHold ? rig.capture(made, "capture", 5000) : made;
+        assertThat(rig.node.get("/v1/payments/" + payment).text("status")).isEqualTo("pending");
+        assertThat(rig.node.balance("later")).isEqualTo(5000);
+        assertThat(rig.exceptionKinds()).containsExactly("contradiction");
+    }
+
+    @Test
+    void aChargeDoesNotLeaveTheExpiredKeyOfAnOpenHoldInSilence() {
+        Sale sale = rig.sale("long", 5000).pay();
+        rig.push();
+        rig.node.keyed("/v1/holds", "long",
+                "{'processor':'stripe','merchant':'seller','amount':5000,'currency':'USD','expires_in':31000000}");
+        rig.expireKeys();
+        sale.relabel(Map.of("payledger_payment", rig.payByCard("other", 5000)));
+        rig.push();
+        assertThat(rig.exceptions()).asString().contains("void any hold");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aChargeLeavesAVoidedHoldForAKeyThatHasYetToPay(boolean inOrder) {
+        rig.node.keyed("/v1/holds/" + hold + "/void", "void", "{}");
+        labelled(false).pay().relabel(Map.of("payledger_key", "order"));
+        List<Event> events = rig.account.take();
+        rig.send(inOrder ? events : events.reversed());
+        rig.payByCard("order", 5000);
+        assertThat(rig.available("order")).isEqualTo(5000);
+        rig.send(events);
+        assertThat(rig.available("order")).isEqualTo(5000);
     }
 }

@@ -161,7 +161,7 @@ class StripeLossesTest extends StripeScript {
         rig.send(label);
         rig.pay("first", 10_000);
         expect("succeeded 10000", "contradiction");
-        assertThat(rig.state("first")).isEqualTo("failed 0");
+        assertThat(rig.state("first")).isEqualTo("pending 10000");
     }
 
     /** Some events are lost from the file, and then come again in any order, among those that are new. */

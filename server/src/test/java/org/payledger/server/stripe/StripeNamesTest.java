@@ -328,7 +328,7 @@ class StripeNamesTest extends StripeScript {
         relabel(sale, "payledger_key", "k");
         rig.pay("first", 10_000);
         expect("succeeded 10000", "contradiction");
-        assertThat(rig.state("first")).isEqualTo("failed 0");
+        assertThat(rig.state("first")).isEqualTo("pending 10000");
         rig.sale("first", 10_000).pay();
         rig.push();
         assertThat(rig.state("first")).isEqualTo("succeeded 10000");

@@ -163,6 +163,11 @@ final class Binding {
                             charge.describe() + " collected " + captured + ", but the payment is for " + amount);
         }
         if (counts(index)) return null;
+        if (bound == NO_CHARGE && attempt.dates() != null && attempt.dates().succeededAfterFailing()) {
+            return new PaymentCase(Case.Kind.CONTRADICTION, charge.describe() + " is said to have collected "
+                    + charge.captured()
+                    + " after it failed, and counts as failed; if it has, report that as another charge");
+        }
         if (attempt.collected() && !hasEnded(attempt)) {
             if (isSuperseded(attempt)) return null;
             Exact disputed = attempt.deductions().disputed().subtract(state.deductions().disputed());

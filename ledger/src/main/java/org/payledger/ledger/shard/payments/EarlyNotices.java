@@ -143,8 +143,10 @@ public final class EarlyNotices {
         boolean nets = header.follows(RuleVersion.V0_7) && payment.cause() instanceof Cause.Payment
                 && PaymentTerms.of(payment).splits().size() * parked.count(queue) > MAX_PER_KEY;
         Unposted unposted = new Unposted();
-        parked.drain(key, queue, page -> page.notices().forEach(notice -> requireDone(
-                apply(key, queue, payment, notice, evidence, nets ? unposted.adding(notice) : Baseline.BEFORE))));
+        List<Notice> waiting = new ArrayList<>();
+        parked.drain(key, queue, page -> waiting.addAll(page.notices()));
+        Notice.withoutDeparted(waiting).forEach(notice -> requireDone(
+                apply(key, queue, payment, notice, evidence, nets ? unposted.adding(notice) : Baseline.BEFORE)));
         PaymentTotals posted = unposted.since;
         if (posted != null && unposted.last != null)
             requireDone(payments.apply(journal.track(payment), unposted.last, evidence, (_, _) -> posted));

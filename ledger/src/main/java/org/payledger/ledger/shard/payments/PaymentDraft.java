@@ -21,6 +21,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.PaymentState;
 import org.payledger.ledger.model.PaymentState.Attempt;
+import org.payledger.ledger.model.PaymentState.Dates;
 import org.payledger.ledger.shard.cases.PaymentCase;
 import org.payledger.ledger.shard.journal.PaymentPart;
 import org.payledger.ledger.shard.journal.PaymentPart.Alias;
@@ -143,8 +144,14 @@ final class PaymentDraft {
                 if (fact.type().isDispute()) joinDispute(fact, 0, time, null);
             }
             case Notice.Processing(Charge charge) -> joinAttempt(charge, true, false, false);
-            case Notice.Captured(Charge charge, _) -> joinAttempt(charge, false, true, false);
-            case Notice.Failed(Charge charge, _) -> joinAttempt(charge, false, false, true);
+            case Notice.Captured(Charge charge, Long time) -> {
+                joinAttempt(charge, false, true, false);
+                if (time != null) date(new Dates(time, 0));
+            }
+            case Notice.Failed(Charge charge, Long time) -> {
+                joinAttempt(charge, false, false, true);
+                if (time != null) date(new Dates(0, time));
+            }
             case Notice.Refund(Charge charge, Fact fact, String request, long time) -> {
                 joinAttempt(charge, false, true, false);
                 joinRefund(fact, request.equals(fact.id()) && !version7 ? Alias.NONE : new Alias(request, time));
@@ -220,12 +227,12 @@ final class PaymentDraft {
             Deductions shared = attempts.stream()
                     .filter(other -> other.charge().id().isEmpty() && other.charge().account().equals(charge.account()))
                     .map(Attempt::deductions).findAny().orElse(deductions);
-            attempts.add(new Attempt(charge, false, false, false, shared));
+            attempts.add(new Attempt(charge, false, false, false, shared, null));
         }
         Attempt known = attempts.get(attempt);
         boolean confirms = collected && !(needsTotal && charge.lacksTotal());
         Attempt next = new Attempt(known.charge().join(charge), known.processing() || processing,
-                known.collected() || confirms, known.failed() || ended, known.deductions());
+                known.collected() || confirms, known.failed() || ended, known.deductions(), known.dates());
         visible |= next.collected() != known.collected() || next.failed() != known.failed()
                 || next.processing() != known.processing() || next.charge().captured() != known.charge().captured();
         visible |= version5 && next.charge().trusted() != known.charge().trusted();
@@ -259,6 +266,10 @@ final class PaymentDraft {
     boolean isOfStrangers(Refund refund) {
         return refund.ownAttempts().stream()
                 .allMatch(own -> own != NO_CHARGE && isStranger(attempts.get(own)));
+    }
+
+    private void date(Dates more) {
+        if (version7) attempts.set(attempt, attempts.get(attempt).dated(more));
     }
 
     /** The size of the list if none fits. */

@@ -95,6 +95,7 @@ public final class Payments {
     private final OldPayments old;
     private final PaymentRows rows;
     private final OldRequests oldRequests;
+    private final OldReleases oldReleases;
     private final HoldNotices holdNotices;
 
     public Payments(Store store, Header header, Journal journal, Postings postings, Cases cases,
@@ -107,6 +108,7 @@ public final class Payments {
         this.overdue = overdue;
         this.old = old;
         rows = new PaymentRows(store);
+        oldReleases = new OldReleases(rows, cases);
         oldRequests = new OldRequests(store, rows, cases);
     }
 
@@ -400,6 +402,7 @@ public final class Payments {
             journal.index.add(SearchBy.CHARGE, bound.id(), payment.recorded.time(), payment.recorded.position());
         }
         overdue.follow(payment.recorded, before, after);
+        if (header.follows(RuleVersion.V0_7)) oldReleases.follow(payment.recorded, next, before, after);
         oldRequests.follow(payment.recorded, next, after);
         cases.restate(payment.recorded, draft.mattersBefore, draft.mattersAfter);
         return recorded == null ? Reply.OK : new Reply.Posted(recorded, false);

@@ -1,0 +1,46 @@
+package org.payledger.ledger.shard.payments;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.payledger.ledger.model.Case;
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.PaymentState;
+import org.payledger.ledger.model.PaymentView;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.shard.cases.Cases;
+import org.payledger.ledger.shard.cases.PaymentCase;
+import org.payledger.ledger.shard.journal.PaymentPart;
+import org.payledger.ledger.shard.journal.PaymentRows;
+
+/**
+ * Before cluster version 7, no notice told of a charge's {@linkplain Charge.Release release}. A request for the uncaptured
+ * rest of such a charge may be that release, so it is listed until it is reported or the charge is heard of again.
+ */
+record OldReleases(PaymentRows rows, Cases cases) {
+    /** Each fact reads them all. */
+    private static final int MOST_PARTS = 100;
+
+    /** Takes note of news of a payment, whose rows have been saved. */
+    void follow(Recorded payment, PaymentState state, Binding before, Binding after) {
+        Charge charge = before.charge();
+        if (charge == null || !mayHideRelease(charge) || state.requests() == 0 || state.parts() > MOST_PARTS) return;
+        Charge now = after.charge();
+        boolean unheard = now != null && now.isSameAs(charge) && mayHideRelease(now);
+        List<PaymentPart> parts = rows.parts(payment.position());
+        Set<String> waiting = PaymentViews.of(after, parts, false).lines().stream().filter(PaymentView.Line::isWaiting)
+                .map(line -> line.fact().id()).collect(Collectors.toSet());
+        for (PaymentPart part : parts) {
+            if (part instanceof PaymentPart.Refund refund && refund.asked() == charge.amount() - charge.captured()) {
+                cases.state(payment, new PaymentCase(Case.Kind.CONTRADICTION, "the recorded refund " + refund.id()
+                        + " counts, but may be only the release of what " + charge.describe()
+                        + " did not capture; have one of that charge's events sent again"),
+                        unheard && waiting.contains(refund.id()));
+            }
+        }
+    }
+
+    private static boolean mayHideRelease(Charge charge) {
+        return charge.release() == null && charge.captured() > 0 && charge.captured() < charge.amount();
+    }
+}
