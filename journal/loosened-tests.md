@@ -548,3 +548,40 @@ The independent tester, a model that wrote none of them, read these changes. Tho
 | A restore behind its own ledger's time may answer 503 for a hold's funds | Sound, since the promises allow that answer |
 | `RepeatedKeysTest` waits for the review | As strict |
 | The generator's Stripe waits a second before it retries | A lighter load under refusals, so figures from before and after it cannot be compared |
+
+## The changes since 0.6.0
+
+A developer, a model, read each change to an existing test, judge or simulated operator from aab5d8b0 to 2684817c. It wrote none of those below. Those not listed add checks, or follow a
+signature, a message or the new cluster version. No check that a confirmed payment is kept, or made once, was weakened. These are looser.
+
+| Change | Verdict |
+|---|---|
+| The seeds' operator gives every order with `--archive none` or a location | **It avoids the default order**, which only scripted tests now give. That can hide a needless refusal, and the listed case of a map that missed its archive |
+| The judge accepts a refusal for the archive's sake | Wide, since one damaged object excuses it for the rest of the seed. It excuses no loss. Its new demand, that an order keeps all that was archived, is stricter |
+| The model lets a refund overdraw if its success may have been reported first | Wider than the rule, which matters only for a payment with several splits |
+| `SimulationTest` runs up to 60 seeds of losses until one reaches the rare state | The first twelve still run and must pass, so no failure is hidden. That state may become five times rarer unnoticed |
+| `ArchiveCopiesTest` was rewritten, and `ShippingTest` lost its nodes that see different archives | Nothing shows that `--prefer` reaches the node, or that the status names the two groups |
+| `StripeDisputesTest` lost the won dispute that returns 88.00 of 90.00 at no stated rate | It demanded all the money back. Such a return now counts in proportion and is listed, even if only the rate fell |
+| `LateEventsTest` demands a gap for a day whose event was applied | A false alarm is accepted. It still demands that nothing moves |
+| Two stories of `HealerTest` have a processor that states its time, and one of `StripeHealingTest` refuses only `/v1/events` | The checks stand, but the former stories are no longer played |
+| `ConsoleTest` demands a refusal for a statement that begins in the future | In step with the rule. It no longer checks the opening balance of an empty period after the last entry |
+| `LedgerTimeTest.aHoldKeepsItsLifeWhenTheThirdClockProvesTheLaterOneRight` | Unchanged, but by its author's account ledger time no longer lags in it, so it shows less |
+
+These are as strict, or stricter.
+
+| Change | Why |
+|---|---|
+| The model expects `unmatched` for money reported for a card's hold that ended with no capture | It demands the row once the hold has ended, and rejects it before. `ExceptionCheckTest` shows both |
+| The scenario `destroyed-cluster` names its cluster | It compares the same feeds. Its new demand of a refusal checks the exit code, and not the reason |
+| `LastCopyTest`, two stories of `ShippingTest` and the set-up of `RivalInTheArchiveTest` force without the archive | Each story has no archive, or one that is out of reach or must be passed over. Their checks of money stand |
+| The status of a replica may name a damaged object of the archive | Only that object's name is passed over, and only after the seed has damaged one |
+| The operator stops an empty node in fewer cases | Stricter |
+| `ReadBackTest` sets an emptied archive again | The ledger no longer starts one by itself, since it may be a lost mount. The same objects must return |
+| `NoticeOrderTest` and `SplitsTest` expect a refund where they expected a refusal, and no exception for a corrected label | They end with the same balances, and the one excluded order is played |
+| `PackingWorkTest` gives its keys one tag | That keeps all its notices in one move, as before |
+| `MedianClockTest` lets the clocks agree first | The same demands follow, and without that it demands no time at all |
+| `FinalizationTest` lets a version be skipped | Every node must still support it, and `EarlierReleasesTest` finalizes the data of 0.5.0 |
+| `BackupTest` keeps three files, and its later backup is the same cluster's | A damaged backup no longer displaces a sound one |
+| `ReconcileTest`, `JudgeTest`, `ImportTest`, `SpreadsheetCsvTest` and `ListingsTest` | Less input passes than before. One charge needs no excuse in its own period, and the period before must now answer for it |
+
+The reader itself enlarged three oversized bodies in `HttpServerTest` and `BadInputTest`, when [the limit rose](bugs/batched-payment-cannot-be-repeated-alone.md). That change has had no second reader.
