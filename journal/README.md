@@ -3,7 +3,7 @@
 One file for each design decision: the problem, the options with their numbers, the choice, and what we got wrong. The
 [docs](../README.md#documentation) describe the product as it is; only these pages have its history.
 
-[`bugs/`](bugs) has a file for each bug that was found in 0.4.0 or in its fixes: who found it, how it showed, its cause, its fix and
+[`bugs/`](bugs) has a file for each bug that was found since 0.4.0: who found it, how it showed, its cause, its fix and
 its test. Those that are still open say so.
 
 | Decision | Outcome |
@@ -24,6 +24,15 @@ its test. Those that are still open say so.
 | [The archive](archive.md) | Ship the committed log every 4 s and a checkpoint hourly, and replay to a cut |
 | [Evicting old history](eviction.md) | A replicated floor, below which gateways bring from the archive what a shard lacks |
 | [The uses of expired keys leave the nodes](packed-uses.md) | Lists in the volumes, and filters of 14 bits a use on the nodes |
+| [Forcing and the archive](forcing-and-the-archive.md) | The node holds an order back until its replica has all of the present archive |
+| [The archive's identity](archive-identity.md) | The map names one archive, and no node ships to another |
+| [Which history a restore takes](choosing-a-history.md) | It asks, and a backup records its cluster |
+| [Captured money](captured-money.md) | Only a captured total confirms a card payment |
+| [Which request a refund carries out](refund-labels.md) | Labels are sets, and the linked rows are worked out afresh |
+| [A log entry's work](entry-work.md) | An allowance of rows, which puts off only large payments |
+| [Exact imports](exact-imports.md) | Each cell is read by itself, and whatever has two readings is refused |
+| [Two clocks](two-clocks.md) | Nodes remember the last agreed time, which decides between them |
+| [Retries behind a balancer](retries-on-new-connections.md) | A retry takes a new connection |
 | [Moving slots](moving-slots.md) | Copy claims first, and pause only for account homes |
 | [Consensus library](consensus-library.md) | SOFAJRaft, until [our own core](own-consensus.md) replaced it |
 | [A log for each shard](log-per-shard.md) | Kept; one fsync for each node cost more CPU |
