@@ -140,6 +140,18 @@ final class NeededShardsTest extends LedgerScript {
         assertThatCode(() -> balance(shop)).as("the balance").doesNotThrowAnyException();
     }
 
+    /** So many such refunds at once take a call to every shard for each merchant. */
+    @Test
+    @KnownIssue(symptom = "the refund.*Unavailable")
+    void aPaidOutMerchantsRefundNeedsOnlyItsHome() {
+        Recorded payment = applied(payment(ann, shop, 100, 0));
+        applied(payment(customer(1, 100), shop, 100, 0));
+        applied(transfer(shop, "funding:USD", 200));
+        leaveOnly(0, 2);
+        assertThatCode(() -> notify(payment, Fact.Type.REFUND_SUCCEEDED, "re", 100)).as("the refund")
+                .doesNotThrowAnyException();
+    }
+
     private Order paymentBesideFees() {
         return payment(create(on(besideFees, "payer"), AccountKind.CUSTOMER, USD, 100, 0),
                 create(on(besideFees, "payee"), AccountKind.MERCHANT, USD, 0, 0), 100, 10);

@@ -171,6 +171,18 @@ final class NoticeOrderTest {
     }
 
     @Test
+    void theJournalShowsEachNewLabelOnce() {
+        OneShard ledger = new OneShard();
+        Recorded payment = ledger.pay("order", Story.AMOUNT);
+        ledger.refund(payment, "a", 300);
+        Stream.of("a time=1", "b time=2", "b time=3", "a time=1", "a time=4")
+                .forEach(label -> Story.play(ledger, payment, "refund charge=c amount=300 for=" + label));
+        assertThat(ledger.await(WholeTimeline.of(ledger.gateway, payment.id())).stream().skip(2)
+                .map(later -> ((Notice.Refund) ((Cause.Reported) later.cause()).notice()).request()))
+                .containsExactly("a", "b", "a");
+    }
+
+    @Test
     void aClosedExcessDoesNotHideALargerOne() {
         assertThat(afterClosing("refund amount=1001", "refund amount=1001").open()).isEmpty();
         assertThat(afterClosing("refund amount=1001", "refund amount=1001; lose amount=1000").open()).singleElement()

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,6 +14,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StripeRefundLabelsTest extends StripeScript {
     StripeRefundLabelsTest(@TempDir Path dir) throws IOException {
         super(dir);
+    }
+
+    @Test
+    void aWrongLabelMayBeRemoved() {
+        Sale sale = sale().pay();
+        rig.node.keyed("/v1/refunds", "b", "{'payment':'" + id + "','amount':500,'refund':'b'}");
+        sale.label(sale.refund(300, "succeeded", Map.of("payledger_refund", "b")), "");
+        rig.push();
+        expect("succeeded 9200");
     }
 
     /** The refund is for 300, as request {@code a} is. Under the label {@code b}, that request of 500 counts as 300. */

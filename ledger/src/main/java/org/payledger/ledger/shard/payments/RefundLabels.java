@@ -45,13 +45,22 @@ final class RefundLabels {
     /** Notes a label of a refund, and returns it, or none if it is passed over. Its own id stands for a label's removal. */
     Alias bear(String id, Alias label) {
         Labels own = row(id).labels();
-        if (label.id().isEmpty() || label.id().equals(id)) return label;
+        if (label.id().isEmpty()) return label;
         Refund request = row(label.id());
         Labels ofRefund = own.bearing(label);
         Labels ofRequest = request.labels().borneBy(id);
         if (ofRefund.borne().size() > MOST || ofRequest.bearers().size() > MOST) return Alias.NONE;
-        draft.put(request.with(ofRequest));
+        if (!label.id().equals(id)) draft.put(request.with(ofRequest));
+        // The journal's readers must hear of it, even if it changes no match yet.
+        draft.visible |= ofRefund.borne().size() > own.borne().size() || !latest(ofRefund).equals(latest(own));
         return label;
+    }
+
+    /** The ids of the labels that none has replaced. */
+    private static List<String> latest(Labels labels) {
+        return labels.borne().stream()
+                .filter(one -> labels.borne().stream().allMatch(other -> other.time() <= one.time()))
+                .map(Alias::id).toList();
     }
 
     /** Matches refunds and requests again, after a notice or a request under an id. */
@@ -123,10 +132,7 @@ final class RefundLabels {
     }
 
     private static boolean stillBears(Refund refund, Refund request) {
-        List<Alias> borne = refund.labels().borne();
-        return borne.stream().anyMatch(
-                label -> label.id().equals(request.id())
-                        && borne.stream().allMatch(other -> other.time() <= label.time()));
+        return latest(refund.labels()).contains(request.id());
     }
 
     private void recount(Refund label) {
