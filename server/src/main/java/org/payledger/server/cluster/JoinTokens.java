@@ -81,11 +81,12 @@ public record JoinTokens(ClusterContext node) {
     /** Adds a node under the next number. Until that node has started, a repeat of its attempt gets the same number. */
     public CompletableFuture<Admitted> admit(String token, Applicant applicant) {
         var admission = new Admission(idOf(token), idOf(applicant.attempt), applicant.takesReplicas);
-        return termsOf(token).thenCompose(terms -> silentAt(applicant)
-                .thenCompose(
-                        silent -> node.register().change(map -> admitting(map, terms, applicant, admission, silent)))
-                .thenApply(
-                        map -> new Admitted(admittedBy(map, admission.token()).orElseThrow().id(), map, terms.seal)));
+        // The token may be revoked while any step waits, so it is read again after each, and last before any secret is given.
+        return termsOf(token).thenCompose(_ -> silentAt(applicant))
+                .thenCompose(silent -> termsOf(token).thenCompose(
+                        terms -> node.register().change(map -> admitting(map, terms, applicant, admission, silent))))
+                .thenCompose(map -> termsOf(token).thenApply(
+                        terms -> new Admitted(admittedBy(map, admission.token()).orElseThrow().id(), map, terms.seal)));
     }
 
     private CompletableFuture<Terms> termsOf(String token) {

@@ -88,6 +88,21 @@ final class JoiningTest {
     }
 
     @Test
+    void aTokenThatIsRevokedWhileItsJoinWaitsAdmitsNoNode() {
+        try (var script = new Script(1)) {
+            issue(script, "token");
+            // The join waits to see whether the node at its address is silent.
+            script.cluster.isolate(2);
+            script.runFor(5);
+            var joining = script.node(0).tokens().admit("token", script.cluster.applicant(2, true));
+            done(script, script.node(1).tokens().revoke(JoinTokens.idOf("token"))).join();
+            assertThat(joining).isNotDone();
+            assertThat(done(script, joining).exceptionNow()).hasMessageContaining("has been revoked");
+            assertThat(script.cluster.map().members()).hasSize(3);
+        }
+    }
+
+    @Test
     void aTokenWhoseUseAForcedQuorumMayHaveLostIsRefused() {
         try (var script = new Script(1)) {
             issue(script, "token");
