@@ -83,7 +83,7 @@ class StripeDisputesTest extends StripeScript {
     }
 
     @ParameterizedTest
-    @CsvSource({"won, 8100, 9000", "won, 8991, 9990", "lost, 3600, 4000"})
+    @CsvSource({"won, 8100, 9000", "won, 8800, 9778", "won, 8991, 9990", "lost, 3600, 4000"})
     void aSmallerReturnAtNoStatedRateCountsInProportionAndIsListed(String closed, long back, long kept) {
         String dispute = closeInEuros(closed, back, null);
         expect("succeeded " + kept, "contradiction");
