@@ -52,8 +52,9 @@ public final class HoldCommand {
 
         @Override
         void move() {
-            var capture = new Capture(amount, shares.fee, metadata.fields(), shares.splits(() -> client().hold(hold)
-                    .orElseThrow(() -> new CommandFailure("there is no such hold")).merchant(), amount),
+            var capture = new Capture(amount, shares.feeWithoutSplits(), metadata.fields(),
+                    shares.splits(() -> client().hold(hold)
+                            .orElseThrow(() -> new CommandFailure("there is no such hold")).merchant(), amount),
                     metadata.reference);
             views()
                     .payment(send((client, key) -> client.captureHold(key, hold, capture)));

@@ -27,7 +27,7 @@ public final class PayCommand extends KeyedCommand {
     void move() {
         List<Split> splits = shares.splits(() -> money.to, money.amount);
         var payment = new NewPayment(money.customer(processor), splits == null ? money.to : null, money.amount,
-                shares.fee, money.currency, metadata.fields(), processor, splits, metadata.reference);
+                shares.feeWithoutSplits(), money.currency, metadata.fields(), processor, splits, metadata.reference);
         views().payment(send((client, key) -> client.pay(key, payment)));
     }
 }

@@ -13,10 +13,15 @@ import picocli.CommandLine.Option;
 /** The options that divide a payment between merchants and fees. */
 final class Shares {
     @Option(names = "--fee", paramLabel = "AMOUNT", converter = Money.MinorUnits.class, description = "The part of the first merchant's share that goes to the fee account. Default: 0")
-    long fee;
+    private long fee;
 
     @Option(names = "--split", paramLabel = "MERCHANT:AMOUNT[:FEE]", description = "A part of the amount that goes to another merchant. May be repeated. The first merchant gets the rest.")
     private List<String> given = new ArrayList<>();
+
+    /** The fee that stands beside the amount. With splits there is none, since the first of them has it. */
+    long feeWithoutSplits() {
+        return given.isEmpty() ? fee : 0;
+    }
 
     /** Null if there is only the first merchant. That one is not asked for if the others take the whole amount. */
     @Nullable
