@@ -6,8 +6,8 @@
 
 **Cause.** A sweep cannot tell a late event from one that an earlier pass has dealt with, and assumed the second.
 
-**Fix.** If the key did not pay in time, the event is listed as `unmatched`. If the key has expired, its day is listed as a `healing_gap`. Remembering every event that was read would be exact, but shard 0 would have to keep a month of them.
+**Fix.** The event's day is listed as a `healing_gap`. The first fix listed the event itself as `unmatched` if its key had not paid. Its tester, a model, stopped a ledger for 26 hours, and another pass then applied an event that was listed as having moved nothing. Remembering every event that was read would be exact, but shard 0 would have to keep a month of them.
 
-**Tests.** `LateEventsTest.aLateEventWhoseKeyNeverPaidIsListed` and `anEventWhoseKeyHasExpiredMovesNothingAndOnlyItsDayIsListed`. The second used to demand that nothing be listed.
+**Tests.** `LateEventsTest.aLateEventWhoseKeyHasNotPaidListsItsDayAndIsNotCalledUnmatched` and `anEventWhoseKeyHasExpiredMovesNothingAndOnlyItsDayIsListed`. The second used to demand that nothing be listed.
 
-**Cost.** A dropped refund by key that was healed in time also lists its day, if the key expires within the 30 days of the sweeps.
+**Cost.** A dropped refund by key that was healed in time also lists its day, if the key expires within the 30 days of the sweeps. So does a dropped event whose payment comes over a day later, or never.

@@ -40,23 +40,17 @@ public record NativeEventList(Remote remote, boolean old) implements EventList {
                         && paid.value().recorded().time() <= latestMicros;
                 return paidInTime
                         ? notification.deliver(gateway, listedMicros).thenApply(_ -> true)
-                        : listPassedOver(gateway, notification).thenApply(_ -> false);
+                        : listPassedOver(gateway).thenApply(_ -> false);
             });
         }
 
-        /**
-         * One whose key has expired has most likely been applied before, but nothing tells. So those are listed by the day.
-         * Any other gets the exception that it would have got, or did get, after waiting.
-         */
-        private CompletableFuture<Void> listPassedOver(Gateway gateway, Notification notification) {
-            String key = notification.payment();
-            return gateway.hasEndedUse(key).thenCompose(expired -> expired
-                    ? CompletableFuture.allOf(window.days()
-                            .map(day -> gateway.flag(Case.Kind.HEALING_GAP, "list " + NAME,
-                                    "undelivered events of about " + day + " name keys that have since expired, so any"
-                                            + " that were listed over 12 hours late may not have been applied; reconcile that day"))
-                            .toArray(CompletableFuture<?>[]::new))
-                    : gateway.flag(Case.Kind.UNMATCHED, key, notification.notice().describe()));
+        /** Another pass may have applied it, or be letting it wait, so it cannot be listed as having moved nothing. */
+        private CompletableFuture<Void> listPassedOver(Gateway gateway) {
+            return CompletableFuture.allOf(window.days()
+                    .map(day -> gateway.flag(Case.Kind.HEALING_GAP, "list " + NAME, "undelivered events of about " + day
+                            + " name keys that have expired or did not pay within a day, so any that were listed over"
+                            + " 12 hours late may not have been applied; reconcile that day"))
+                    .toArray(CompletableFuture<?>[]::new));
         }
     }
 

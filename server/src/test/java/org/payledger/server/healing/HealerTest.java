@@ -153,9 +153,10 @@ class HealerTest {
 
     /** An event that the passes have gone by without applying stands for one that was lost. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aForcedQuorumTakesThePassesBackToWhereTheyWereBeforeTheLoss(boolean newLeader) throws InterruptedException {
-        processor.clock = () -> Instant.ofEpochSecond(now.get());
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void aForcedQuorumTakesThePassesBackToWhereTheyWereBeforeTheLoss(boolean newLeader, boolean dated)
+            throws InterruptedException {
+        if (dated) processor.clock = () -> Instant.ofEpochSecond(now.get());
         var background = new BackgroundGateway(ledger.gateway(loop), loop);
         Healer healer = healer(new SimpleMeterRegistry(), true);
         try {
@@ -186,7 +187,8 @@ class HealerTest {
             now.set(13_000);
             await(() -> position("thorough") == 12_900);
             Thread.sleep(1_500);
-            assertThat(windowStarts).as("a loss is dealt with once").doesNotContain(10_900L);
+            // A list with no dates is read again from its last event anyway.
+            if (dated) assertThat(windowStarts).as("a loss is dealt with once").doesNotContain(10_900L);
         } finally {
             healer.close();
         }
@@ -230,9 +232,10 @@ class HealerTest {
         assertThat(refunded()).isZero();
     }
 
-    @Test
-    void anotherNodeGoesOnFromTheSavedPositionAndSkipsNothingThatFailed() throws InterruptedException {
-        processor.clock = () -> Instant.ofEpochSecond(now.get());
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anotherNodeGoesOnFromTheSavedPositionAndSkipsNothingThatFailed(boolean dated) throws InterruptedException {
+        if (dated) processor.clock = () -> Instant.ofEpochSecond(now.get());
         refund(9_800, false, 1);
         var registry = new SimpleMeterRegistry();
         try (var _ = healer(registry, true); var _ = healer(new SimpleMeterRegistry(), false)) {
@@ -252,7 +255,7 @@ class HealerTest {
         try (var _ = healer(new SimpleMeterRegistry(), true)) {
             await(() -> refunded() == 3);
         }
-        assertThat(windowStarts).allMatch(start -> start > 9_800);
+        assertThat(windowStarts).allMatch(start -> start > 9_800 || (!dated && start == 9_800));
     }
 
     @Test

@@ -149,15 +149,14 @@ class LateEventsTest {
     }
 
     @Test
-    void aLateEventWhoseKeyNeverPaidIsListed() throws Exception {
+    void aLateEventWhoseKeyHasNotPaidListsItsDayAndIsNotCalledUnmatched() throws Exception {
         try (var _ = healer()) {
             awaitStart();
             goOnTo(14);
             listRefund("unpaid", 1);
             goOnTo(100);
         }
-        assertThat(node.get("/v1/exceptions").json().required("data")).singleElement().asString()
-                .contains("unmatched", "unpaid");
+        assertOnlyGapsAreListed();
     }
 
     private void assertOnlyGapsAreListed() {

@@ -252,13 +252,17 @@ class StripeHealingTest {
     void anUnlistedAccountThatHasLeftRaisesAGapWhenItIsRefusedAndWhenItIsLeftAlone() {
         saleOf("acct_unlisted", "first");
         var refused = new AtomicLong();
-        rig.answers = query -> query.path().equals("/v1/events") && refused.incrementAndGet() > 0 ? "403" : "404";
+        rig.answers = query -> {
+            if (!query.path().equals("/v1/accounts")) refused.incrementAndGet();
+            return "403";
+        };
         readOnANewNode(DAY, DAY + 10);
         skipped.set(DAY);
         readOnANewNode(2 * DAY, 2 * DAY + 10);
         readOnANewNode(3 * DAY, 3 * DAY + 10);
         assertThat(refused).hasValue(2);
-        assertThat(rig.exceptions()).hasSize(2)
+        assertThat(rig.exceptions()).hasSize(3)
+                .filteredOn(listed -> !listed.toString().contains("may not list connected accounts")).hasSize(2)
                 .allSatisfy(listed -> assertThat(listed.toString()).contains("healing_gap", "acct_unlisted"))
                 .satisfiesExactlyInAnyOrder(listed -> assertThat(listed.toString()).contains("will try again"),
                         listed -> assertThat(listed.toString()).contains("reads none until another is delivered"));
