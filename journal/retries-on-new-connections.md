@@ -20,6 +20,11 @@ Only the last two were built. The others were judged by reasoning.
 ## Bounds
 
 Python and TypeScript gather such retries for one tick, so they open at most 20 connections a second to a URL for them, within their five at once. When
-there is no room, the retries take the stream. Java sends a call in a batch after two such failures in a row, within its 16 connections.
+there is no room, the retries take the stream. After two such failures in a row, Java sends a call on a stream that is kept for those, and replaced
+once it answers 503. It has at most four.
+
+Java's first version sent them as plain requests. A tester, a model, read 200 balances a second on a dead shard, and healthy look-ups then waited up to 9.8 s,
+where 0.6.0's client took 65 ms. Up to 256 retries each had a connection and a thread, and filled the node's room for reads
+(`StreamsTest.callsThatKeepGetting503FromOneUrlStayOnStreams`).
 
 A balancer that always picks the same node, as one that hashes the source does, still defeats this while that node passes `/health`.

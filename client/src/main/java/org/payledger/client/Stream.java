@@ -52,6 +52,7 @@ final class Stream {
     private final Transport transport;
     private final Duplex socket;
     private final Runnable whenChanged;
+    private final Runnable whenFailed;
     private final Attempts attempts = new Attempts();
     private final AtomicBoolean closed = new AtomicBoolean();
     /** Guards the socket's output and {@code routesNanos}. */
@@ -73,14 +74,19 @@ final class Stream {
     private volatile boolean silent;
     /** Whether its latest answers were all 503. */
     private volatile boolean unavailable;
+    private volatile boolean saidUnavailable;
     private volatile boolean slow;
     private volatile JsonNode routes = MissingNode.getInstance();
 
-    /** @param whenChanged runs when it has opened or closed */
-    Stream(URI node, Transport transport, Runnable whenChanged) {
+    /**
+     * @param whenChanged runs when it has opened or closed
+     * @param whenFailed runs before that, if it was silent or had calls as it closed
+     */
+    Stream(URI node, Transport transport, Runnable whenChanged, Runnable whenFailed) {
         this.node = node;
         this.transport = transport;
         this.whenChanged = whenChanged;
+        this.whenFailed = whenFailed;
         socket = new Duplex(Transport.locate(node, "/v1/stream"));
     }
 
@@ -112,6 +118,11 @@ final class Stream {
 
     boolean hasOpened() {
         return opened;
+    }
+
+    /** Whether it has ever answered 503. */
+    boolean hasSaidUnavailable() {
+        return saidUnavailable;
     }
 
     boolean isClosed() {
@@ -185,7 +196,7 @@ final class Stream {
         socket.close();
         LockSupport.unpark(writer);
         List<Attempt> lost = attempts.takeAll();
-        if (isSilent() || !lost.isEmpty()) transport.nodes().fail(node);
+        if (isSilent() || !lost.isEmpty()) whenFailed.run();
         transport.execute(whenChanged);
         fail(lost, why);
     }
@@ -337,6 +348,7 @@ final class Stream {
     private void noteUnavailable() {
         if (!unavailable) unavailableSinceNanos = System.nanoTime();
         unavailable = true;
+        saidUnavailable = true;
     }
 
     /** Reads the body of an answer, and acts on it. It throws nothing, so no call is dropped. */

@@ -75,6 +75,7 @@ final class Streams {
 
     private final Transport transport;
     private final String authorization;
+    private final Detours detours;
     private final int urls;
     private final List<Lane> lanes = new ArrayList<>();
     private final Map<URI, Lane> gatewayLanes = new LinkedHashMap<>();
@@ -102,6 +103,7 @@ final class Streams {
     Streams(Transport transport, List<URI> nodes, String authorization) {
         this.transport = transport;
         this.authorization = authorization;
+        detours = new Detours(transport, authorization);
         // Each client has its own order, so that many of them cover a large cluster evenly.
         List<URI> order = new ArrayList<>(nodes);
         Collections.shuffle(order);
@@ -115,7 +117,7 @@ final class Streams {
         whenOpen.add(task);
     }
 
-    /** Sends a call, unless no stream is open to a node that has not rejected it, or it needs a new connection. */
+    /** Sends a call, unless no stream is open to a node that has not rejected it. */
     boolean offer(Errand errand) {
         calls.increment();
         if (!ticking.get() && calls.sum() >= CALLS_TO_START && transport.surroundings().streamTls() != null
@@ -123,8 +125,8 @@ final class Streams {
             transport.execute(this::tick);
         }
         Stream stream = choose(errand);
-        if (stream == null || errand.needsNewConnection(stream.node)) return false;
-        stream.add(errand);
+        if (stream == null) return false;
+        (errand.needsNewConnection(stream.node) ? detours.insteadOf(stream) : stream).add(errand);
         return true;
     }
 
@@ -178,7 +180,8 @@ final class Streams {
                 if (stream.isSilent()) stream.sendElsewhere();
             }
         }
-        if (!needed && streams.isEmpty()) return false;
+        boolean detouring = detours.tend();
+        if (!needed && streams.isEmpty() && !detouring) return false;
         transport.probe();
         return true;
     }
@@ -329,7 +332,7 @@ final class Streams {
                     + (stream.hasOpened() && !stream.isSilent() ? TICK.toNanos() : lane.restNanos);
         }
         if (keep && System.nanoTime() - lane.restUntilNanos >= 0 && transport.nodes().isWell(lane.node)) {
-            Stream fresh = new Stream(lane.node, transport, this::arrange);
+            Stream fresh = new Stream(lane.node, transport, this::arrange, () -> transport.nodes().fail(lane.node));
             lane.stream = fresh;
             fresh.start(authorization);
         }

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -83,6 +84,19 @@ class StreamsTest {
             Thread.sleep(10);
         }
         assertThat(failed).isTrue();
+    }
+
+    @Test
+    void callsThatKeepGetting503FromOneUrlStayOnStreams() {
+        StreamingNode node = nodes.get(0);
+        LedgerClient lone = LedgerClient.builder(List.of(node.url()), "secret").attemptTimeout(Duration.ofMinutes(10))
+                .build();
+        for (int i = 0; node.lines.isEmpty(); i++)
+            lone.transfer("k" + i, TRANSFER).join().orThrow();
+        var attempts = new AtomicInteger();
+        node.script = line -> attempts.incrementAndGet() < 6 ? failed(503, "unavailable") : applied(key(line));
+        lone.transfer("far", TRANSFER).join().orThrow();
+        assertThat(attempts).as("plain requests would take the room of other calls").hasValue(6);
     }
 
     private static boolean isInTick() {
