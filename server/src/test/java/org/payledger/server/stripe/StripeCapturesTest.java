@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.testkit.KnownIssue;
 
 /** Only money that Stripe is known to have captured is confirmed, and what it released is taken off once. */
 class StripeCapturesTest extends StripeScript {
@@ -186,6 +187,15 @@ class StripeCapturesTest extends StripeScript {
         expectCard("succeeded", 2000, "contradiction");
         rig.send(List.of(old.getLast()));
         expectCard("succeeded", isRelease ? 6000 : 2000);
+    }
+
+    @Test
+    @KnownIssue(symptom = "refused or listed")
+    void aReleaseThatIsRecordedBeforeTheUpgradeIsFinalizedIsRefusedOrListed() throws IOException {
+        Sale sale = cardSale(false, RuleVersion.V0_6).authorize().captureWithOldSdk(6000);
+        rig.push();
+        assertThat(record("rest", 4000, sale.lastRefund.getId()) == 422 || !rig.exceptions().isEmpty())
+                .as("refused or listed").isTrue();
     }
 
     @Test
