@@ -1,0 +1,18 @@
+# What the fixes of 0.7.0 cost the main job
+
+Each run was `payledger bench --client --rate 50000,100000,150000 --warm-up 4 --seconds 10 --customers 200000 --merchants 5000`, on a new cluster of three nodes on one 32-core AMD EPYC machine that ran
+nothing else. The two versions took turns, three times each. Both took all that was offered, and every answer and final balance was right. The host was shared: the machine's cores waited for it for 61, 1 and 1 s
+with 0.6.0, and for 13, 1 and 1 s with the fixes.
+
+| Offered a second | Version | Server CPU for a payment, µs | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 50,000, cold | 0.6.0 (aab5d8b0) | 372, 371, 366 | 36.7, 11.0, 10.2 | 1,288, 162, 72 |
+| | The first fixes (dfb527e1) | 380, 396, 399 | 15.3, 13.6, 11.4 | 374, 650, 258 |
+| 100,000 | 0.6.0 | 113.9, 106.6, 110.6 | 11.1, 8.2, 8.6 | 39.6, 20.5, 21.2 |
+| | The first fixes | 113.3, 112.0, 108.9 | 8.9, 8.7, 8.0 | 22.5, 21.7, 18.7 |
+| 150,000 | 0.6.0 | 91.4, 83.0, 83.2 | 19.9, 10.4, 9.7 | 140.4, 33.4, 25.4 |
+| | The first fixes | 84.2, 85.8, 81.7 | 10.8, 10.5, 10.0 | 30.3, 47.1, 25.3 |
+
+A warm cluster shows no cost beyond the spread of the runs. A cold one took about 7% more CPU, and had a worse p99 in both quiet pairs. We have not looked for the cause.
+
+The fixes were timed together, and not one by one. The mix has no card payments, refunds or Stripe events, so what those cost is not measured here.
