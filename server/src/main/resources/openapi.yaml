@@ -963,7 +963,7 @@ paths:
         default: {$ref: '#/components/responses/Problem'}
     post:
       operationId: reserveStop
-      summary: Reserve the stop of some nodes, if every shard would serve on
+      summary: Reserve the stop of some nodes, if every shard would serve on (admin)
       description: >-
         Give either `nodes` or `zone`. If the answer is safe, later requests count those nodes as down until they have
         restarted, or for ten minutes.

@@ -34,7 +34,7 @@ record StopRoutes(ClusterContext node, Census census, Supplier<CompletableFuture
     void addTo(Routes routes) {
         routes.get(StopCheck.PATH, Permission.READ, _ -> Lane.OPERATIONS,
                 request -> judge(waveOf(request), List.of()).thenApply(check -> Response.of(200, check)));
-        routes.postBare(StopCheck.PATH, Permission.READ, request -> {
+        routes.postBare(StopCheck.PATH, Permission.ADMIN, request -> {
             Wave wave = waveOf(request);
             // A refusal that the status alone explains does not need shard 0.
             return judge(wave, List.of()).thenCompose(check -> check.safe() ? reserve(wave) : completedFuture(check))

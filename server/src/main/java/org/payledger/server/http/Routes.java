@@ -64,7 +64,7 @@ public final class Routes {
         boolean reads = method.equals(HttpMethod.GET);
         Lane lane = switch (permission) {
             case PUBLIC -> reads ? Lane.PUBLIC : Lane.NOTIFICATIONS;
-            // Such a request that is not a GET takes a snapshot or reserves a stop, which visit every shard or node.
+            // The one such request that is not a GET takes a snapshot, which visits every shard.
             case READ -> reads ? Lane.READS : Lane.LISTS;
             case PAYMENTS, WRITE -> Lane.WRITES;
             case ADMIN -> Lane.OPERATIONS;

@@ -15,6 +15,12 @@ class StopReservationsTest {
     @Test
     void ofThreeNodesThatAskAtOnceOneMayStopAndTheNextOnlyOnceThatHasRestarted(@TempDir Path dir) throws Exception {
         try (TestCluster cluster = TestCluster.start(dir, 3, 1)) {
+            String reader = TestCluster.keyIn(cluster.run("keys", "create", "reader", "--role", "read-only"));
+            TestCluster.Run refused = TestCluster.command("cluster", "can-stop", "0", "--wait", "--dir", dir.toString(),
+                    "--api-key", reader);
+            assertThat(refused.status()).as("%s", refused).isNotZero();
+            assertThat(refused.err()).contains("admin");
+
             List<Integer> allowed = List.of();
             while (allowed.isEmpty()) {
                 List<CompletableFuture<TestCluster.Run>> asked = IntStream.range(0, 3).mapToObj(
