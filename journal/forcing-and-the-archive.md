@@ -12,6 +12,7 @@ The command's request only fetches, and tells the operator early.
 | Who fetches | A request before the order | A replica with no files takes no order, and taking a state restarts it, which voids one |
 | What counts as all | The furthest chunk of the highest stretch, even with no checkpoint before it | The last state that can be rebuilt would pass over damage and gaps in silence. The replica still fetches that state, so `--archive none` then loses only the rest |
 | Which archive is present | Every node that sees a change leaves a note in the former archive, named by the map's version, and an order follows the notes that its map does not know | Demanding the note before the move would forbid leaving an archive that is down. Keeping every map in the archive would let an abandoned survivor's map spread |
+| An archive that has yet to catch up | The map has the time at which it was set, and the former location, which is then read first | Trusting any log that is there lost payments after [a move back](bugs/force-takes-stale-log-of-archive-moved-back.md) |
 | A `map.json` | It needs `--archive` | A note cannot help where no archive came before |
 | A `cluster-map.json` that names no archive | It counts as the operator's word, and the command says so | Demanding `--archive none` of every cluster without an archive would break each existing procedure |
 

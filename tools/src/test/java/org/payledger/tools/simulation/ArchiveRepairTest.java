@@ -9,6 +9,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.testkit.KnownIssue;
 
 /** Damage to the archive is found while the nodes can still make up for it. */
 final class ArchiveRepairTest {
@@ -66,6 +67,28 @@ final class ArchiveRepairTest {
         assertThat(moved.objects.remove(piece)).isNotNull();
         archive.passDays(0, 0);
         assertThat(moved.objects).containsKey(piece);
+    }
+
+    @Test
+    @KnownIssue(symptom = "/log/[0-9]{18} is missing")
+    void aTimeBeforeTheLatestCheckpointCanBeRestoredThoughItsChunkWasLost() throws IOException {
+        archive.depositAndShip();
+        long time = archive.depositAndShip();
+        String chunk = archive.store.namesWith("/log/").getLast();
+        archive.depositAndShip();
+        archive.passDays(1, 1);
+        spoil(archive.store, chunk, true);
+        archive.script.runFor(130);
+        assertThat(archive.balanceAt(time)).isEqualTo(2);
+    }
+
+    @Test
+    @KnownIssue(symptom = "the lost piece is back.*to be true but was false")
+    void aLostPieceComesBackWithNoOtherArchive() {
+        String piece = evict();
+        archive.store.objects.remove(piece);
+        archive.passDays(0, 0);
+        assertThat(archive.store.objects.containsKey(piece)).as("the lost piece is back").isTrue();
     }
 
     private String evict() {

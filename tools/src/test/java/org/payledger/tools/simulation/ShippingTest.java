@@ -22,6 +22,7 @@ import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.server.shipping.CopyRequest;
 import org.payledger.simulator.Machine;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.Pay;
 
@@ -259,6 +260,23 @@ final class ShippingTest {
             archive.cluster.order(2, 0, List.of(0, 1));
             archive.script.runFor(2);
             assertThat(Consensus.answerToOrder(directory.consensus(), 0)).contains(ForceOrder.VOID);
+        }
+    }
+
+    @Test
+    @KnownIssue(symptom = "the balance after the order] expected: 1L but was: 0L")
+    void aForcedQuorumFindsAFirstArchiveThatBothItsMapAndItsSurvivorMissed() {
+        try (var script = new Script(1)) {
+            script.callers.await(new Operation.OpenAccount("ann", "customer", "USD", 0, 0));
+            script.runFor(2);
+            script.kill(2);
+            script.change(0, map -> map.withArchive(Bucket.SETTINGS));
+            script.callers.await(new Operation.Transfer("deposit", "funding:USD", "ann", 1, "USD"));
+            script.runFor(12);
+            script.kill(0, 1);
+            script.start(2);
+            script.force(2, 0);
+            assertThat(script.balance("ann")).as("the balance after the order").isEqualTo(1);
         }
     }
 
