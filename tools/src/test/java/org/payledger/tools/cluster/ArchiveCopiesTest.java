@@ -74,11 +74,15 @@ final class ArchiveCopiesTest {
     private void fetch(ArchiveCopies.Starts node) throws IOException, InterruptedException {
         ClusterMap map = ClusterMap.empty(3, LedgerRules.defaults(1), SlotMap.even(2), SlotMap.even(2));
         new ArchiveCopies(directory, node, Duration.ofMillis(300), said::add).fetch(map, List.of(1),
-                ArchiveTerms.BY_THE_MAP);
+                new ArchiveTerms(null, ArchiveTerms.Preference.ARCHIVE));
     }
 
     private Optional<Instant> answerIfAsked(Stage stage, Optional<Instant> start) throws IOException {
-        if (Files.deleteIfExists(request)) answer(stage);
+        if (Files.exists(request)) {
+            assertThat(ConfigFiles.MAPPER.readTree(request).at("/terms/preference").asString()).isEqualTo("ARCHIVE");
+            Files.delete(request);
+            answer(stage);
+        }
         return start;
     }
 

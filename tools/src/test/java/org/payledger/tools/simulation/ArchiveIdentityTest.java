@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.payledger.server.archive.ArchiveSettings;
@@ -112,6 +114,17 @@ final class ArchiveIdentityTest {
         present.note(new ClusterArchive.Move(away.version(), away.archive()));
         script.runFor(25);
         assertThat(present.moveAfter(0).orElseThrow().successor()).isEqualTo(script.recorded.archive());
+    }
+
+    @Test
+    void nodesThatEachSeeTheirOwnNewArchiveClaimNothingAndSaySo() {
+        List<SimulatedStore> own = Stream.generate(() -> new SimulatedStore(() -> 0)).limit(3).toList();
+        archive.bucket.apart.put("s3://new", own::get);
+        script.change(0, map -> map.withArchive(new ArchiveSettings("s3://new", 1)));
+        script.runFor(10);
+        assertThat(archive.problems()).hasSize(3).allMatch(problem -> problem.contains("do not see"));
+        assertThat(archive.status().problems()).singleElement().asString().contains("see different archives");
+        assertThat(archive.status().status().restorableUntil()).isNull();
     }
 
     private long rebuildTheLeaderDuringAnOutage() {

@@ -38,8 +38,7 @@ final class ArchivedCopies {
 
     /** Call it until it says that the order may be given. Half of the time the operator does without the archive, as after a refusal. */
     boolean areFetched(int shard, List<Holder> copies) {
-        ArchiveSettings settings = cluster.map().archive();
-        if (settings == null || copies.isEmpty()) return true;
+        if (cluster.map().archive() == null || copies.isEmpty()) return true;
         try {
             Asked open = asked.get(shard);
             if (open == null) {
@@ -49,7 +48,7 @@ final class ArchivedCopies {
                 else if (random.nextBoolean()) return true;
                 NodeProcess node = cluster.process(copies.get(random.nextInt(copies.size())).node());
                 var request = new CopyRequest(NodeProcess.directoryOn(node.machine.disk()), shard);
-                terms.put(shard, new ArchiveTerms(settings.location(), null));
+                terms.put(shard, ArchiveTerms.BY_THE_MAP);
                 request.make(cluster.map(), termsFor(shard));
                 asked.put(shard, new Asked(node, request));
                 return false;
@@ -59,10 +58,9 @@ final class ArchivedCopies {
                 if (answer == null) return false;
                 var copy = new Holder(open.node.id, shard);
                 if (answer.stage() == CopyRequest.Stage.UNDECIDED && termsFor(shard).preference() == null) {
-                    terms.put(shard, new ArchiveTerms(settings.location(),
-                            cluster.lineages.isOfTheLatest(copy)
-                                    ? ArchiveTerms.Preference.REPLICA
-                                    : ArchiveTerms.Preference.ARCHIVE));
+                    terms.put(shard, new ArchiveTerms(null, cluster.lineages.isOfTheLatest(copy)
+                            ? ArchiveTerms.Preference.REPLICA
+                            : ArchiveTerms.Preference.ARCHIVE));
                     open.request.make(cluster.map(), termsFor(shard));
                     return false;
                 }
@@ -77,8 +75,24 @@ final class ArchivedCopies {
         }
     }
 
-    ArchiveTerms termsFor(int shard) {
+    private ArchiveTerms termsFor(int shard) {
         return terms.getOrDefault(shard, ArchiveTerms.WITHOUT);
+    }
+
+    /** With an old map, the operator must name the archive. */
+    ArchiveTerms termsOfOrder(int shard, boolean withOldMap) {
+        ArchiveSettings settings = cluster.map().archive();
+        ArchiveTerms chosen = termsFor(shard);
+        if (settings == null) return ArchiveTerms.BY_THE_MAP;
+        return withOldMap && chosen.location() == null
+                ? new ArchiveTerms(settings.location(), chosen.preference())
+                : chosen;
+    }
+
+    /** Whether a fault of the archive, or something that the copy lacks, bears a refusal's words out. */
+    boolean explains(Holder copy, String refusal) {
+        return refusal.matches(".*simulated:[^:]*: timed out.*") || !isHeldBy(copy)
+                || (cluster.bucket.isDamaged && refusal.matches(".*simulated:[^:]* is (damaged|missing).*"));
     }
 
     /** The last entry of a lineage that the archive has, or 0 if another lineage has taken the archive over. */
@@ -88,7 +102,7 @@ final class ArchivedCopies {
     }
 
     /** Whether a copy has the archive's last entry, and its node knows of every shard. */
-    boolean isHeldBy(Holder copy) {
+    private boolean isHeldBy(Holder copy) {
         StoredLog log = cluster.lineages.logOf(copy);
         long index = lastIndexOf(copy.shard(), log.lineage());
         Position own = log.entries().get(index);

@@ -136,8 +136,11 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
 
     private void order(int id, int shard) {
         List<Integer> gone = cluster.stopped();
-        // The operator's map may be out of date. The survivors hold all, and the archive may be failing.
-        cluster.order(id, shard, gone, id % 2 == 0 ? cluster.firstMapOf(id) : cluster.map(), ArchiveTerms.WITHOUT);
+        boolean doesWithout = !cluster.bucket.failing.isEmpty()
+                || cluster.answerToOrder(new Holder(id, shard)).orElse("").contains("--archive none");
+        // The operator's map may be out of date.
+        cluster.order(id, shard, gone, id % 2 == 0 ? cluster.firstMapOf(id) : cluster.map(),
+                doesWithout ? ArchiveTerms.WITHOUT : ArchiveTerms.BY_THE_MAP);
     }
 
     private void runFor(long millis) {

@@ -35,11 +35,11 @@ final class Orders {
         long takenNanos = Long.MAX_VALUE;
         long endedNanos = Long.MAX_VALUE;
 
-        Order(Holder copy) {
+        Order(Holder copy, boolean withOldMap) {
             this.copy = copy;
             process = cluster.process(copy.node());
             lineage = truth.logOf(copy).lineage();
-            terms = archived.termsFor(copy.shard());
+            terms = archived.termsOfOrder(copy.shard(), withOldMap);
             archivedIndex = archived.lastIndexOf(copy.shard(), lineage);
         }
 
@@ -58,7 +58,6 @@ final class Orders {
     private final long[] ledNanos = new long[64];
     private long shardGoneNanos = -1;
     private long silentNanos = -1;
-    private long archiveFailedNanos = -1;
     private long pausedNanos = Long.MIN_VALUE;
     private List<NodeProcess> running = List.of();
 
@@ -72,7 +71,7 @@ final class Orders {
     /** Returns false if the command itself refuses the order, since the replica has no log. */
     boolean give(Holder copy, boolean withOldMap) {
         cluster.diary.note("ORDER for " + copy);
-        var order = new Order(copy);
+        var order = new Order(copy, withOldMap);
         cluster.order(copy.node(), copy.shard(), cluster.gone(),
                 withOldMap ? cluster.firstMapOf(copy.node()) : cluster.map(), order.terms);
         if (cluster.hasUnreadOrder(copy)) return all.add(order);
@@ -140,7 +139,6 @@ final class Orders {
     private void observe(boolean networkIsCut) {
         List<NodeProcess> before = running;
         running = cluster.running();
-        if (!cluster.bucket.failing.isEmpty() || cluster.bucket.isDamaged) archiveFailedNanos = now();
         if (running.stream().anyMatch(node -> node.process.isPaused())) pausedNanos = now();
         if (networkIsCut || pausedNanos == now() || !running.equals(before)) silentNanos = now();
         shards().forEach(shard -> {
@@ -181,8 +179,8 @@ final class Orders {
             case PAUSED -> Math.max(pausedNanos, leaptNanos(copy.node())) > order.givenNanos - LEADER_MEMORY_NANOS;
             case TOOK_THE_ARCHIVES_COPY -> archived.endIfServedLate(copy);
             case NEEDS_THE_ARCHIVE ->
-                !order.terms.equals(ArchiveTerms.WITHOUT) && (archiveFailedNanos >= order.givenNanos
-                        || !archived.isHeldBy(copy));
+                !order.terms.equals(ArchiveTerms.WITHOUT) && (archived.explains(copy, why)
+                        || (why.contains("has a leader") && ledNanos[copy.shard()] > order.givenNanos));
             case VOID -> truth.forcedShards().contains(copy.shard());
             case OBEYED -> false;
         };

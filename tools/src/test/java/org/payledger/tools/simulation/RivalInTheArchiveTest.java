@@ -50,6 +50,7 @@ final class RivalInTheArchiveTest {
             throws IOException {
         serveUnshipped();
         assertThat(ask(2, false)).isEqualTo(Stage.UNDECIDED);
+        assertThat(archive.fetchCopy(2, 0).getLast()).contains("--prefer replica", "--prefer archive");
         if (saysSo) assertThat(ask(2, true)).isEqualTo(Stage.DONE);
         else
             script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.REPLICA);
