@@ -14,3 +14,4 @@ debt.
 
 **Cost.** A `payments` key can put a seller into debt, but only for a refund that the processor has reported.
 `SplitsTest` had demanded the refusal, and now demands the debt. The model no longer calls such a debit voluntary.
+It demands that the feed shows the success first, and that the request gives the payer nothing.

@@ -14,6 +14,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Journal.Commit;
 import org.payledger.tools.chaos.check.Lapses.Lapse;
+import org.payledger.tools.chaos.history.Fact;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.Capture;
 import org.payledger.tools.chaos.history.Operation.PlaceHold;
@@ -66,16 +67,19 @@ final class Books {
         }
     }
 
+    private record Reported(@Nullable String payment, @Nullable String refund, long amount) {}
+
     private final Map<String, Map<Integer, List<Step>>> accounts = new HashMap<>();
     private final Map<String, Stay> stays = new HashMap<>();
-    private final Payments payments;
+    private final Set<Reported> reported = new HashSet<>();
+    private final Set<String> reassignments = new HashSet<>();
 
     Books(Journal journal, Outcomes outcomes, Payments payments) {
-        this.payments = payments;
         Set<String> endedHolds = new HashSet<>();
         for (int number = 0; number < journal.partitions().size(); number++) {
             int partition = number;
             for (Commit commit : journal.partitions().get(partition)) {
+                noteRefund(commit, payments);
                 Amounts posted = Amounts.byAccount(commit.transaction().entries());
                 var held = new Amounts();
                 String ended = endedHold(commit);
@@ -116,18 +120,24 @@ final class Books {
     boolean isVoluntary(String account, Step step) {
         Operation cause = step.commit().cause();
         if (cause instanceof Operation.Keyed keyed && keyed.funds() == Operation.Funds.OWE) return false;
-        if (!(cause instanceof Refund refund)) return !(cause instanceof Capture);
+        if (!(cause instanceof Refund)) return !(cause instanceof Capture);
         // A fee may go back before the fee account's debt is repaid, and before cluster version 7 whatever that held.
-        return !account.startsWith("fees:") && !mayBeReported(refund, step.commit().window());
+        return !account.startsWith("fees:") && !reassignments.contains(step.commit().transaction().id());
     }
 
-    /** Whether a request may have told only whose a refund is that the processor had paid. */
-    private boolean mayBeReported(Refund refund, Window window) {
-        Payments.Known payment = payments.withId(refund.payment());
-        String id = refund.refund();
-        return payment != null && id != null && payment.facts().entrySet().stream()
-                .anyMatch(fact -> fact.getKey().type().equals("refund.succeeded") && id.equals(fact.getKey().refund())
-                        && !window.before(fact.getValue()));
+    /** Notes a refund's success, or a request after it that gives the payer nothing, and so only says whose that refund is. */
+    private void noteRefund(Commit commit, Payments payments) {
+        var transaction = commit.transaction();
+        Fact fact = transaction.fact();
+        if (commit.cause() instanceof Refund refund) {
+            Payments.Known payment = payments.withId(refund.payment());
+            if (payment != null && reported.contains(new Reported(refund.payment(), refund.refund(), refund.amount()))
+                    && Amounts.byAccount(transaction.entries()).of(payment.terms().payer()) == 0) {
+                reassignments.add(transaction.id());
+            }
+        } else if (fact != null && fact.type().equals("refund.succeeded")) {
+            reported.add(new Reported(transaction.payment(), fact.refund(), fact.amount()));
+        }
     }
 
     static @Nullable String endedHold(Commit commit) {

@@ -222,6 +222,22 @@ class CheckerTest {
         breaks(FACTS, unnamedRefund(new Story(), money).ask(failed, accepted(200)).postFact(Fact.FAILED, "ann 0"));
     }
 
+    @Test
+    void aRefundMustNotOverdrawEvenIfItsNoticeIsOnItsWay() {
+        for (boolean noticed : List.of(false, true)) {
+            Story story = paidOut(new Story(), "k2", 540);
+            long sent = story.next().start();
+            story.post(0, "txn_8", "shortfall", entries("owed:shop -90, shop 90"))
+                    .ask(new Operation.Refund("k3", "pay_1", "re", 100), shown(201, new Views.Created("re", "ref_1")))
+                    .post(0, "ref_1", "refund", entries("ann 100, shop -90, fees:USD -10"));
+            if (noticed) {
+                Fact fact = Fact.ofRefund("succeeded", "re", 100);
+                story.askSince(sent, new Notify("evt", "pay_1", null, fact), accepted(200)).postFact(fact, "ann 0");
+            }
+            assertThat(story.check().broken()).contains(AFFORDABLE, NO_OVERDRAFT);
+        }
+    }
+
     private static Story unnamedRefund(Story story, String money) {
         return story.ask(new Operation.Refund("k2", "pay_1", null, 100), shown(201, new Views.Created("made", "ref_1")))
                 .post(0, "ref_1", "refund", entries(money));
