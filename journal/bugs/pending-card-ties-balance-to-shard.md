@@ -11,6 +11,6 @@ balance got 503.
 
 **Fix.** None. A notification needs only its payment's shard, and changes what the merchant has available. A read must
 show that, so it must ask that shard. If the sub-account retired, each late confirmation would need every seller's home
-instead. The manual's table now says so.
+instead.
 
 **Test.** `NeededShardsTest.aBalanceNeedsNoShardThatHasOnlyOldPendingMoney`, which is expected to fail.

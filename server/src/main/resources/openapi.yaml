@@ -234,8 +234,9 @@ paths:
       description: >-
         The processor's notice of the same refund id, earlier or later, moves nothing again. If the id was generated, a
         later notice of the same amount stands in for it, and the payment then lists the refund under the notice's id. A
-        second request with one id is `refund_exists`. So is one for a refund that has failed or that stands in for a generated id, and one with no id if a refund
+        second request with one id is `refund_exists`. So is one for a refund that has failed, and one with no id if a refund
         of its amount has been reported that no request has. A payment for which 1,000 were already asked is `too_many_refunds`.
+        It gets 402 if a merchant or the fee account is short, unless it sets `allow_owed` or only says whose a reported refund is.
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
       requestBody:

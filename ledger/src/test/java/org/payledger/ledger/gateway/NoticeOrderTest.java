@@ -170,6 +170,18 @@ final class NoticeOrderTest {
                 .extracting(last -> ((Cause.Reported) last.cause()).notice()).isEqualTo(trusted);
     }
 
+    /** Taken for the other charge's refund, the request would leave that charge with more, and the payment would follow it. */
+    @Test
+    void aRequestWithNoIdThatMayBeATiedChargesRefundMustSayWhichItIs() {
+        OneShard ledger = new OneShard();
+        Recorded payment = ledger.pay("order", Story.AMOUNT);
+        Story.playAll(ledger, payment,
+                "lose charge=c captured=1000 amount=100; refund charge=d captured=1000 amount=100");
+        assertThat(LedgerScript.reason(ledger.refund(payment, "", 100))).isEqualTo(Refusal.Reason.REFUND_EXISTS);
+        ledger.refund(payment, "own", 100);
+        assertThat(ledger.balance("shop")).isEqualTo(800);
+    }
+
     @Test
     void theJournalShowsEachNewLabelOnce() {
         OneShard ledger = new OneShard();

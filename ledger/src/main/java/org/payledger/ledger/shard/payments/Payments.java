@@ -250,7 +250,9 @@ public final class Payments {
         }
         if (header.follows(RuleVersion.V0_5)) {
             // Nothing tells whether a request with no id is the refund that a free notice reported, or one more like it.
-            if (!asked.isReported() && !moves) return new Reply.Refused(Refusal.MAY_BE_REPORTED, false);
+            // If that notice is another charge's, the payment may follow that charge instead, and return no more.
+            if (!asked.isReported() && (!moves || (version7 && after.excess().compareTo(before.excess()) <= 0)))
+                return new Reply.Refused(Refusal.MAY_BE_REPORTED, false);
             // Earlier versions left a notice with such a request, once it stood in for one.
             if (moves && !tried.isEmpty() && !version7) return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
         }
