@@ -89,6 +89,17 @@ final class EntryWorkTest {
         assertThat(openCases()).isEqualTo(20_000);
     }
 
+    @Test
+    void aCaptureIsNotPutOffByItsOwnWaitingFacts() {
+        Recorded hold = LedgerScript
+                .value(ledger.submit(new Order.Hold("", "shop", 3000, "USD", 60, Metadata.NONE, "acme")));
+        report(hold, 5, i -> "refund amount=1 id=h" + i);
+        each(2000, i -> ledger.gateway.notifyByKey("order", Story.notice("refund amount=1 id=r" + i),
+                PrerequisiteFetcher.ALWAYS));
+        ledger.await(ledger.gateway.submit("order", new Order.Capture(hold.id(), 3000, 0, Metadata.NONE, null)));
+        assertThat(ledger.balance("shop")).isEqualTo(995);
+    }
+
     private Order cart() {
         each(Split.MAX,
                 i -> ledger.gateway.createAccount(new AccountDefinition(seller(i), AccountKind.MERCHANT, "USD", 0, 0)));

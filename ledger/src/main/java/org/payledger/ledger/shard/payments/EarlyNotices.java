@@ -130,11 +130,14 @@ public final class EarlyNotices {
         KeyHash key = command.key();
         if (!header.follows(RuleVersion.V0_4)) return aroundAsBefore(command, order);
         Queue queue = parked.open(key);
-        if (queue != null && !header.allowance.take((long) Allowance.PER_NOTICE * parked.count(queue)))
-            return Reply.LATER;
+        long work = queue == null ? 0 : (long) Allowance.PER_NOTICE * parked.count(queue);
+        if (header.allowance.putsOff(work)) return Reply.LATER;
         Reply reply = order.run(queue != null && queue.disputed());
         Recorded payment = queue == null ? null : paymentOf(reply);
-        if (queue != null && payment != null) applyAll(key, queue, payment, command.evidence);
+        if (queue != null && payment != null) {
+            applyAll(key, queue, payment, command.evidence);
+            header.allowance.spend(work, work);
+        }
         return reply;
     }
 
