@@ -80,6 +80,16 @@ final class SellersOrderTest {
                 .isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
     }
 
+    /** Version 6 gave both labels of an edit one time, and kept the greater. */
+    @Test
+    void aRequestFindsTheRefundWhoseLabelVersion6Lost() {
+        Cart cart = new Cart(RuleVersion.V0_6);
+        cart.play(Story.steps("refund charge=c amount=1000 for=typo; refund charge=c amount=1000 for=a;"
+                + " ask id=b amount=1000 merchant=shop; refund charge=c id=w amount=1000 for=b"));
+        cart.ledger.version = RuleVersion.LATEST;
+        assertThat(cart.play(List.of("ask id=a amount=1000 merchant=pots")).kept).containsExactly(5000L, 3000L);
+    }
+
     /** A payment to both sellers, and a caller who sends a request again only where the manual lets it be refused. */
     private static final class Cart {
         final OneShard ledger = new OneShard();

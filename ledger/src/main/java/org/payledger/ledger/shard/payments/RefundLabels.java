@@ -33,12 +33,22 @@ final class RefundLabels {
     Refund row(String id) {
         Refund row = draft.refund(id);
         if (row.storedLabels() != null || (row.alias().id().isEmpty() && row.cited() == 0)) return row;
-        List<String> bearers = row.cited() == 0
+        List<Refund> labelled = row.cited() == 0
                 ? List.of()
-                : draft.storedRefunds().filter(other -> other.alias().id().equals(id)).map(Refund::id).limit(MOST)
+                : draft.storedRefunds().filter(other -> !other.alias().id().isEmpty() && !other.id().equals(id))
                         .toList();
+        // That version kept one label of a refund. If none has kept this one, any of its amount may have borne it.
+        boolean lost = labelled.stream().noneMatch(other -> other.alias().id().equals(id));
+        List<String> bearers = labelled.stream()
+                .filter(other -> lost ? row.admits(other.noticed()) : other.alias().id().equals(id))
+                .sorted(Comparator.comparing((Refund other) -> draft.refund(other.alias().id()).isWanted()))
+                .limit(MOST).map(Refund::id).sorted().toList();
         draft.put(row.with(new Labels(row.alias().id().isEmpty() ? List.of() : List.of(row.alias()), bearers,
                 row.ownAttempts(), row.attempts().stream().filter(row::standsUnder).toList(), false, false)));
+        if (lost) {
+            bearers.stream().map(this::row).forEach(
+                    other -> draft.put(other.with(other.labels().bearing(new Alias(id, other.alias().time() - 1)))));
+        }
         return draft.refund(id);
     }
 
