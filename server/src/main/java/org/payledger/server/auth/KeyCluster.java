@@ -17,6 +17,11 @@ public interface KeyCluster {
     /** Says what is wrong with shard 0, which holds the keys. */
     CompletableFuture<String> trouble();
 
+    /** Whether shards may be waiting since too few clocks agree. */
+    default boolean clocksDisagree() {
+        return false;
+    }
+
     /** The nodes that do not confirm that they have {@linkplain ApiKeys#hasSavedRootRevocation saved} the root key's revocation. */
     CompletableFuture<List<Integer>> nodesThatMayKeepRoot();
 

@@ -190,6 +190,11 @@ final class Revocations {
         return CompletableFuture.supplyAsync(this::join, loop).thenCompose(confirmed -> confirmed)
                 .thenApply(confirmed -> {
                     if (confirmed) return true;
+                    if (cluster.clocksDisagree()) {
+                        throw Problem
+                                .unavailable("two nodes' clocks differ, and nothing shows which is right; correct the"
+                                        + " wrong one of those that `payledger status` names, or start the nodes that are down");
+                    }
                     throw Problem.unavailable("this node reaches too few shards to tell whether the key is revoked");
                 });
     }

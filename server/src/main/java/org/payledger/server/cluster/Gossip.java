@@ -157,6 +157,11 @@ public final class Gossip {
         return micros + Math.max(0, doubtedMicros(micros));
     }
 
+    /** Whether only two clocks are heard, which differ, and nothing shows which is right. */
+    public boolean isTied() {
+        return tooFewClocks().length == 2 && agreedMicros().isEmpty();
+    }
+
     /** Whether a time has passed. Throws {@link Unavailable} if a clock that may be wrong would decide. */
     boolean hasPassed(long micros) {
         boolean passed = requireMicros() > micros;

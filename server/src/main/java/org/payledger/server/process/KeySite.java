@@ -54,6 +54,11 @@ final class KeySite implements KeyCluster {
     }
 
     @Override
+    public boolean clocksDisagree() {
+        return node.gossip().isTied();
+    }
+
+    @Override
     public CompletableFuture<List<Integer>> nodesThatMayKeepRoot() {
         List<Integer> nodes = node.maps().current().present().stream().map(Member::id).toList();
         return census.survey(nodes).thenApply(reports -> {

@@ -39,6 +39,7 @@ final class TwoClocksTest extends LedgerTimeScript {
         Cluster cluster = withTwoClocksApartBy(Duration.ofSeconds(seconds));
         restartBothAroundAnOutage(cluster);
         assertThatThrownBy(() -> call(cluster, gateway -> gateway.tick(0))).isInstanceOf(Unavailable.class);
+        assertThat(cluster.running()).allMatch(node -> node.node().cluster().gossip().isTied());
 
         if (corrects) cluster.machine(1).shiftClock(Duration.ofSeconds(-seconds));
         if (!corrects) cluster.start(2);
