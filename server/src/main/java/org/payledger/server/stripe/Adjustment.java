@@ -88,8 +88,8 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
             // Only a caller makes a refund with a reason or metadata, though one may label a release later.
             nature = Nature.GENUINE;
         }
-        // A charge's event lists its earlier refunds too, which that event's request did not make.
-        String cause = event.type().startsWith("refund.") ? event.request() : "";
+        // The request of any other event did not make the refund.
+        String cause = event.is("refund.created") ? event.request() : "";
         return money.amount() == 0
                 ? Optional.empty()
                 : Optional.of(new Adjustment(id, type, money.amount(), money.currency(), 0, request, event.time(),

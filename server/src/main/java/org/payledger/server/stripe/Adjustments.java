@@ -57,12 +57,18 @@ final class Adjustments {
         wouldConfirm = id -> !charge.hasOutcome() && !confirmed && !sent.contains(id);
         refunds = all.stream().filter(Adjustment::isRefund).toList();
         disputes = all.stream().filter(one -> !one.isRefund()).toList();
+        // A label proves nothing of a refund that has been seen without one.
+        Set<String> seenBare = refunds.stream()
+                .filter(one -> one.request().isEmpty() && one.origin().nature() == Nature.UNKNOWN).map(Adjustment::id)
+                .collect(Collectors.toSet());
         for (Adjustment refund : refunds) {
             Origin origin = refund.origin();
+            boolean isKnown = origin.nature() == Nature.RELEASE || (origin.nature() == Nature.GENUINE
+                    && !(refund.amount() == charge.rest() && seenBare.contains(refund.id())));
             boolean madeByCapture = refund.amount() == charge.rest() && !origin.apiRequest().isEmpty()
                     && origin.apiRequest().equals(charge.captureRequest());
             // The release of an authorisation cannot fail.
-            Nature nature = origin.nature() != Nature.UNKNOWN
+            Nature nature = isKnown
                     ? origin.nature()
                     : madeByCapture
                             ? Nature.RELEASE

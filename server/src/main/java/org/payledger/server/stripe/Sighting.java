@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Fact;
 import org.payledger.server.stripe.Labels.Label;
 import tools.jackson.databind.JsonNode;
 
@@ -130,8 +131,17 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
 
     private Sighting withRefunds(List<JsonNode> refunds, Envelope event) {
         return new Sighting(charge, name, state,
-                refunds.stream().flatMap(refund -> Adjustment.ofRefund(refund, event).stream()).toList(), null, "",
+                refunds.stream().flatMap(refund -> Adjustment.ofRefund(refund, event).stream()).map(this::asListed)
+                        .toList(),
+                null, "",
                 refunds.stream().map(refund -> Label.of(refund, event)).toList(), time);
+    }
+
+    /** If a capture has refunded just the rest, and nothing else is refunded, the refund that its event lists is the release. */
+    private Adjustment asListed(Adjustment refund) {
+        boolean isRelease = state.release() == ChargeState.Release.CERTAIN && state.refunded() == state.rest()
+                && refund.amount() == state.rest() && refund.type() == Fact.Type.REFUND_SUCCEEDED;
+        return isRelease ? refund.learning(new Adjustment.Origin(Adjustment.Nature.RELEASE, 0, "", "")) : refund;
     }
 
     private static Sighting ofIntent(JsonNode intent, Envelope event) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stripe.model.Event;
 import com.stripe.model.Refund;
+import com.stripe.model.RefundCollection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -212,5 +213,39 @@ class StripeCapturesTest extends StripeScript {
         assertThat(rig.node.get("/v1/payments/" + id).json().required("refunds"))
                 .filteredOn(line -> line.required("status").asString().equals("succeeded"))
                 .extracting(line -> line.required("id").asString()).containsExactly(refund);
+    }
+
+    @Test
+    void aReleaseThatIsLabelledLaterStaysARelease() throws IOException {
+        Sale sale = cardSale(false).authorize().captureWithOldSdk(6000);
+        record("rest", 4000, "own");
+        pushAs("req_capture", "charge.captured");
+        sale.label(sale.lastRefund, "own");
+        pushAs("req_edit", "refund.updated");
+        expectCard("succeeded", 6000);
+        rig.account.emit("refund.updated", sale.lastRefund);
+        rig.push();
+        expectCard("succeeded", 6000);
+    }
+
+    /** Sends the new events, of which those of one type name an API request. */
+    private void pushAs(String cause, String type) {
+        var request = new Event.Request();
+        request.setId(cause);
+        List<Event> events = rig.account.take();
+        events.stream().filter(event -> event.getType().equals(type)).forEach(event -> event.setRequest(request));
+        rig.send(events);
+    }
+
+    @Test
+    void aReleaseThatOnlyTheCapturesEventListsCannotBeRecorded() throws IOException {
+        Sale sale = cardSale(false).authorize().captureWithOldSdk(6000);
+        rig.account.take();
+        sale.charge.setRefunds(new RefundCollection());
+        sale.charge.getRefunds().setData(List.of(sale.lastRefund));
+        rig.account.emit("charge.captured", sale.charge, Map.of("amount_captured", 0, "amount_refunded", 0));
+        rig.push();
+        assertThat(record("rest", 4000, sale.lastRefund.getId())).isEqualTo(422);
+        expectCard("succeeded", 6000);
     }
 }

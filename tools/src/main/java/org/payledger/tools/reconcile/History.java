@@ -237,12 +237,21 @@ final class History {
             Story request = stories.get(new Name(Part.REFUND, id));
             if (request != null && !request.reported) pair(request, requests, new HashSet<>());
         });
-        requests.forEach((refund, request) -> {
-            refund.carryOut(request);
-            stories.remove(new Name(Part.REFUND, request.subject));
-            carriers.put(request.subject, refund);
+        requests.forEach((refund, request) -> carryOut(refund, request, carriers));
+        // One refund may be recorded under both its ids. If the ledger took it twice, the total differs.
+        labelled.forEach((id, refunds) -> {
+            Story request = stories.get(new Name(Part.REFUND, id));
+            if (request == null || request.reported) return;
+            refunds.stream().filter(one -> one.requested && !requests.containsKey(one) && one.amount == request.amount)
+                    .findFirst().ifPresent(refund -> carryOut(refund, request, carriers));
         });
         return carriers;
+    }
+
+    private void carryOut(Story refund, Story request, Map<String, Story> carriers) {
+        refund.carryOut(request);
+        stories.remove(new Name(Part.REFUND, request.subject));
+        carriers.put(request.subject, refund);
     }
 
     /** Finds a refund for a request, if need be by finding another for the request that has it. */

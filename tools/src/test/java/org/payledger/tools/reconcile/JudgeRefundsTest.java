@@ -190,4 +190,14 @@ class JudgeRefundsTest {
         assertThat(judge(OLD, collected(2), asked, confirmed, refundCameBack(160), refund(-300), refund(300),
                 refund(300))).isEqualTo("refund undecided");
     }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 300})
+    void aRefundThatWasRecordedUnderBothItsIdsIsOneUnlessTheLedgerTookItTwice(long takenAgain) {
+        Clue labelled = new Learned("p", "", true, News.REFUND_SUCCEEDED, "1", "A", 300, 0, "", 0, 0, 0, List.of(),
+                130);
+        assertThat(judge(OLD, collected(2), learned(News.REFUND_REQUESTED, "A", 300, 300, 120), labelled,
+                learned(News.REFUND_REQUESTED, "1", 300, takenAgain, 140), row(Category.REFUND, "1", -300, "USD")))
+                .isEqualTo(takenAgain == 0 ? "" : "total differs");
+    }
 }
