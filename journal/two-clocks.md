@@ -18,7 +18,7 @@
 3. A jump of the earlier clock to the later one, which is an operator's correction and need not wait its ten minutes.
 4. The earlier clock, if they are at most 10 s apart. If each node remembers its own, as when they have drifted apart, that is a minute.
 
-Otherwise there is no time, and requests get a 503 that names the clocks. At first it spoke of revoked keys, as a tester, a model, noticed. A clock that is behind by less than a stop looks exactly like a shorter stop with the other clock ahead. Machines with no hardware clock start just so.
+Otherwise there is no time, and requests get 503 while `status` names the clocks. The check of an API key names them too, where a tester, a model, found it speaking of revocations. A request that passes that check is told only that its shard has no leader that answers. A clock that is behind by less than a stop looks exactly like a shorter stop with the other clock ahead. Machines with no hardware clock start just so.
 
 **A wrong guess.** The first version also refused for a forced quorum. Then four of about 200 seeds of losses stalled (71000059, 71000172, 71000177 and 71000234), since the order waited for a clock. An order may go by one clock alone,
 so it gains nothing by refusing two. Until its shard has all its replicas again, it takes the earlier one in that last case.
