@@ -42,12 +42,16 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes) {
     record Present(ClusterArchive archive, long sinceMicros, @Nullable String former) {}
 
     private static final String DO_WITHOUT = "`--archive none` does without the archive, and loses what only that holds";
+    private static final String LATER_MAP = "Give a later one with --map, or restore the cluster";
     private static final int ATTEMPTS = 3;
     private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** A failure as a sentence for the operator, with no full stop. */
     static String refusal(int shard, Throwable failure) {
-        return "The archive of shard " + shard + " cannot be used: " + Destination.reasonOf(failure)
+        String refusal = "The archive of shard " + shard + " cannot be used: " + Destination.reasonOf(failure);
+        // Doing without the archive would only hide the growth.
+        if (refusal.endsWith(LATER_MAP)) return refusal;
+        return refusal
                 + ". Put that right and give the command again, or name the present archive with `--archive LOCATION`. "
                 + DO_WITHOUT;
     }
@@ -89,7 +93,7 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes) {
         if (lastShard >= map.placements().size()) {
             throw fault(archive,
                     "shows a shard " + lastShard + ", so this node's cluster map is too old, and a key could"
-                            + " pay twice. Give a later one with --map, or restore the cluster");
+                            + " pay twice. " + LATER_MAP);
         }
         return known == null
                 ? new Present(archive, 0, null)

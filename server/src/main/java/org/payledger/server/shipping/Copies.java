@@ -101,7 +101,7 @@ final class Copies {
         // An operator may name a former archive because its successor is lost too.
         CompletableFuture<Void> named = terms.location() == null
                 ? Chore.DONE
-                : takeFrom(check.at(location), host, terms, fetch);
+                : takeIfAble(location, host, terms, fetch, news);
         return named.thenCompose(_ -> check.presentFrom(location))
                 .thenCompose(present -> takeFromFormer(present, host, terms, fetch, news)
                         .thenCompose(_ -> takeFrom(present.archive(), host, terms, fetch))
@@ -128,8 +128,17 @@ final class Copies {
                     if (state.isPresent()) return Chore.DONE;
                     news.add("Shard " + host.number() + " was still moving from the archive in " + former
                             + ", which is read first.");
-                    return takeFrom(check.at(former), host, terms, fetch);
+                    return takeIfAble(former, host, terms, fetch, news);
                 });
+    }
+
+    /** The present archive is read next, and decides whether the replica has enough. */
+    private CompletableFuture<Void> takeIfAble(String location, ShardHost host, ArchiveTerms terms,
+            Function<LastState, CompletableFuture<Void>> fetch, List<String> news) {
+        return check.insist(() -> takeFrom(check.at(location), host, terms, fetch)).exceptionally(failure -> {
+            news.add("Nothing could be fetched from " + location + ": " + Destination.reasonOf(failure) + ".");
+            return null;
+        });
     }
 
     private CompletableFuture<Void> takeFrom(ClusterArchive archive, ShardHost host, ArchiveTerms terms,

@@ -155,6 +155,22 @@ final class ForcedArchiveTest {
         assertForcedWith(2);
     }
 
+    @Test
+    void anEmptyFormerArchiveDoesNotKeepThePresentOneFromBeingFetched() throws IOException {
+        archive.depositAndShip();
+        List<String> shipped = archive.store.namesWith("shard-0");
+        archive.setArchive(0, MOVED);
+        script.runFor(2);
+        archive.setArchive(0, Bucket.SETTINGS.location());
+        script.kill(0, 1);
+        successor.namesWith("shard-0").forEach(successor.objects::remove);
+        archive.store.objects.keySet().removeIf(name -> name.contains("shard-0") && !shipped.contains(name));
+        script.start(2);
+        assertRefused("has not caught up");
+        script.terms = ArchiveTerms.WITHOUT;
+        assertForcedWith(2);
+    }
+
     private void payAndLoseTheOthers() {
         archive.deposit();
         script.runFor(12);

@@ -137,7 +137,7 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
     private void order(int id, int shard) {
         List<Integer> gone = cluster.stopped();
         boolean doesWithout = !cluster.bucket.failing.isEmpty()
-                || cluster.answerToOrder(new Holder(id, shard)).orElse("").contains("--archive none");
+                || cluster.answerToOrder(new Holder(id, shard)).orElse("").contains("The archive of shard");
         // The operator's map may be out of date.
         cluster.order(id, shard, gone, id % 2 == 0 ? cluster.firstMapOf(id) : cluster.map(),
                 doesWithout ? ArchiveTerms.WITHOUT : ArchiveTerms.BY_THE_MAP);
