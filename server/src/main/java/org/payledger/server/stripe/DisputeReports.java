@@ -56,13 +56,22 @@ record DisputeReports(List<Adjustment> reports) {
 
     private Map<Adjustment, DisputeReport> wholes() {
         Map<Adjustment, DisputeReport> wholes = new LinkedHashMap<>();
-        for (Adjustment one : reports.stream().sorted(OldDisputes.ORDER).toList()) {
+        for (Adjustment one : reports.stream().filter(report -> !rereadsWin(report)).sorted(OldDisputes.ORDER)
+                .toList()) {
             int movements = one.booked() == null ? OldDisputes.leastMovements(one, wholes) : one.booked().movements();
             wholes.put(one, DisputeReport.of(fact(one), one.reinstated(),
                     one.isWithdrawn() ? Math.max(1, movements) : 0, one.time()));
         }
         OldDisputes.tie(reports).ifPresent(second -> OldDisputes.outrank(wholes, second));
         return wholes;
+    }
+
+    /** Release 0.6.0 took a slightly smaller return at no stated rate for a whole win, and a win is final. */
+    private boolean rereadsWin(Adjustment report) {
+        Booked booked = report.booked();
+        return booked != null && booked.convertedFrom() > 0 && report.type() != Fact.Type.DISPUTE_WON
+                && reports.stream().anyMatch(win -> win.type() == Fact.Type.DISPUTE_WON && win.booked() != null
+                        && win.booked().movements() == booked.movements());
     }
 
     private static Fact fact(Adjustment one) {

@@ -92,6 +92,21 @@ class StripeDisputesTest extends StripeScript {
         assertThat(rig.node.balance("k")).isEqualTo(10_000);
     }
 
+    @Test
+    void movementsThatWereOnceReadAsAWholeWinStayOne() {
+        Sale sale = sale().pay();
+        Dispute dispute = sale.inquire(10_000);
+        book(dispute, "-9000x");
+        book(dispute, "9000x");
+        sale.step(dispute, "closed", "won");
+        rig.push();
+        // The file is now as release 0.6.0 left it after this smaller return.
+        dispute.getBalanceTransactions().getLast().setAmount(8_800L);
+        sale.step(dispute, "funds_reinstated", "won");
+        rig.push();
+        expect("succeeded 10000");
+    }
+
     /** Stripe withdraws 90.00 EUR, and states its rates or does not. Returns the dispute's id. */
     private String closeInEuros(String closed, long back, @Nullable BigDecimal rate) {
         Sale sale = sale().pay();
