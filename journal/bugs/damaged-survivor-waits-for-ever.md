@@ -6,7 +6,7 @@
 
 **Cause.** A replica that has stopped at damage looked like one that is still applying.
 
-**Fix.** It declines, and names a new disk, which takes the archive's copy. Rebuilding its state from the archive while keeping its log would save the last seconds too, but was not tried.
+**Fix.** It declines, and says to move that shard's files aside, after which it takes the archive's copy. We first named all of `data/`, and a tester lost the node's sound shards by that. Rebuilding its state from the archive while keeping its log would save the last seconds too, but was not tried.
 
 **Tests.** `ExaminedOrderTest.aReplicaThatCannotApplyItsLogDeclinesAndSaysWhatToDo`.
 

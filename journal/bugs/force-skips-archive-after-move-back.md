@@ -6,7 +6,7 @@
 
 **Cause.** Our reading of the former archive came first, and its failure ended the request.
 
-**Fix.** Such a failure is reported, and the present archive is fetched and judged all the same. The refusal for a map that is too old also no longer offers `--archive none`.
+**Fix.** Such a failure is reported, and the present archive is fetched and judged all the same. If the present archive is lost, moved twice, or moved before `finalize`, the node reads no former one by itself, and the refusal advises `--archive FORMER` first. The refusal for a map that is too old also no longer offers `--archive none`.
 
 **Tests.** `ForcedArchiveTest.anEmptyFormerArchiveDoesNotKeepThePresentOneFromBeingFetched`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Our note was retried regardless, and the note of a return was written only once, and only after an earlier one.
 
-**Fix.** A node stops trying once its map names that archive again. Each node also overrules an outdated note whenever it probes the archive.
+**Fix.** Each node overrules an outdated note whenever it probes the archive. We first also dropped the note once the cluster was back. A tester showed that a restore then never learns of B, so it is now written at once (`ArchiveIdentityTest.anArchiveThatWasDownLearnsAtOnceWhereTheClusterWasMeanwhile`).
 
 **Tests.** `ArchiveIdentityTest.aLateNoteDoesNotMarkThePresentArchiveAsGivenUp`.
 

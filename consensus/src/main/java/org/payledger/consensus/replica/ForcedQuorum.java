@@ -321,8 +321,9 @@ final class ForcedQuorum {
                 decline(reason);
             }
             case Examination.Wait _ when run.isStalled() ->
-                decline("it cannot apply its own log, since its files are damaged. Give the order on another node. Or move"
-                        + " this node's data/ aside and give it here again, which takes the archive's copy");
+                decline("it cannot apply its own log, since its files are damaged. Give the order on another node. Or, if"
+                        + " there is an archive, stop this node, move only data/consensus/group-" + site.group()
+                        + " and data/stores/shard-" + site.group() + " aside, start it and give the order again");
             case Examination.Wait(String reason) -> {
                 open.obstacle = reason;
                 refuse(ForceOrder.WAITS + reason);

@@ -52,7 +52,8 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes) {
         // Doing without the archive would only hide the growth.
         if (refusal.endsWith(LATER_MAP)) return refusal;
         return refusal
-                + ". Put that right and give the command again, or name the present archive with `--archive LOCATION`. "
+                + ". Put that right and give the command again, or name the present archive with `--archive LOCATION`."
+                + " If it was moved lately, `--archive FORMER` fetches what the former one holds. After that, "
                 + DO_WITHOUT;
     }
 
@@ -138,11 +139,13 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes) {
         return new Finding(need, reach + switch (need) {
             case NOTHING -> ", and the replica needs nothing more of it";
             case FETCH ->
-                ", and the replica lacks some of that. Give the command again. If it still cannot fetch the rest, "
+                ", and the replica lacks some of that. Give the command again. If it still cannot fetch the rest"
+                        + " and the archive was moved lately, give it with `--archive FORMER`. After that, "
                         + DO_WITHOUT;
             case OPERATORS_CHOICE ->
                 ", but in another history than the replica's. Add `--prefer replica` if this node's"
-                        + " copy served last. Otherwise add `--prefer archive`, and if that is refused, give the node a new disk";
+                        + " copy served last. Otherwise add `--prefer archive`, and if that is refused, stop the node and move"
+                        + " only this shard's data/consensus/group-N and data/stores/shard-N aside";
         });
     }
 

@@ -15,6 +15,7 @@ import java.util.function.Function;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.runtime.Loop;
 import org.payledger.server.api.Times;
+import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.LastState;
 import org.payledger.server.archive.ShardArchive;
@@ -75,6 +76,9 @@ final class Copies {
                     .insist(() -> bringUp(host, asked.terms(), state -> fetch(host, state, request, work, news),
                             news)));
         }).exceptionally(failure -> {
+            ArchiveSettings settings = maps.current().archive();
+            if (settings != null && settings.former() != null)
+                news.add("The former archive is " + settings.former() + ".");
             news.add(ArchiveCheck.refusal(shard, failure) + ".");
             return Stage.FAILED;
         }).thenComposeAsync(stage -> loop.offload(Loop.Workers.URGENT, () -> {

@@ -23,12 +23,20 @@ record Farewell(Loop loop, Maps maps, ArchiveSettings left, ClusterArchive forme
     }
 
     private void leave(long pauseNanos) {
-        if (left.isKeptBy(maps.current().archive())) return;
         loop.offload(Loop.Workers.URGENT, this::write).whenComplete((_, failure) -> {
             if (failure == null) return;
             if (pauseNanos == FIRST_PAUSE_NANOS)
                 LOG.warn("Could not yet mark the former archive as given up: {}", Destination.reasonOf(failure));
-            loop.schedule(pauseNanos, () -> leave(Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS)));
+            rest(pauseNanos, Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS));
+        });
+    }
+
+    /** If the cluster comes back, the note is due at once, since only that tells a restore where it has been meanwhile. */
+    private void rest(long leftNanos, long nextPauseNanos) {
+        loop.schedule(FIRST_PAUSE_NANOS, () -> {
+            if (leftNanos <= FIRST_PAUSE_NANOS || left.isKeptBy(maps.current().archive())) leave(nextPauseNanos);
+            else
+                rest(leftNanos - FIRST_PAUSE_NANOS, nextPauseNanos);
         });
     }
 

@@ -127,6 +127,21 @@ final class ArchiveIdentityTest {
         assertThat(archive.status().status().restorableUntil()).isNull();
     }
 
+    @Test
+    void anArchiveThatWasDownLearnsAtOnceWhereTheClusterWasMeanwhile() throws IOException {
+        archive.cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
+        var bridge = new SimulatedStore(() -> 0);
+        archive.bucket.apart.put("s3://bridge", _ -> bridge);
+        archive.setArchive(0, "s3://bridge");
+        ArchiveSettings away = script.recorded.archive();
+        script.runFor(70);
+        archive.bucket.failing.clear();
+        archive.setArchive(0, Bucket.SETTINGS.location());
+        script.runFor(3);
+        assertThat(new ClusterArchive(archive.store, script.recorded.cluster()).moves())
+                .extracting(ClusterArchive.Move::successor).contains(away);
+    }
+
     private long rebuildTheLeaderDuringAnOutage() {
         archive.cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
         long during = archive.deposit();

@@ -132,6 +132,8 @@ final class ForcedArchiveTest {
         archive.setArchive(0, MOVED);
         payAndLoseTheOthers();
         successor.objects.clear();
+        assertThat(archive.fetchCopy(2, 0).toString()).contains("The former archive is s3://simulated",
+                "--archive FORMER");
         script.terms = new ArchiveTerms(Bucket.SETTINGS.location(), null);
         assertRefused("origin is missing");
         script.terms = ArchiveTerms.WITHOUT;
