@@ -122,6 +122,16 @@ public final class RestorePlanner {
                 .findFirst();
     }
 
+    /** A shard whose log goes on beyond a time, after a gap, and has no checkpoint there. */
+    public Optional<Integer> shardWithGapAfter(long timeMicros) {
+        return IntStream.range(0, extents.size()).filter(shard -> extents.get(shard).stream()
+                .filter(later -> later.checkpoints().isEmpty() && later.untilMicros() > timeMicros)
+                .anyMatch(later -> extents.get(shard).stream().map(Extent::stretch)
+                        .anyMatch(earlier -> Stretch.BY_LINEAGE.compare(earlier, later.stretch()) == 0
+                                && earlier.firstIndex() < later.stretch().firstIndex())))
+                .boxed().findFirst();
+    }
+
     /** What can be restored, as part of a sentence. */
     public String describe() {
         String place = archive.store().describe(archive.folder());

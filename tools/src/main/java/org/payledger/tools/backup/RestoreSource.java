@@ -151,7 +151,10 @@ final class RestoreSource {
         RestorePlanner.Plan plan = asOf == null ? planner.newest() : planner.at(asOf);
         if (asOf == null) {
             long timeMicros = plan.point().timeMicros();
-            Optional<String> later = sequelOf(cluster, timeMicros).or(() -> planner.damageAfter(timeMicros));
+            Optional<String> later = sequelOf(cluster, timeMicros).or(() -> planner.damageAfter(timeMicros))
+                    .or(() -> planner.shardWithGapAfter(timeMicros).map(shard -> "the log of shard " + shard
+                            + " goes on after a gap, and has no checkpoint there. If the cluster used another archive"
+                            + " meanwhile, give that to --from"));
             if (later.isPresent())
                 throw new CommandFailure(
                         later.get() + ". To do without anything later, give --as-of " + Times.format(timeMicros));

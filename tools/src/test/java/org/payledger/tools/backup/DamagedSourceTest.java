@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.client.model.NewTransfer;
 import org.payledger.storage.files.Disk;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.TestCluster;
 
@@ -126,12 +127,37 @@ class DamagedSourceTest {
             open(old, "ann");
             await(old, "restorable_until");
         }
-        Path last = Files.writeString(chunksIn(folder).getLast(), "rot");
+        Path last = chunksIn(folder).getLast();
+        // The log goes on after a gap, and has no checkpoint there yet.
+        Path stretch = Disk.list(folder.resolve("shard-0")).getFirst();
+        Path afterGap = Path
+                .of(stretch.toString().replaceFirst("[0-9]+$", "" + Long.parseLong(last.getFileName().toString())));
+        Files.move(last, Files.createDirectories(afterGap.resolve("log")).resolve(last.getFileName()));
+        assertThat(ledgers.restore("new", "--from", archive).err()).contains("goes on after a gap", "--as-of");
+        Disk.deleteTree(afterGap);
+
+        Files.writeString(last, "rot");
         TestCluster.Run refused = ledgers.restore("new", "--from", archive);
         assertThat(refused.status()).as("%s", refused).isOne();
         assertThat(refused.err()).contains(last + " is damaged");
         String time = refused.err().strip().replaceFirst("(?s).*--as-of ", "");
         assertThat(ledgers.restore("new", "--from", archive, "--as-of", time).status()).isZero();
+    }
+
+    @Test
+    @KnownIssue(symptom = "the exit code] expected: 1 but was: 0")
+    void aRestoreLearnsOfAMoveThatLeftNoNote() throws Exception {
+        Path folder;
+        try (TestCluster old = ledgers.startNew("old")) {
+            folder = ledgers.folderOf(old);
+            await(old, "restorable_until");
+            old.run("cluster", "archive", root.resolve("next").toString());
+            open(old, "late");
+            await(old, "restorable_until");
+        }
+        // As if the archive had been down.
+        Disk.deleteTree(folder.resolve("moves"));
+        assertThat(ledgers.restore("new", "--from", archive).status()).as("the exit code").isEqualTo(1);
     }
 
     private TestCluster startWithShortKeys() throws IOException, InterruptedException {
