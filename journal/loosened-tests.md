@@ -589,13 +589,13 @@ developer, a model, read that change and found it as strict.
 
 ### What was done about them
 
-The same reader went on to 85cef826. It judged by reading, and ran no seed with an excuse taken out.
+The same reader went on to 6eb48cee. It judged by reading, and ran no seed with an excuse taken out.
 
 | Change | Verdict |
 |---|---|
-| The seeds' operator gives the default order again | Mostly mended. With an old map after a loss it names the archive, and an expected failure in `ShippingTest` pins the case that this avoids. It still goes on with `none` after a failed fetch, or a refusal that loses nothing, without judging why |
+| The seeds' operator gives the default order again | Mostly mended. With an old map after a loss it names the archive, and an expected failure in `ShippingTest` pins the case that this avoids. It still goes on with `none` after a failed fetch, or after any refusal for the archive's sake in a seed that loses nothing, without judging why |
 | A refusal for the archive's sake is judged by its words | Narrower. It must name a timeout, damage in a damaged archive, or a leader that there was, unless the copy does lack something |
 | The model frees only a request that follows its success in the feed, with the same amount, and gives the payer nothing | As narrow as the rule |
-| `--prefer`, the return of 88.00, the undated processor and the account that is refused everywhere | All are played again. The 88.00 now demands 97.78 of 100.00 and an exception. The status of two groups of archives still has no test |
+| `--prefer`, the return of 88.00, the undated processor and the account that is refused everywhere | All are played again. The 88.00 now demands 97.78 of 100.00 and an exception. `ArchiveIdentityTest` has the nodes that see different archives |
 | A late event whose key has not paid lists its day, where it was `unmatched` | Less exact, but still listed. The old row could say that nothing had moved of an event that was then applied |
 | `StripeNamesTest` and `StripeLossesTest` expect `pending` for a payment whose key a charge has left | As strict. That charge is another payment's, so it fails nothing |
