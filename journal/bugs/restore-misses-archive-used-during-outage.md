@@ -5,11 +5,10 @@
 **How it showed.** Archive A was down, so the cluster moved to B, and later back. It was lost before A had a new checkpoint. `restore` from A exited
 with 0, as of the outage's start, though B had the rest.
 
-**Cause.** A could not be given its note while it was down, and the note is dropped once the cluster is back.
+**Cause.** A could not be given its note while it was down, and the note was dropped once the cluster was back.
 
-**Fix.** If a shard's log goes on after a gap and has no checkpoint there, `restore` refuses unless it is given `--as-of`. It still cannot name B, and
-sees nothing if A has had no chunk since. A note of arrival that names the former archive would mend the first. It was not built, since forced quorums
-follow the same notes, and there was no time to run their simulations.
+**Fix.** The note is now written as soon as the cluster comes back, so `restore` names B. Without `--as-of`, it also refuses if a shard's log goes on
+after a gap and has no checkpoint there. If A never gets the note or a later chunk, it holds no trace of B, and that case stays open.
 
 **Test.** `DamagedSourceTest.aRestoreDoesNotTakeTheTimeBeforeADamagedEndOfTheLogForTheLatest`, and `aRestoreLearnsOfAMoveThatLeftNoNote`, which is
 expected to fail.
