@@ -11,3 +11,6 @@
 **Tests.** `ForcedArchiveTest.anArchiveThatTheClusterCameBackToCountsOnlyOnceItHasCaughtUp`.
 
 **Cost.** In that window the operator must do without the present archive.
+
+**Still open** for a move before the upgrade is finalized, whose map has neither a time nor a former location (`ForcedArchiveTest.anArchiveThatTheClusterCameBackToAtVersion6CountsOnlyOnceItHasCaughtUp`, which
+writes such a map by hand and is expected to fail). Refusing to move an archive until then has not been tried.

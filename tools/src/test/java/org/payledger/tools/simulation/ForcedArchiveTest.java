@@ -18,6 +18,7 @@ import org.payledger.server.shipping.ArchiveChanges;
 import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.server.shipping.CopyRequest;
 import org.payledger.server.shipping.CopyRequest.Stage;
+import org.payledger.testkit.KnownIssue;
 
 /** Node 2 is down while a second deposit is archived, and is then the only survivor. */
 final class ForcedArchiveTest {
@@ -155,6 +156,23 @@ final class ForcedArchiveTest {
         assertRefused("has not caught up");
         script.terms = ArchiveTerms.WITHOUT;
         assertForcedWith(2);
+    }
+
+    @Test
+    @KnownIssue(symptom = "the fetch.* expected: FAILED but was: DONE")
+    void anArchiveThatTheClusterCameBackToAtVersion6CountsOnlyOnceItHasCaughtUp() throws IOException {
+        archive.setArchive(0, MOVED);
+        script.runFor(2);
+        archive.deposit();
+        script.runFor(12);
+        List<String> stale = archive.store.namesWith("shard-0");
+        // As at that version, the map says neither when the archive moved nor from where.
+        script.change(0, map -> map.withArchive(oldMap.archive()));
+        script.runFor(2);
+        script.kill(0, 1);
+        archive.store.objects.keySet().removeIf(name -> name.contains("shard-0") && !stale.contains(name));
+        script.start(2);
+        assertThat(archive.ask(2, 0).stage()).as("the fetch").isEqualTo(Stage.FAILED);
     }
 
     @Test
