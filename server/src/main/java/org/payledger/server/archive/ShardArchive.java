@@ -29,6 +29,11 @@ public record ShardArchive(ClusterArchive cluster, int shard) {
         return extents;
     }
 
+    /** The last chunk of each stretch. They stay the same only while nobody uploads. */
+    public List<Chunk.Head> ends() throws IOException {
+        return survey().stream().flatMap(extent -> Stream.ofNullable(extent.last())).toList();
+    }
+
     /**
      * Adds the chunk that begins at an index, unless another replica has.
      *

@@ -4,6 +4,7 @@
  * <pre>
  * cluster-ID/origin                          the ledger's rules; written first
  * cluster-ID/identity-HEX                    the origin's identity again
+ * cluster-ID/claims/NAME                     which history may serve
  * cluster-ID/moves/VERSION                   where the cluster has archived since that version of its map
  * cluster-ID/revoked/HASH                    one for each API key that was ever revoked
  * cluster-ID/shard-N/files/NAME              the store's files, shared by the checkpoints

@@ -1,0 +1,89 @@
+package org.payledger.server.archive;
+
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.payledger.server.objects.ObjectStore;
+
+/**
+ * What an archive says of which history is the ledger. A forced quorum claims its shard for a lineage whose id is greater than
+ * every earlier one, and a restore that takes over claims the whole cluster. A claim is all in its object's name, so one listing
+ * reads them, and those of two archives can simply be joined.
+ *
+ * @param names of the objects, with those that withdraw others
+ */
+public record Claims(Set<String> names) {
+    public static final Claims NONE = new Claims(Set.of());
+
+    static final String FOLDER = "claims/";
+
+    private static final String TAKEOVER = "taken-over-by-";
+    private static final String WITHDRAWN = ".withdrawn";
+    private static final byte[] NOTHING = {'\n'};
+
+    public static Claims in(ClusterArchive archive) throws IOException {
+        return new Claims(archive.store().list(archive.folder() + FOLDER).stream().map(ObjectStore.Listed::name)
+                .filter(name -> name.matches("(shard-[0-9]+-[0-9a-f]{16}|" + TAKEOVER + "[^.]+)(\\.withdrawn)?"))
+                .collect(Collectors.toUnmodifiableSet()));
+    }
+
+    public static String ofLineage(int shard, long lineageId) {
+        return prefixOf(shard) + HexFormat.of().toHexDigits(lineageId);
+    }
+
+    static String ofTakeOver(String successor) {
+        return TAKEOVER + successor;
+    }
+
+    public static void make(ClusterArchive archive, String name) throws IOException {
+        archive.store().create(objectOf(archive, name), NOTHING);
+    }
+
+    /** Only for a claim that never served. A deletion alone would not do, since a write that failed may yet take effect. */
+    public static void withdraw(ClusterArchive archive, String name) throws IOException {
+        make(archive, name + WITHDRAWN);
+        archive.store().delete(objectOf(archive, name));
+    }
+
+    static String objectOf(ClusterArchive archive, String name) {
+        return archive.folder() + FOLDER + name;
+    }
+
+    public Claims and(Claims others) {
+        return new Claims(Stream.concat(names.stream(), others.names.stream()).collect(Collectors.toUnmodifiableSet()));
+    }
+
+    /** The ids of the lineages that have claimed a shard, the latest last. */
+    public List<Long> lineagesOf(int shard) {
+        return standing(prefixOf(shard)).map(HexFormat::fromHexDigitsToLong).toList();
+    }
+
+    /** The id of the only lineage of a shard that may serve, or 0 if none has claimed it. */
+    public long latestOf(int shard) {
+        return lineagesOf(shard).stream().reduce(0L, Math::max);
+    }
+
+    /** The cluster that a restore has put in this one's place. */
+    public Optional<String> successor() {
+        return successors().stream().findFirst();
+    }
+
+    List<String> successors() {
+        return standing(TAKEOVER).toList();
+    }
+
+    private Stream<String> standing(String prefix) {
+        return names.stream()
+                .filter(name -> name.startsWith(prefix) && !name.endsWith(WITHDRAWN)
+                        && !names.contains(name + WITHDRAWN))
+                .map(name -> name.substring(prefix.length())).sorted();
+    }
+
+    private static String prefixOf(int shard) {
+        return "shard-" + shard + "-";
+    }
+}

@@ -1,0 +1,183 @@
+package org.payledger.server.archive;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.payledger.server.objects.Location;
+import org.payledger.server.objects.ObjectStore;
+import org.payledger.storage.files.FileFailures;
+
+/**
+ * A restore's {@linkplain Claims claim} to be the ledger. It stops the source's cluster, in every archive that this has used, and
+ * each cluster that took over from it before. It blocks.
+ */
+public final class TakeOver implements AutoCloseable {
+    /** Lets so much time pass that every leader which reaches its archive has uploaded, and has read the claims. */
+    @FunctionalInterface
+    public interface Pause {
+        Pause REAL = () -> {
+            try {
+                Thread.sleep(Duration.ofSeconds(6));
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException();
+            }
+        };
+
+        void waitOutUploads() throws IOException;
+    }
+
+    /** Another history is alive, and no claim has been left. The message names the next step. */
+    public static final class Declined extends IOException {
+        Declined(String why) {
+            super(why);
+        }
+    }
+
+    /** One cluster's folder in one archive. */
+    public record Place(Location location, String cluster) {}
+
+    /** @param archive null if the new cluster has none */
+    private record Successor(@Nullable String archive) {}
+
+    private static final Sealed<Successor> FORMAT = new Sealed<>(0x504c4154, Successor.class);
+
+    private final Function<Location, ObjectStore> opener;
+    private final Map<Location, ObjectStore> stores = new HashMap<>();
+    private final List<Place> places = new ArrayList<>();
+    private final List<String> unreached = new ArrayList<>();
+    private final List<String> successors = new ArrayList<>();
+    private @Nullable String claim;
+
+    private TakeOver(Function<Location, ObjectStore> opener) {
+        this.opener = opener;
+    }
+
+    /**
+     * Finds where a takeover has to claim, and writes nothing. What cannot be read is {@link #unreached}.
+     *
+     * @param source an archive of the cluster that is restored
+     */
+    public static TakeOver from(Place source, Function<Location, ObjectStore> opener) {
+        var takeOver = new TakeOver(opener);
+        List<Place> found = new ArrayList<>(List.of(source));
+        for (int next = 0; next < found.size(); next++) {
+            Place place = found.get(next);
+            try {
+                // A successor that has never started has no origin, and is claimed all the same.
+                if (place.cluster.equals(source.cluster)) takeOver.archiveAt(place).origin();
+                takeOver.leadsOf(place).stream().filter(lead -> !found.contains(lead)).forEach(found::add);
+                takeOver.places.add(place);
+            } catch (IOException e) {
+                takeOver.unreached.add("the archive of the cluster " + place.cluster + " in " + place.location
+                        + " cannot be read: " + FileFailures.describe(e));
+            }
+        }
+        return takeOver;
+    }
+
+    /** Where it claims. Any other cluster than the source's has taken over before, and may hold later payments. */
+    public List<Place> places() {
+        return List.copyOf(places);
+    }
+
+    /** For each history that the claim may fail to stop, part of a sentence that says why. */
+    public List<String> unreached() {
+        return List.copyOf(unreached);
+    }
+
+    /**
+     * Claims the ledger for a new cluster. Once it returns, no node that reaches those archives acknowledges anything, so plan the
+     * restore only then. It watches first, so that a mistake does not stop a cluster that is alive.
+     *
+     * @param archive the new cluster's, where a later takeover looks for it. Null if it has none
+     */
+    public void claim(String cluster, @Nullable Location archive, Pause pause) throws IOException {
+        Map<Place, List<Chunk.Head>> ends = ends();
+        pause.waitOutUploads();
+        requireSilence(ends);
+        String name = Claims.ofTakeOver(cluster);
+        claim = name;
+        successors.add(cluster);
+        try {
+            byte[] bytes = FORMAT.seal(new Successor(archive == null ? null : archive.text()));
+            for (Place place : places)
+                archiveAt(place).store().create(Claims.objectOf(archiveAt(place), name), bytes);
+            pause.waitOutUploads();
+            requireSilence(ends);
+            for (Place place : places) {
+                if (!successors.containsAll(Claims.in(archiveAt(place)).successors()))
+                    throw new Declined("another restore is taking the ledger over. Let only one of them run");
+            }
+        } catch (IOException e) {
+            withdraw();
+            throw e;
+        }
+    }
+
+    /** Lets the old cluster serve again. Call it only if the new one can never start. */
+    public void withdraw() throws IOException {
+        if (claim == null) return;
+        for (Place place : places)
+            Claims.withdraw(archiveAt(place), claim);
+        claim = null;
+    }
+
+    @Override
+    public void close() {
+        stores.values().forEach(ObjectStore::close);
+    }
+
+    private List<Place> leadsOf(Place place) throws IOException {
+        ClusterArchive archive = archiveAt(place);
+        // A relative location starts at a node's directory, which lies beside the archive of `up`.
+        Path base = Objects.requireNonNullElse(place.location.directory(), Path.of(""));
+        List<Place> leads = new ArrayList<>();
+        archive.moves().stream().map(ClusterArchive.Move::successor).filter(Objects::nonNull)
+                .forEach(next -> leads.add(new Place(next.from(base), place.cluster)));
+        for (String cluster : Claims.in(archive).successors()) {
+            if (successors.contains(cluster)) continue;
+            successors.add(cluster);
+            String location = FORMAT.read(archive.store(),
+                    Claims.objectOf(archive, Claims.ofTakeOver(cluster))).archive;
+            if (location == null) unreached.add("the cluster " + cluster + " took over before, with no archive");
+            else
+                leads.add(new Place(new Location(location), cluster));
+        }
+        return leads.stream().distinct().toList();
+    }
+
+    private Map<Place, List<Chunk.Head>> ends() throws IOException {
+        Map<Place, List<Chunk.Head>> ends = new HashMap<>();
+        for (Place place : places) {
+            ClusterArchive archive = archiveAt(place);
+            List<Chunk.Head> heads = new ArrayList<>();
+            for (int shard = archive.lastShard(); shard >= 0; shard--)
+                heads.addAll(archive.shard(shard).ends());
+            ends.put(place, heads);
+        }
+        return ends;
+    }
+
+    private void requireSilence(Map<Place, List<Chunk.Head>> before) throws IOException {
+        Map<Place, List<Chunk.Head>> now = ends();
+        for (Place place : places) {
+            if (!Objects.equals(before.get(place), now.get(place))) {
+                throw new Declined("the cluster " + place.cluster + " still uploads to " + place.location
+                        + ", so it may be serving. Stop all its nodes, and give the command again");
+            }
+        }
+    }
+
+    private ClusterArchive archiveAt(Place place) {
+        return new ClusterArchive(stores.computeIfAbsent(place.location, opener), place.cluster);
+    }
+}

@@ -1,0 +1,105 @@
+package org.payledger.server.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.consensus.LogEntry;
+import org.payledger.consensus.LogMark;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.objects.Location;
+
+final class TakeOverTest {
+    private final Location first;
+    private final Location second;
+    private final ClusterArchive old;
+
+    TakeOverTest(@TempDir Path root) throws IOException {
+        first = Location.of(root.resolve("first"));
+        second = Location.of(root.resolve("second"));
+        old = begun(first);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void isDeclinedAndLeavesNoClaimIfTheOldClusterUploads(int duringPause) throws IOException {
+        var pauses = new AtomicInteger();
+
+        assertThatThrownBy(() -> takeOver("new", () -> {
+            assertThat(Claims.in(old).successors()).hasSize(pauses.get());
+            if (pauses.incrementAndGet() == duringPause) upload();
+        })).isInstanceOf(TakeOver.Declined.class).hasMessageContaining("still uploads");
+
+        assertThat(Claims.in(old).successor()).isEmpty();
+    }
+
+    @Test
+    void aSecondTakeOverStopsTheFirstOnesClusterToo() throws IOException {
+        takeOver("earlier", () -> {});
+        takeOver("later", () -> {});
+
+        assertThat(Claims.in(new ClusterArchive(second.open(), "earlier")).successor()).contains("later");
+        assertThat(Claims.in(new ClusterArchive(second.open(), "later")).successor()).isEmpty();
+    }
+
+    @Test
+    void claimsTheArchiveThatTheClusterHasMovedTo() throws IOException {
+        ClusterArchive moved = begun(second);
+        old.note(new ClusterArchive.Move(7, new ArchiveSettings(second.text(), 1)));
+
+        takeOver("new", () -> {});
+
+        assertThat(Claims.in(moved).successor()).contains("new");
+    }
+
+    @Test
+    void givesWayToARestoreThatClaimsMeanwhile() throws IOException {
+        assertThatThrownBy(() -> takeOver("slow", () -> {
+            if (Claims.in(old).successor().isEmpty()) takeOver("quick", () -> {});
+        })).hasMessageContaining("another restore");
+
+        assertThat(Claims.in(old).successors()).containsExactly("quick");
+    }
+
+    @Test
+    void aWithdrawnClaimStaysSoIfItsWriteArrivesLate() throws IOException {
+        Claims.withdraw(old, Claims.ofLineage(0, 5));
+        Claims.make(old, Claims.ofLineage(0, 5));
+        Claims.make(old, Claims.ofLineage(0, 3));
+
+        assertThat(Claims.in(old).latestOf(0)).isEqualTo(3);
+    }
+
+    @Test
+    void aBareDirectoryIsNotTakenForTheArchive() {
+        try (var takeOver = TakeOver.from(new TakeOver.Place(second, "old"), Location::open)) {
+            assertThat(takeOver.places()).isEmpty();
+            assertThat(takeOver.unreached()).singleElement().asString().contains("origin is missing");
+        }
+    }
+
+    private static ClusterArchive begun(Location location) throws IOException {
+        var archive = new ClusterArchive(location.open(), "old");
+        archive.begin(new ClusterArchive.Origin(1, 0, LedgerRules.defaults(1), SlotMap.even(1)));
+        return archive;
+    }
+
+    private void takeOver(String cluster, TakeOver.Pause pause) throws IOException {
+        try (var takeOver = TakeOver.from(new TakeOver.Place(first, "old"), Location::open)) {
+            takeOver.claim(cluster, second, pause);
+        }
+    }
+
+    private void upload() throws IOException {
+        old.shard(0).append(Stretch.after(LogMark.START, 0), 1, List.of(new LogEntry(1, 1, 0, new byte[0])),
+                new Standing(1, 0, 0, List.of(new Standing.Growth(1, 0)), 1, List.of(), List.of(), 0, null));
+    }
+}
