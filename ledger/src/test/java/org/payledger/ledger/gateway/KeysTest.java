@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Fact;
@@ -69,6 +71,23 @@ final class KeysTest extends LedgerScript {
         assertThat(reason(submit(keyOn(1), payment(ann, shop, 100, 0))))
                 .isEqualTo(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED);
         assertThat(balance(ann)).isEqualTo(1000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {23, 25, 20 * 24, 31 * 24})
+    void aKeyIsKeptForItsRetentionAfterALateResult(int hours) {
+        Order order = payment(ann, shop, 100, 0);
+        world.setReachable(0, false);
+        assertThatThrownBy(() -> submit(keyOn(1), order)).isInstanceOf(Unavailable.class);
+        world.setReachable(0, true);
+        world.age(hours * DAY / 24);
+        submit(keyOn(1), order);
+        Outcome<Recorded> result = submit(keyOn(1), order);
+        world.age(30 * DAY);
+        assertThat(submit(keyOn(1), order)).isEqualTo(result);
+        assertThat(balance(ann)).isEqualTo(hours < 24 ? 900 : 1000);
+        world.age(3 * DAY);
+        assertThat(submit(keyOn(1), payment(bob, shop, 7, 0))).isInstanceOf(Outcome.Applied.class);
     }
 
     @Test

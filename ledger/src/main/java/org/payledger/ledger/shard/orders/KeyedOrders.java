@@ -118,8 +118,9 @@ public final class KeyedOrders {
             put(key, new Claim(lapsed.fingerprint(), lapsed.shard(), header.clock));
             return claim(KeyedCommand.of(command.claim()));
         }
-        // Later than the lapsed claim, so that it wins if both are copied in a move.
-        Claim refused = new Claim(lapsed.fingerprint(), ownedSlots.shard, lapsed.time() + 1);
+        // The refusal's retention starts now. It is later than the lapsed claim, so it wins if both are copied in a move.
+        long time = Math.max(lapsed.time() + 1, header.follows(RuleVersion.V0_7) ? header.clock : 0);
+        Claim refused = new Claim(lapsed.fingerprint(), ownedSlots.shard, time);
         Reply.Refused expired = Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED);
         put(key, refused);
         keys.results.put(RowKeys.result(refused.time(), key.digest()), new KeyResult.Refused(expired.refusal(), null));
