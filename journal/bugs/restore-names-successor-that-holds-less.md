@@ -7,7 +7,7 @@ exit code 0 and without all that B held. A note that was written late misled it 
 
 **Cause.** The last note was taken to say where the latest time is. It says only where the cluster meant to write.
 
-**Fix.** `MovedArchives` looks at every archive that any note leads to. The given one is refused only if another reaches further or cannot be read,
+**Fix.** `Sequels` looks at every archive that any note leads to. The given one is refused only if another reaches further or cannot be read,
 and the refusal says how far each reaches.
 
 **Test.** `RevocationsTest.aFormerArchiveIsNotTakenForTheLatestAndLeadsToLaterRevocations`.

@@ -72,7 +72,7 @@ public record Claims(Set<String> names) {
         return successors().stream().findFirst();
     }
 
-    List<String> successors() {
+    public List<String> successors() {
         return standing(TAKEOVER).toList();
     }
 

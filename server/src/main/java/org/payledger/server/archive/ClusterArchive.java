@@ -1,15 +1,18 @@
 package org.payledger.server.archive;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Fixed;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.objects.BadObject;
+import org.payledger.server.objects.Location;
 import org.payledger.server.objects.ObjectStore;
 
 /** One cluster's part of an archive. */
@@ -102,6 +105,14 @@ public record ClusterArchive(ObjectStore store, String cluster) {
         for (String name : notesAfter(0))
             all.add(MOVE.read(store, name));
         return all;
+    }
+
+    /** The locations that the notes name, if this archive is at {@code own}. */
+    public List<Location> movedTo(Location own) throws IOException {
+        // A relative location starts at a node's directory, which lies beside the archive of `up`.
+        Path base = Objects.requireNonNullElse(own.directory(), Path.of(""));
+        return moves().stream().map(Move::successor).filter(Objects::nonNull).map(next -> next.from(base)).distinct()
+                .toList();
     }
 
     private List<String> notesAfter(long mapVersion) throws IOException {

@@ -2,7 +2,6 @@ package org.payledger.server.archive;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,16 +63,17 @@ public final class TakeOver implements AutoCloseable {
     /**
      * Finds where a takeover has to claim, and writes nothing. What cannot be read is {@link #unreached}.
      *
-     * @param source an archive of the cluster that is restored
+     * @param sources archives of the cluster that is restored, and of any other that may be the ledger
      */
-    public static TakeOver from(Place source, Function<Location, ObjectStore> opener) {
+    public static TakeOver from(List<Place> sources, Function<Location, ObjectStore> opener) {
         var takeOver = new TakeOver(opener);
-        List<Place> found = new ArrayList<>(List.of(source));
+        List<Place> found = new ArrayList<>(sources);
         for (int next = 0; next < found.size(); next++) {
             Place place = found.get(next);
             try {
                 // A successor that has never started has no origin, and is claimed all the same.
-                if (place.cluster.equals(source.cluster)) takeOver.archiveAt(place).origin();
+                if (sources.stream().anyMatch(source -> source.cluster.equals(place.cluster)))
+                    takeOver.archiveAt(place).origin();
                 takeOver.leadsOf(place).stream().filter(lead -> !found.contains(lead)).forEach(found::add);
                 takeOver.places.add(place);
             } catch (IOException e) {
@@ -138,11 +138,8 @@ public final class TakeOver implements AutoCloseable {
 
     private List<Place> leadsOf(Place place) throws IOException {
         ClusterArchive archive = archiveAt(place);
-        // A relative location starts at a node's directory, which lies beside the archive of `up`.
-        Path base = Objects.requireNonNullElse(place.location.directory(), Path.of(""));
         List<Place> leads = new ArrayList<>();
-        archive.moves().stream().map(ClusterArchive.Move::successor).filter(Objects::nonNull)
-                .forEach(next -> leads.add(new Place(next.from(base), place.cluster)));
+        archive.movedTo(place.location).forEach(next -> leads.add(new Place(next, place.cluster)));
         for (String cluster : Claims.in(archive).successors()) {
             if (successors.contains(cluster)) continue;
             successors.add(cluster);

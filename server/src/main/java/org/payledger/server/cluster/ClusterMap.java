@@ -44,6 +44,8 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
     /** Each replica costs memory, files and heartbeats, and a shard cannot be removed, so a mistyped count would last. */
     private static final int MAX_REPLICAS_PER_NODE = 256;
 
+    private static final String COPY = "copy-";
+
     static final Codec<ClusterMap> CODEC = Codec.of(ClusterMap.class);
     private static final Placement UNFOUNDED = new Placement(List.of(), null, List.of());
 
@@ -65,6 +67,16 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         require(replicas == 1 || replicas == 3 || replicas == 5, "a shard has 1, 3 or 5 replicas");
         return new ClusterMap(FORMAT, UUID.randomUUID().toString(), 1, replicas, rules, genesis, slots, null, List.of(),
                 Collections.nCopies(slots.shards(), UNFOUNDED));
+    }
+
+    /** The same new cluster, as a copy of a ledger. Its id says so, and is in each of its archives and backups. */
+    public ClusterMap asCopy() {
+        return new ClusterMap(format, COPY + cluster, version, replicas, rules, genesis, slots, moving, members,
+                placements, archive);
+    }
+
+    public static boolean isCopy(String cluster) {
+        return cluster.startsWith(COPY);
     }
 
     /**

@@ -80,7 +80,7 @@ final class TakeOverTest {
 
     @Test
     void aBareDirectoryIsNotTakenForTheArchive() {
-        try (var takeOver = TakeOver.from(new TakeOver.Place(second, "old"), Location::open)) {
+        try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(second, "old")), Location::open)) {
             assertThat(takeOver.places()).isEmpty();
             assertThat(takeOver.unreached()).singleElement().asString().contains("origin is missing");
         }
@@ -93,7 +93,7 @@ final class TakeOverTest {
     }
 
     private void takeOver(String cluster, TakeOver.Pause pause) throws IOException {
-        try (var takeOver = TakeOver.from(new TakeOver.Place(first, "old"), Location::open)) {
+        try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
             takeOver.claim(cluster, second, pause);
         }
     }

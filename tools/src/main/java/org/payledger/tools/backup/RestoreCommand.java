@@ -52,6 +52,15 @@ public final class RestoreCommand implements Callable<Integer> {
             + org.payledger.tools.cli.Times.HELP)
     private @Nullable Instant asOf;
 
+    @Option(names = "--take-over", description = "Make the new cluster the ledger. The old one must have stopped, and its archive keeps it from serving again.")
+    private boolean takesOver;
+
+    @Option(names = "--copy", description = "Make a copy, as for a drill, and leave the ledger as it is. This is the default on loopback.")
+    private boolean copies;
+
+    @Option(names = "--old-cluster-is-gone", description = "Take over even if the old cluster's archive cannot be read or written.")
+    private boolean isOldClusterGone;
+
     @Option(names = "--fetch-on-nodes", negatable = true, description = "Have each node fetch its own part when it first starts. Default: on, unless the nodes are on loopback or the source is a copied backup in a directory.")
     private @Nullable Boolean fetchOnNodes;
 
@@ -73,11 +82,44 @@ public final class RestoreCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         List<Site> sites = nodes.sites();
-        PrintWriter out = spec.commandLine().getOut();
         PrintWriter err = spec.commandLine().getErr();
         archive.requireChoiceFor(sites);
+        requirePurposeFor(sites);
         ArchiveSettings settings = archive.settings(null);
-        RestoreSource.Found found = RestoreSource.find(from, asOf == null ? null : microsOf(asOf), err::println);
+        RestoreSource.Found found = RestoreSource.find(from, asOf == null ? null : microsOf(asOf), takesOver,
+                err::println);
+        RestorePoint point = found.point();
+        ClusterMap fresh = ClusterMap.empty(LedgerOptions.replicas(replicas, sites.size()), point.rules(),
+                point.genesis(), point.slots()).withArchive(settings);
+        ClusterMap empty = takesOver && !ClusterMap.isCopy(point.history()) ? fresh : fresh.asCopy();
+        var directory = new ClusterDirectory(dir);
+        if (!takesOver) return write(found, directory, empty, sites);
+
+        if (directory.holdsCluster()) throw new CommandFailure(dir + " already holds a cluster");
+        try (var predecessors = new Predecessors(found, settings == null ? null : new Location(settings.location()))) {
+            try {
+                predecessors.claim(empty.cluster(), asOf == null, isOldClusterGone, err::println);
+                return write(found, directory, empty, sites);
+            } finally {
+                if (!directory.holdsCluster()) predecessors.withdraw(err::println);
+            }
+        }
+    }
+
+    private void requirePurposeFor(List<Site> sites) {
+        if (takesOver == copies && (copies || !sites.getFirst().http().isLoopback())) {
+            throw new CommandFailure("give either --take-over, to replace the ledger's cluster, or --copy, to leave it"
+                    + " running", ExitCode.USAGE);
+        }
+        if (isOldClusterGone && !takesOver)
+            throw new CommandFailure("--old-cluster-is-gone needs --take-over", ExitCode.USAGE);
+    }
+
+    private int write(RestoreSource.Found found, ClusterDirectory directory, ClusterMap empty, List<Site> sites)
+            throws IOException {
+        PrintWriter out = spec.commandLine().getOut();
+        PrintWriter err = spec.commandLine().getErr();
+        ArchiveSettings settings = empty.archive();
         RestorePoint point = found.point();
         Set<String> lacking = new TreeSet<>();
         Restoration restoration = withHistory(new Restoration(found.places().getFirst().text(), point,
@@ -90,11 +132,6 @@ public final class RestoreCommand implements Callable<Integer> {
                     "the old history is incomplete, so no cluster was written. Put back the objects that"
                             + " are named above, or give --accept-missing-history");
         }
-        var directory = new ClusterDirectory(dir);
-        ClusterMap empty = ClusterMap
-                .empty(LedgerOptions.replicas(replicas, sites.size()), point.rules(), point.genesis(),
-                        point.slots())
-                .withArchive(settings);
         boolean isShared = point.replays() != null || Location.isBucket(restoration.location());
         boolean onNodes = fetchOnNodes != null ? fetchOnNodes : isShared && !sites.getFirst().http().isLoopback();
         ClusterMap map = onNodes
@@ -102,6 +139,9 @@ public final class RestoreCommand implements Callable<Integer> {
                 : fetchHere(directory, empty, sites, restoration);
         out.println("Restored the ledger as of " + Times.format(point.timeMicros()) + ".");
         found.notes().forEach(out::println);
+        if (!takesOver) out.println("This is a copy, so the old cluster can still pay. Use --take-over to replace it.");
+        else if (ClusterMap.isCopy(map.cluster()))
+            out.println("This replaces a copy, and does not stop the cluster which that was copied from.");
         InitCommand.report(out, directory, map, nodes.security());
         if (onNodes)
             out.println("Each node fetches its shards from " + restoration.location() + " when it first starts.");

@@ -17,17 +17,20 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.api.Times;
+import org.payledger.server.archive.Claims;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.RestorePlanner;
 import org.payledger.server.archive.RestorePoint;
+import org.payledger.server.archive.TakeOver;
+import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.Location;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.tools.cli.CommandFailure;
 
 /**
- * Finds what {@code restore --from} means: a backup, one cluster's archive, or a place that holds only one cluster's. It never
- * chooses between histories, since no count or date tells the ledger from a drill or from a cluster that was given up.
+ * Finds what {@code restore --from} means: a backup, one cluster's archive, or a place that holds only one cluster's. Only claims
+ * choose between histories, since no count or date tells the ledger from a drill or from a cluster that was given up.
  */
 final class RestoreSource {
     /**
@@ -38,18 +41,21 @@ final class RestoreSource {
 
     private final Vault vault;
     private final @Nullable Long asOf;
+    private final boolean takesOver;
     private final Executor threads;
     private final Consumer<String> warn;
 
-    private RestoreSource(Vault vault, @Nullable Long asOf, Executor threads, Consumer<String> warn) {
+    private RestoreSource(Vault vault, @Nullable Long asOf, boolean takesOver, Executor threads,
+            Consumer<String> warn) {
         this.vault = vault;
         this.asOf = asOf;
+        this.takesOver = takesOver;
         this.threads = threads;
         this.warn = warn;
     }
 
     /** @param asOf in microseconds; null for the latest time */
-    static Found find(Location from, @Nullable Long asOf, Consumer<String> warn) throws IOException {
+    static Found find(Location from, @Nullable Long asOf, boolean takesOver, Consumer<String> warn) throws IOException {
         Path path = from.directory();
         boolean isBackup = path == null ? RestorePoint.isBackup(from.name()) : !Files.isDirectory(path);
         if (path != null && Files.notExists(path, LinkOption.NOFOLLOW_LINKS))
@@ -58,7 +64,7 @@ final class RestoreSource {
         String cluster = isBackup || parent == null ? null : clusterAt(from);
         try (Vault vault = Vault.at(parent != null && (isBackup || cluster != null) ? parent : from);
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            var source = new RestoreSource(vault, asOf, threads, warn);
+            var source = new RestoreSource(vault, asOf, takesOver, threads, warn);
             if (isBackup) return source.backup(from.name());
             return cluster == null ? source.anywhere() : source.planned(cluster, source.planner(cluster));
         }
@@ -84,8 +90,8 @@ final class RestoreSource {
     }
 
     private Found anywhere() throws IOException {
-        List<Vault.Listed> backups = vault.listed();
-        List<ClusterArchive> archives = ClusterArchive.in(vault.store);
+        List<Vault.Listed> backups = new ArrayList<>(vault.listed());
+        List<ClusterArchive> archives = new ArrayList<>(ClusterArchive.in(vault.store));
         Set<String> histories = new HashSet<>();
         archives.forEach(archive -> histories.add(archive.cluster()));
         for (Vault.Listed backup : backups) {
@@ -95,11 +101,21 @@ final class RestoreSource {
             else
                 throw undecided(CommandFailure.describe(Objects.requireNonNull(backup.failure())), archives, backups);
         }
+        if (histories.size() > 1 && asOf == null) {
+            histories.removeAll(replacedAmong(archives));
+            if (histories.size() == 1) {
+                archives.removeIf(archive -> !histories.contains(archive.cluster()));
+                backups.removeIf(backup -> backup.point() != null && !histories.contains(backup.point().history()));
+            }
+        }
         if (histories.size() > 1) {
             throw undecided(vault.location + " holds the histories of several clusters, and only you know which is the"
                     + " ledger. A cluster's id is in its cluster-map.json, and in each node's map.json", archives,
                     backups);
         }
+        if (takesOver && histories.stream().anyMatch(ClusterMap::isCopy))
+            throw undecided(vault.location + " holds only a copy of the ledger, such as a drill makes", archives,
+                    backups);
         for (Vault.Listed backup : backups) {
             if (asOf != null && backup.point() != null && backup.timeMicros() == asOf) return backup(backup.name());
         }
@@ -115,6 +131,24 @@ final class RestoreSource {
                 && planner.spans().stream().noneMatch(span -> span.untilMicros() >= newest.timeMicros()))
             throw undecided(newest.name() + " may hold what the archive beside it lacks", archives, backups);
         return planned(archives.getFirst().cluster(), planner);
+    }
+
+    /** The clusters that another has taken over from, if that one can be restored from here. */
+    private Set<String> replacedAmong(List<ClusterArchive> archives) throws IOException {
+        Set<String> replaced = new HashSet<>();
+        for (ClusterArchive archive : archives) {
+            if (Claims.in(archive).successors().stream().anyMatch(this::isRestorable)) replaced.add(archive.cluster());
+        }
+        return replaced;
+    }
+
+    private boolean isRestorable(String cluster) {
+        try {
+            return !planner(cluster).spans().isEmpty();
+        } catch (IOException _) {
+            // The list of choices gives the reason.
+            return false;
+        }
     }
 
     /** Lists each archive, and the newest backup of each history. */
@@ -155,21 +189,25 @@ final class RestoreSource {
                     .or(() -> planner.shardWithGapAfter(timeMicros).map(shard -> "the log of shard " + shard
                             + " goes on after a gap, and has no checkpoint there. If the cluster used another archive"
                             + " meanwhile, give that to --from"));
-            if (later.isPresent())
-                throw new CommandFailure(
-                        later.get() + ". To do without anything later, give --as-of " + Times.format(timeMicros));
+            if (later.isPresent()) throw notLatest(later.get(), timeMicros);
         }
         return new Found(List.of(vault.location), plan.point(), plan.later());
     }
 
-    /** What the cluster may have done after a time without this archive. */
+    static CommandFailure notLatest(String why, long timeMicros) {
+        return new CommandFailure(why + ". To do without anything later, give --as-of " + Times.format(timeMicros));
+    }
+
+    static String goesOnIn(List<String> archives) {
+        return "the ledger may have gone on, so give the archive that reaches furthest to --from: "
+                + String.join("; ", archives);
+    }
+
+    /** What the ledger may have done after a time without this archive. */
     private Optional<String> sequelOf(String cluster, long timeMicros) throws IOException {
         var archive = new ClusterArchive(vault.store, cluster);
-        List<String> others = MovedArchives.beyond(timeMicros, archive, vault.location, threads);
-        if (!others.isEmpty()) {
-            return Optional.of("the cluster has used other archives, so give the one that reaches furthest to --from: "
-                    + String.join("; ", others));
-        }
+        List<String> others = Sequels.of(new TakeOver.Place(vault.location, cluster), timeMicros);
+        if (!others.isEmpty()) return Optional.of(goesOnIn(others));
         return archive.moveAfter(0).filter(move -> move.successor() == null)
                 .map(_ -> "the cluster turned this archive off, and went on without it");
     }

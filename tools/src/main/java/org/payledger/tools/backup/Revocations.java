@@ -76,7 +76,7 @@ final class Revocations {
 
     private void noteSuccessorsOf(ClusterArchive archive, Location place) throws IOException {
         try {
-            MovedArchives.notedIn(archive, place).forEach(next -> note(new Lead(next, archive.cluster())));
+            archive.movedTo(place).forEach(next -> note(new Lead(next, archive.cluster())));
         } catch (BadObject e) {
             warnOf(CommandFailure.describe(e));
         }

@@ -1,0 +1,129 @@
+package org.payledger.tools.backup;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.payledger.server.archive.Claims;
+import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.archive.RestorePoint;
+import org.payledger.server.archive.TakeOver;
+import org.payledger.server.archive.TakeOver.Place;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.objects.Location;
+import org.payledger.server.objects.ObjectStore;
+import org.payledger.tools.cli.CommandFailure;
+
+/** Stops every cluster that a restored one takes over from, or refuses the restore. */
+final class Predecessors implements AutoCloseable {
+    private final RestoreSource.Found source;
+    private final @Nullable Location archive;
+    private final List<String> unreached = new ArrayList<>();
+    private final TakeOver takeOver;
+
+    /** @param archive the new cluster's */
+    Predecessors(RestoreSource.Found source, @Nullable Location archive) {
+        this.source = source;
+        this.archive = archive;
+        takeOver = TakeOver.from(find(), Location::open);
+        unreached.addAll(takeOver.unreached());
+    }
+
+    /**
+     * @param wantsLatest whether anything later than the source refuses the restore
+     * @param isOldClusterGone the operator's word, which stands in for an archive that cannot be claimed
+     */
+    void claim(String cluster, boolean wantsLatest, boolean isOldClusterGone, Consumer<String> say) throws IOException {
+        if (!isOldClusterGone && !unreached.isEmpty()) throw unclaimed(String.join("; ", unreached));
+        List<Place> rivals = wantsLatest ? notReplaced() : List.of();
+        requireNothingLater(rivals);
+        if (takeOver.places().isEmpty()) return;
+        say.accept("Making sure that the old cluster has stopped...");
+        try {
+            takeOver.claim(cluster, archive, TakeOver.Pause.REAL);
+        } catch (TakeOver.Declined e) {
+            throw new CommandFailure(CommandFailure.describe(e) + ". For a drill, give --copy instead");
+        } catch (IOException e) {
+            if (!isOldClusterGone) throw unclaimed(CommandFailure.describe(e));
+            say.accept("The old cluster's archive could not be claimed: " + CommandFailure.describe(e));
+        }
+        requireNothingLater(rivals);
+    }
+
+    /** Call it only if no cluster has been written. */
+    void withdraw(Consumer<String> say) {
+        try {
+            takeOver.withdraw();
+        } catch (IOException e) {
+            say.accept("A claim may be left, which keeps the old cluster from serving: " + CommandFailure.describe(e));
+        }
+    }
+
+    @Override
+    public void close() {
+        takeOver.close();
+    }
+
+    /**
+     * The source's cluster, and each other one of its ledger in the locations at hand, since an earlier release's restores left no
+     * claims and its backups name no cluster. A copy and the ledger never stop each other.
+     */
+    private List<Place> find() {
+        RestorePoint point = source.point();
+        Set<Place> places = new LinkedHashSet<>();
+        if (point.replays() != null) places.add(new Place(source.places().getFirst(), point.history()));
+        else if (point.source() instanceof RestorePoint.Source(String cluster, String location, _) && location != null)
+            places.add(new Place(new Location(location), cluster));
+        if (ClusterMap.isCopy(point.history())) return List.copyOf(places);
+
+        Set<Location> locations = new LinkedHashSet<>(source.places());
+        places.forEach(place -> locations.add(place.location()));
+        if (archive != null) locations.add(archive);
+        for (Location location : locations) {
+            try (ObjectStore store = location.open()) {
+                ClusterArchive.in(store).stream().filter(this::mayBeTheLedger)
+                        .forEach(other -> places.add(new Place(location, other.cluster())));
+            } catch (IOException e) {
+                unreached.add(location + " cannot be read: " + CommandFailure.describe(e));
+            }
+        }
+        return List.copyOf(places);
+    }
+
+    private boolean mayBeTheLedger(ClusterArchive other) {
+        try {
+            return !ClusterMap.isCopy(other.cluster())
+                    && other.origin().rules().ledgerId() == source.point().rules().ledgerId();
+        } catch (IOException e) {
+            unreached.add(CommandFailure.describe(e));
+            return false;
+        }
+    }
+
+    /** What a cluster did after it had been replaced is not the ledger's history. */
+    private List<Place> notReplaced() throws IOException {
+        List<Place> places = new ArrayList<>();
+        for (Place place : takeOver.places()) {
+            try (ObjectStore store = place.location().open()) {
+                if (place.cluster().equals(source.point().history())
+                        || Claims.in(new ClusterArchive(store, place.cluster())).successor().isEmpty())
+                    places.add(place);
+            }
+        }
+        return places;
+    }
+
+    private void requireNothingLater(List<Place> places) {
+        long timeMicros = source.point().timeMicros();
+        List<String> later = Sequels.among(places, source.places().getFirst(), timeMicros);
+        if (!later.isEmpty()) throw RestoreSource.notLatest(RestoreSource.goesOnIn(later), timeMicros);
+    }
+
+    private static CommandFailure unclaimed(String why) {
+        return new CommandFailure(why + ". So nothing would stop the old cluster from paying beside the new one. If its"
+                + " nodes can never start again, give --old-cluster-is-gone");
+    }
+}

@@ -1,0 +1,153 @@
+package org.payledger.tools.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.storage.files.Disk;
+import org.payledger.tools.cluster.LocalCluster;
+import org.payledger.tools.cluster.TestCluster;
+
+/** What {@code restore --take-over} and {@code --copy} claim, choose and refuse. */
+@Timeout(240)
+class RestorePurposeTest {
+    private final SmallLedgers ledgers;
+    private final Path archive;
+    private final Path backups;
+
+    RestorePurposeTest(@TempDir Path root) {
+        ledgers = new SmallLedgers(root);
+        archive = ledgers.archive();
+        backups = root.resolve("backups");
+    }
+
+    @Test
+    void beyondLoopbackExactlyOnePurposeIsDemanded() throws IOException {
+        TestCluster.Run neither = TestCluster.command("restore", "--from", archive.toString(), "--archive", "none",
+                "--dir", ledgers.root().resolve("new").toString(), "a.example");
+        TestCluster.Run both = ledgers.restore("new", "--from", archive, "--take-over", "--copy");
+        assertThat(List.of(neither, both)).allSatisfy(run -> {
+            assertThat(run.status()).isEqualTo(2);
+            assertThat(run.err()).contains("either --take-over");
+        });
+    }
+
+    @Test
+    void aRunningClusterIsStoppedByNeitherATakeoverNorItsCopysTakeover() throws Exception {
+        try (TestCluster production = ledgers.startNew("production")) {
+            archived(production, "ann");
+            assertRefused(takeOver("new", archive), "still uploads", "--copy");
+            Path copy;
+            try (TestCluster drill = ledgers.startRestored("drill", "--from", archive, "--archive", archive)) {
+                archived(drill, "trial");
+                copy = ledgers.folderOf(drill);
+            }
+            TestCluster.Run again = takeOver("second-drill", copy);
+            assertThat(again.status()).as("%s", again).isZero();
+            assertThat(again.out()).contains("replaces a copy");
+            assertThat(claims()).singleElement().matches(claim -> claim.startsWith(copy));
+            SmallLedgers.open(production, "bob");
+        }
+    }
+
+    @Test
+    void claimsChooseTheClusterThatTookOver() throws Exception {
+        Path old = stoppedCluster();
+        assertThat(takeOver("second", archive).status()).isZero();
+        try (TestCluster second = ledgers.start("second")) {
+            archived(second, "bob");
+        }
+        assertRefused(takeOver("stale", old), "may have gone on", "--as-of");
+        try (TestCluster third = ledgers.startRestored("third", "--from", archive)) {
+            assertThat(SmallLedgers.has(third, "bob")).isTrue();
+        }
+    }
+
+    @Test
+    void aReplacedClustersArchiveNamesThatOfItsSuccessor() throws Exception {
+        stoppedCluster();
+        Path elsewhere = ledgers.root().resolve("elsewhere");
+        try (TestCluster second = ledgers.startRestored("second", "--take-over", "--from", archive, "--archive",
+                elsewhere)) {
+            archived(second, "bob");
+        }
+        assertRefused(ledgers.restore("stale", "--from", archive), elsewhere.toString());
+    }
+
+    @Test
+    void aCopyIsNotTakenForTheLedgerOnceItIsAlone() throws Exception {
+        Path old = stoppedCluster();
+        try (TestCluster drill = ledgers.startRestored("drill", "--from", archive, "--archive", archive)) {
+            archived(drill, "trial");
+        }
+        assertThat(claims()).isEmpty();
+        Disk.deleteTree(old);
+        assertRefused(takeOver("new", archive), "only a copy", "cluster-copy-");
+    }
+
+    @Test
+    void aBackupTakesOverOnlyWithTheOperatorsWordIfItsArchiveIsLaterOrLost() throws Exception {
+        try (TestCluster old = ledgers.startNew("old")) {
+            archived(old, "ann");
+            SmallLedgers.backupOf(old, backups);
+            archived(old, "bob");
+        }
+        TestCluster.Run stale = ledgers.restore("new", "--take-over", "--from", backups);
+        assertRefused(stale, archive.toString(), "--as-of");
+        String time = stale.err().strip().replaceFirst("(?s).*--as-of ", "");
+        assertThat(ledgers.restore("earlier", "--take-over", "--from", backups, "--as-of", time).status()).isZero();
+        assertThat(claims()).hasSize(1);
+
+        Disk.deleteTree(archive);
+        assertRefused(ledgers.restore("new", "--take-over", "--from", backups), "--old-cluster-is-gone");
+        try (TestCluster restored = ledgers.startRestored("new", "--take-over", "--from", backups,
+                "--old-cluster-is-gone")) {
+            assertThat(SmallLedgers.has(restored, "ann")).isTrue();
+        }
+    }
+
+    @Test
+    void aTakeoverThatWritesNoClusterWithdrawsItsClaim() throws Exception {
+        stoppedCluster();
+        Files.writeString(ledgers.root().resolve("new"), "in the way");
+        TestCluster.Run run = takeOver("new", archive);
+        assertRefused(run, "Making sure that the old cluster has stopped");
+        assertThat(SmallLedgers.find(archive, "withdrawn")).hasSize(1);
+        assertThat(claims()).isEmpty();
+        try (TestCluster old = ledgers.start("old")) {
+            SmallLedgers.open(old, "bob");
+        }
+    }
+
+    /** Returns its folder in the archive. */
+    private Path stoppedCluster() throws IOException, InterruptedException {
+        try (LocalCluster nodes = ledgers.startNew("old").nodes()) {
+            var old = new TestCluster(nodes);
+            archived(old, "ann");
+            return ledgers.folderOf(old);
+        }
+    }
+
+    private TestCluster.Run takeOver(String name, Path from) throws IOException {
+        return ledgers.restore(name, "--take-over", "--from", from, "--archive", archive);
+    }
+
+    private List<Path> claims() throws IOException {
+        return SmallLedgers.find(archive, "/claims/[^.]*");
+    }
+
+    private static void archived(TestCluster cluster, String account) throws InterruptedException {
+        SmallLedgers.open(cluster, account);
+        SmallLedgers.await(cluster, "restorable_until");
+    }
+
+    private static void assertRefused(TestCluster.Run run, String... words) {
+        assertThat(run.status()).as("%s", run).isEqualTo(1);
+        assertThat(run.err()).contains(words);
+    }
+}
