@@ -139,6 +139,7 @@ its test. Those that are still open say so.
 | [Cold backlogs](cold-backlogs.md) | Why the fault test drains a backlog slowly, and what does not help |
 | [Cold starts](cold-starts.md) | Where a restarted node's seconds go, its capacity against 0.5.0, and the compilers' options |
 | [Seeking windows](seeking-windows.md) | Crashes aimed at rare moments of a disk, and what 800,000 seeds found |
+| [The time of resending](resending.md) | What waits for an operator after a loss, and why a lost refusal can still pay |
 | [Histories that look the same](indistinguishable-histories.md) | Five wrong answers that no system can avoid, and the attempts to refute each |
 | [Loosened tests](loosened-tests.md) | Which excuses in the fault tests are gone, and why the others are sound |
 | [Removed fixes](removed-fixes.md) | Scripted tests find all 27 fixes to forced quorums when they are taken out, and the seeds 10 |

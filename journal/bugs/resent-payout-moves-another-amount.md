@@ -16,6 +16,5 @@ the part of an `allow_owed` debit that is borrowed, depend on what came before, 
 
 **Tests.** `LostMajorityTest`, `UpToTest` and `LostClaimsTest.everyKindOfCardOrderIsReplayedAfterItsClaimIsLost`.
 
-**Still open** for a caller who sends the body unchanged (`LostMajorityTest.anUpToPayoutThatIsSentAgainUnchangedMovesNoOtherAmount`, which is expected to fail). This design has been read through and not built. A shard sets a row
-when it is forced or restored, and hands it on with any slots. While it is set, an `up_to` with no `exactly` and no result gets 503. An operator's command clears it, `status` lists that as a step, and the command is dated so that a late
-one cannot end a later loss. The same row could keep a refusal for funds from being final.
+**A second fix.** An independent tester, a model, sent the body unchanged, and it moved 700 where the bank had sent 200. From cluster version 7 that gets 503 until an operator
+[ends the resending](../resending.md). `LostMajorityTest.anUpToPayoutThatIsSentAgainUnchangedMovesNoOtherAmount` was expected to fail until then. See also `ResendingTest`.

@@ -1148,6 +1148,23 @@ paths:
                 required: [time]
                 properties:
                   time: {type: string, format: date-time, description: Ledger time now.}
+  /v1/cluster/resending:
+    delete:
+      operationId: endResending
+      summary: Say that the requests which a restore or a forced quorum lost have all been sent again (admin)
+      description: >-
+        Until then, an `up_to` transfer with no `exactly` gets 503, and so does a request whose refusal a lost one could
+        lift. This gets 503 itself while a forced shard is still mending.
+      responses:
+        '200':
+          description: No shard waits for lost requests.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ended]
+                properties:
+                  ended: {type: boolean, description: Whether any shard was still waiting.}
   /v1/cluster/cuts:
     post:
       operationId: requestCut

@@ -44,6 +44,7 @@ import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.gateway.notices.Notices;
 import org.payledger.ledger.gateway.orders.FutureOutcome;
 import org.payledger.ledger.gateway.orders.KeyedRequests;
+import org.payledger.ledger.gateway.orders.ResendingEnd;
 import org.payledger.ledger.gateway.orders.Submitter;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.Accounts;
@@ -296,6 +297,11 @@ public final class Gateway {
     /** Moves ledger time forward for good, as an operator must after a stop of over a week. Returns the new time. */
     public CompletableFuture<Long> advanceTime(long micros) {
         return snapshots.advanceTime(micros);
+    }
+
+    /** Says that all that a loss took has been sent again. The result is whether any shard was waiting for that. */
+    public CompletableFuture<Boolean> endResending() {
+        return new ResendingEnd(calls).run();
     }
 
     /** Has a shard write a log entry, which takes its time up to its clocks. Returns that time. */

@@ -203,6 +203,8 @@ public final class FrameCheck {
                 sum(home.home().repaid());
                 home.links().forEach(FrameCheck::link);
             }
+            case Parcel.OfResending _ -> {
+            }
             case Parcel.OfPassedClaims passed -> time(passed.before());
             case Parcel.OfGaps gaps ->
                 gaps.gaps().forEach(gap -> require(gap.from() >= 0 && gap.from() <= gap.to(), "a gap"));

@@ -42,4 +42,9 @@ public sealed interface Parcel {
     record OfPackedUses(byte[] key, long period, long packedTime, UseFilter filter) implements Parcel {
         static final int LEAST_KEY_BYTES = 11;
     }
+
+    /** That {@link Resending} is under way, which a shard that is newer than the loss has not heard. */
+    @Tag(24)
+    @Since(7)
+    record OfResending() implements Parcel {}
 }

@@ -376,4 +376,13 @@ public sealed interface Reply {
     @Tag(252)
     @Since(6)
     record MayBeUsed(List<Query.ListedUse> questions) implements Reply {}
+
+    /**
+     * Nothing was recorded, since {@link Resending} is under way.
+     *
+     * @param withheld the refusal that the order would have got, or null if it has to name its amount
+     */
+    @Tag(253)
+    @Since(7)
+    record PutOff(@Nullable Refusal withheld) implements Reply {}
 }

@@ -166,8 +166,7 @@ final class Commands {
                 yield state.fences.putUp(doubt);
             }
             case Command.Forced forced -> state.lost.record(forced);
-            case Command.NoteForcings note ->
-                state.fences.barsFrame() ? state.fences.refusal() : state.lost.milestones.note(note.forcings());
+            case Command.NoteForcings note -> state.lost.note(note);
             case Command.Pass pass -> state.fences.pass(pass);
             case Command.Restate restate -> state.keyed.restate(restate);
             case Command.Adopt adopt -> state.keyed.adopt(adopt);
@@ -176,10 +175,10 @@ final class Commands {
                 state.lost.inDoubt() || state.lost.holdsBack() ? state.lost.doubts() : state.moves.begin(begin);
             case Command.Pack(Move move, byte[] cursor) ->
                 state.moves.sending(move, () -> state.moves.pack(move, cursor));
-            case Command.Expect expect -> state.moves.receiving(expect.move(), () -> state.moves.expect(expect));
-            case Command.Unpack unpack -> state.moves.receiving(unpack.move(), () -> state.moves.unpack(unpack));
-            case Command.Accept accept -> state.moves.receiving(accept.move(), () -> state.moves.accept(accept));
-            case Command.Own(Move move) -> state.moves.receiving(move, () -> state.moves.own(move));
+            case Command.Expect expect -> state.arrivals.receiving(expect.move(), () -> state.arrivals.expect(expect));
+            case Command.Unpack unpack -> state.arrivals.receiving(unpack.move(), () -> state.arrivals.unpack(unpack));
+            case Command.Accept accept -> state.arrivals.receiving(accept.move(), () -> state.arrivals.accept(accept));
+            case Command.Own(Move move) -> state.arrivals.receiving(move, () -> state.arrivals.own(move));
             case Command.EndMove(Move move) -> state.moves.sending(move, () -> state.moves.end(move));
         };
     }

@@ -21,6 +21,7 @@ import org.payledger.ledger.shard.keys.KeyBook;
 import org.payledger.ledger.shard.keys.KeyUses;
 import org.payledger.ledger.shard.keys.PassedClaims;
 import org.payledger.ledger.shard.keys.UsePacker;
+import org.payledger.ledger.shard.moves.Arrivals;
 import org.payledger.ledger.shard.moves.MoveLog;
 import org.payledger.ledger.shard.moves.Moves;
 import org.payledger.ledger.shard.orders.KeyedNotices;
@@ -44,6 +45,7 @@ import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.HotStore;
 import org.payledger.ledger.shard.state.OwnedSlots;
 import org.payledger.ledger.shard.state.Registers;
+import org.payledger.ledger.shard.state.ResendingGate;
 import org.payledger.ledger.shard.time.ClockJumps;
 import org.payledger.ledger.shard.time.Horizons;
 
@@ -75,6 +77,8 @@ final class Components {
     final Orders orders;
     final MoveLog moveLog;
     final Moves moves;
+    final Arrivals arrivals;
+    final ResendingGate resending;
     final Fences fences;
     final LostClaims lost;
     final ImpliedClaims implied;
@@ -109,6 +113,7 @@ final class Components {
         keys = new KeyBook(store, rules, header, ownedSlots);
         horizons = new Horizons(header, ownedSlots, number < genesis.shards());
         fences = new Fences(store, header, keys);
+        resending = new ResendingGate(store, header);
         lost = new LostClaims(store, header, ownedSlots, fences, new Registers(store));
         implied = new ImpliedClaims(ownedSlots, journal, keys, fences);
         overdue = new OverduePayments(store, rules, header, journal, cases);
@@ -122,10 +127,11 @@ final class Components {
         reuse = new KeyReuse(store, rules, header, jumps, keys, uses);
         early = new EarlyNotices(rules, header, ownedSlots, journal, keys, new ParkedNotices(store, header, oldParked),
                 oldParked, payments, cases, lost, reuse);
-        orders = new Orders(header, book, journal, postings, holds, payments, ownedSlots, lost);
+        orders = new Orders(header, book, journal, postings, holds, payments, ownedSlots, lost, resending);
         moveLog = new MoveLog(store, header, ownedSlots);
         PassedClaims passed = new PassedClaims(store, rules, header, uses);
         moves = new Moves(store, header, ownedSlots, book, postings, keys, uses, early, lost, moveLog, passed);
+        arrivals = new Arrivals(store, header, ownedSlots, book, postings, keys, uses, early, lost, moveLog, passed);
         keyed = new KeyedOrders(header, ownedSlots, journal, keys, orders, early, moves, lost, passed);
         keyedNotices = new KeyedNotices(header, journal, keyed, payments, early, cases, oldParked, reuse);
         accounts = new AccountReads(ownedSlots, book, history, holds, lost);
@@ -138,6 +144,7 @@ final class Components {
         return new ShardStatus(header.clock, journal.lastPosition(), header.totals.list(),
                 header.openCases(),
                 header.parkedKeys, ownedSlots.shardsKnown(), backfill.recordsLeft(),
-                header.statedVersion(), oldHoldEnds.isUnderWay() ? true : null);
+                header.statedVersion(), oldHoldEnds.isUnderWay() ? true : null,
+                resending.isUnderWay() ? true : null);
     }
 }

@@ -124,7 +124,7 @@ final class Queries {
             case Query.FormerHomes(Move move, byte[] cursor) -> state.moves.formerHomes(move, cursor);
             case Query.Packed(Move move, byte[] cursor) ->
                 state.moves.during(move, () -> state.moves.packed(move, cursor));
-            case Query.NextToDiscard(Move move) -> state.moves.intakes.nextToDiscard(move);
+            case Query.NextToDiscard(Move move) -> state.arrivals.intakes.nextToDiscard(move);
             case Query.Leaving _ -> state.moves.unattended();
             case Query.Moves _ -> state.moveLog.history();
             case Query.MilestonesOf _ -> new Reply.Testimony(state.moves.milestones());

@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.accounts.AccountView;
+import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
@@ -123,7 +124,7 @@ abstract class LossStory {
         Set<Recorded> results = new HashSet<>();
         sent.forEach((key, order) -> {
             List<Recorded> made = Stream.concat(Stream.of(order), Stream.ofNullable(otherBodies.get(key)))
-                    .map(body -> world.await(gateway.submit(key, body))).filter(Outcome.Applied.class::isInstance)
+                    .map(body -> decided(key, body)).filter(Outcome.Applied.class::isInstance)
                     .map(applied -> ((Outcome.Applied<Recorded>) applied).value()).toList();
             assertThat(made).as(key).hasSizeLessThan(2);
             results.addAll(made);
@@ -174,8 +175,19 @@ abstract class LossStory {
         return submit(new Order.Transfer(id, "funding:USD", amount, USD, label()));
     }
 
+    /** If the answer asks for the end of the resending, the operator ends it. The next answer must be final. */
+    Outcome<Recorded> decided(String key, Order order) {
+        try {
+            return world.await(gateway.submit(key, order));
+        } catch (Unavailable putOff) {
+            assertThat(putOff).hasMessageContaining("cluster end-resending");
+            assertThat(world.await(gateway.endResending())).isTrue();
+            return world.await(gateway.submit(key, order));
+        }
+    }
+
     Outcome<Recorded> submit(Order order) {
-        return world.await(gateway.submit(remember(order), order));
+        return decided(remember(order), order);
     }
 
     String remember(Order order) {

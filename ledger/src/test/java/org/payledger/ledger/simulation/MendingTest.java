@@ -150,6 +150,7 @@ final class MendingTest extends ForcedLedger {
         world.shards.get(SURVIVOR).loseAllBut(unpaid);
         mend();
         applied(key, payment);
+        world.await(gateway.endResending());
         Outcome<Recorded> again = world.await(gateway.submit(key("refund"), refund));
         if (first instanceof Outcome.Refused) assertThat(again).isEqualTo(first);
         assertThat(balance(shop)).isEqualTo(first instanceof Outcome.Refused ? 100 : 100 - amount);

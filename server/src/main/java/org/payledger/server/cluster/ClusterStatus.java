@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.ShardStatus;
+import org.payledger.ledger.protocol.Resending;
 import org.payledger.server.archive.ArchiveStatus;
 import org.payledger.server.audit.Finding;
 import org.payledger.server.host.log.ClusterVersions;
@@ -77,17 +78,25 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
         Long openExceptions = statuses == null
                 ? null
                 : statuses.stream().flatMap(shard -> shard.openCases().stream()).reduce(0L, Long::sum);
+        List<ShardStatus> known = statuses == null ? List.of() : statuses;
         return new ClusterStatus(own.version(), map.clusterVersion(), own.node(), map.version(), map.isSettled(), nodes,
                 shards,
                 openExceptions, traffic, audit, ArchiveStatus.NONE, problems,
-                Stream.concat(Finalization.toDo(map, reports, statuses == null ? List.of() : statuses).stream(),
-                        Stream.concat(unevenHealing(reports), slowMachines(reports))).toList());
+                Stream.of(Finalization.toDo(map, reports, known).stream(), resending(known), unevenHealing(reports),
+                        slowMachines(reports)).flatMap(steps -> steps).toList());
     }
 
     ClusterStatus withArchive(ArchiveStatus.Survey found) {
         return new ClusterStatus(version, clusterVersion, node, mapVersion, settled, nodes, shards, openExceptions,
                 traffic,
                 audit, found.status(), Stream.concat(problems.stream(), found.problems().stream()).toList(), toDo);
+    }
+
+    private static Stream<String> resending(List<ShardStatus> shards) {
+        return shards.stream().filter(shard -> shard.awaitsResending() != null).limit(1)
+                .map(_ -> "Have the requests that a restore or a forced quorum may have lost sent again, and then run "
+                        + Resending.END + ". Until then, new up_to payouts get 503, and so do most requests that"
+                        + " lack an account or funds.");
     }
 
     /** It is no problem, since a machine may stay slow for good, and nothing that waits for a clean status should wait for that. */

@@ -32,6 +32,7 @@ import org.payledger.net.NettySockets;
 import org.payledger.runtime.Loop;
 import org.payledger.runtime.Loops;
 import org.payledger.server.api.ApiServer;
+import org.payledger.server.api.ResendingRoutes;
 import org.payledger.server.api.TimeRoutes;
 import org.payledger.server.api.Traffic;
 import org.payledger.server.audit.Auditor;
@@ -217,6 +218,7 @@ public final class Server implements AutoCloseable {
         ArchiveRoutes.addTo(routes, node.archiver(), cluster, node.cluster().maps(), node.background());
         new JoinRoutes(node.cluster(), directory, config).addTo(routes);
         new LeaderRoutes(node.cluster(), node.hosts(), Loops.forCallers(tuning.loopCount())).addTo(routes);
+        ResendingRoutes.addTo(routes);
         TimeRoutes.addTo(routes, node.cluster().gossip()::requireDateMicros);
         auditor.addTo(routes);
         var cuts = new Cuts(directory.cuts());

@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
+import org.payledger.server.api.ResendingRoutes;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
@@ -192,6 +193,14 @@ public final class ClusterCommand {
     void advanceTime(@Mixin ClusterOptions cluster) {
         JsonNode moved = cluster.client().post("/v1/cluster/time", Map.of("to", Instant.now().toString()), "time");
         say("Ledger time is now " + moved.path("time").asString() + ".");
+    }
+
+    @Command(name = "end-resending", description = {
+            "Say that every request which a restore or a forced quorum lost has been sent again.",
+            "From then on, an up_to payout chooses its amount afresh, and every refusal is final."})
+    void endResending(@Mixin ClusterOptions cluster) {
+        cluster.client().delete(ResendingRoutes.PATH, "ended");
+        say("No shard waits for lost requests now.");
     }
 
     @Command(name = "force-quorum", description = {

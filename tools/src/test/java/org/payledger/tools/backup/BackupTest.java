@@ -143,6 +143,9 @@ class BackupTest {
             // Every payout's rights are whole: exactly what was earned can leave, and no more.
             IntStream.range(0, rounds).forEach(round -> ledger
                     .transfer("payout-" + round, new NewTransfer("shop", "bank", 90 * ROUND, "USD")).join().orThrow());
+            assertThat(ledger.get("/v1/status", "to_do").path("to_do").toString()).contains("cluster end-resending");
+            restored.run("cluster", "end-resending");
+            assertThat(ledger.get("/v1/status", "to_do").path("to_do").toString()).doesNotContain("resending");
             long rest = 7L * ROUND * rounds;
             assertThat(ledger.transfer("more", new NewTransfer("shop", "bank", rest + 1, "USD")).join())
                     .isInstanceOf(Outcome.Refused.class);

@@ -28,6 +28,7 @@ final class Callers implements Caller {
     private static final Reply TIMED_OUT = Reply.none("timed out");
     /** They take a few seconds. */
     private static final int ATTEMPTS_BEFORE_VOID = 16;
+    private static final int ATTEMPTS_WHILE_RESENDING = 3;
 
     private final class Call {
         final Operation operation;
@@ -85,6 +86,7 @@ final class Callers implements Caller {
             }
             if (reply.unknown() && !call.single) {
                 voidIfInDoubt(call, reply);
+                if (call.attempts >= ATTEMPTS_WHILE_RESENDING) endResendingIfAsked(reply);
                 long ceilingMillis = Math.min(1000, 20L << Math.min(call.attempts, 10));
                 scheduler.after(Duration.ofMillis(random.nextLong(ceilingMillis)), () -> attempt(List.of(call)));
                 return;
@@ -180,6 +182,13 @@ final class Callers implements Caller {
     /** Now and then a request is held up for so long that its retries overtake it. */
     private long travelNanos() {
         return 1 + random.nextLong(random.nextInt(200) == 0 ? 1_000_000_000 : 300_000);
+    }
+
+    /** Has the operator take the step that an answer names, after a loss. It is asked for again if it fails. */
+    void endResendingIfAsked(Reply reply) {
+        if (!new String(reply.body(), StandardCharsets.UTF_8).contains("cluster end-resending")) return;
+        List<Integer> ids = ledger.nodes();
+        ledger.enter(ids.get(random.nextInt(ids.size())), random, Gateway::endResending);
     }
 
     /** Does as the manual says once a capture has long been told that its hold may be past its time. */

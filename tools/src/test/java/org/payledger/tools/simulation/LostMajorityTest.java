@@ -82,20 +82,26 @@ final class LostMajorityTest {
     }
 
     @Test
-    @KnownIssue(symptom = "what the payout left.* 0L to be in")
     void anUpToPayoutThatIsSentAgainUnchangedMovesNoOtherAmount() {
         payOut200AndLoseIt();
         script.callers.await(deposit("lost"));
         script.callers.await(deposit("later"));
-        script.callers.await(payout(null));
-        assertThat(script.balance("shop")).as("what the payout left").isIn(100L, 300L);
+        assertThat(once(payout(null)).code()).contains("add `exactly`");
+        assertThat(script.balance("shop")).isEqualTo(300);
+        assertThat(once(payout(200L)).succeeded()).isTrue();
+        assertThat(script.balance("shop")).as("what the payout left").isEqualTo(100);
     }
 
     @Test
-    @KnownIssue(symptom = "the payout's status.* 402 not to be equal")
     void aPayoutThatHadSucceededIsNotRefusedForGoodIfItIsSentAgainBeforeItsFunds() {
         payOut200AndLoseIt();
-        assertThat(script.callers.await(payout(200L)).status()).as("the payout's status").isNotEqualTo(402);
+        assertThat(script.balance("shop")).isEqualTo(100);
+        Reply early = once(payout(200L));
+        assertThat(early.status()).isEqualTo(503);
+        assertThat(early.code()).contains("insufficient_funds for shop");
+        script.callers.await(deposit("lost"));
+        assertThat(once(payout(200L)).succeeded()).isTrue();
+        assertThat(script.balance("shop")).isZero();
     }
 
     @Test
@@ -106,6 +112,13 @@ final class LostMajorityTest {
         loseAndForce();
         script.callers.await(deposit("later"));
         assertThat(script.callers.await(payout).succeeded()).as("the refused key has paid").isFalse();
+    }
+
+    /** Unlike a caller that waits, this never has the operator end the resending. */
+    private Reply once(Transfer request) {
+        var reply = script.callers.once(2, request);
+        script.callers.awaitAnswers();
+        return reply.join().status() == 0 ? once(request) : reply.join();
     }
 
     private void payOut200AndLoseIt() {

@@ -1,7 +1,11 @@
 package org.payledger.ledger.gateway.calls;
 
+import java.util.Locale;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.Resending;
 
 /**
  * The outcome is unknown, and the same request may be sent again. It is a {@link CompletionException} without a stack
@@ -43,6 +47,16 @@ public final class Unavailable extends CompletionException {
 
     public static Unavailable whileMending(int shard) {
         return new Unavailable("shard " + shard + " is recovering its keys and accounts after a forced quorum", false);
+    }
+
+    /** See {@link Reply.PutOff}. */
+    public static Unavailable whileResending(@Nullable Refusal withheld) {
+        String why = withheld == null
+                ? "if this up_to transfer has been answered before, add `exactly` with that amount; otherwise it waits"
+                : "one of them may lift this one's refusal (" + withheld.reason().name().toLowerCase(Locale.ROOT)
+                        + (withheld.subject().isEmpty() ? "" : " for " + withheld.subject()) + "), which is not final";
+        return new Unavailable("requests that a restore or a forced quorum lost are being sent again; " + why
+                + " until an operator runs " + Resending.END, false);
     }
 
     public static Unavailable whileBackfilling() {

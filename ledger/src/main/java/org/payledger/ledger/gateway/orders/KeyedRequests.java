@@ -393,6 +393,7 @@ public final class KeyedRequests {
             case Reply.Posted(Recorded recorded, boolean replayed) -> new Outcome.Applied<>(recorded, replayed);
             case Reply.Refused(Refusal refusal, boolean replayed) -> new Outcome.Refused<>(refusal, replayed);
             case Reply.Lost _ -> throw Unavailable.ofLostId();
+            case Reply.PutOff putOff -> throw Unavailable.whileResending(putOff.withheld());
             case Reply.Lapsed _ -> throw new Unavailable("the ledger's clock is jumping", false);
             case Reply.Leapt _ -> throw new Unavailable(
                     "the hold's expiry time may have passed during a stop or a jump of the clocks; the hold can still be voided",

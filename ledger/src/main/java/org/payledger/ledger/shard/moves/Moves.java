@@ -10,15 +10,12 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.protocol.Consignment;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Handover;
 import org.payledger.ledger.protocol.LateClaims;
 import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
-import org.payledger.ledger.protocol.Parked;
-import org.payledger.ledger.protocol.ParkedPage;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Reply.MoveHistory.Stage;
 import org.payledger.ledger.shard.accounts.Account;
@@ -34,15 +31,15 @@ import org.payledger.ledger.shard.payments.EarlyNotices;
 import org.payledger.ledger.shard.payments.ParkedNotices;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.OwnedSlots;
+import org.payledger.ledger.shard.state.ResendingGate;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
 import org.payledger.ledger.shard.state.RuleVersion;
-import org.payledger.ledger.shard.time.InheritedGaps;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
 /**
- * A shard's side of moving slots. The claims, which are the bulk, are copied while the source still serves them, and
+ * A source's side of moving slots. The claims, which are the bulk, are copied while the source still serves them, and
  * those made meanwhile, the <b>late</b> ones, are packed in order, so that the copy can catch up with them. Then the source stops serving and packs its homes; each becomes an ordinary
  * part that keeps its entries and gives its rights to the new home. Only then does the target serve.
  */
@@ -57,7 +54,6 @@ public final class Moves {
 
     private final Rows<Parcel> packed;
     private final Rows<Left> left;
-    private final Rows<Rows.Present> arrived;
     private final Header header;
     private final OwnedSlots ownedSlots;
     private final AccountBook book;
@@ -68,8 +64,7 @@ public final class Moves {
     private final MoveRecovery recovery;
     private final MoveLog log;
     private final MilestoneBook milestones;
-    public final Intakes intakes;
-    private final InheritedGaps inherited;
+    private final ResendingGate resending;
     private final PassedClaims passed;
     /** When this replica was last asked for claims. It is not replicated, and only decides when a janitor steps in. */
     private long copiedAt;
@@ -82,11 +77,9 @@ public final class Moves {
         this.recovery = recovery;
         this.log = log;
         milestones = recovery.milestones();
-        intakes = new Intakes(store, ownedSlots, keys, recovery, milestones);
-        inherited = new InheritedGaps(store, header);
+        resending = new ResendingGate(store, header);
         packed = new Rows<>(store, Table.REGISTERS, Parcel.class);
         left = new Rows<>(store, Table.REGISTERS, Left.class);
-        arrived = new Rows<>(store, Table.REGISTERS, Rows.Present.class);
         this.header = header;
         this.ownedSlots = ownedSlots;
         this.book = book;
@@ -147,19 +140,6 @@ public final class Moves {
     /** Like {@link #during}, for a step that relies on those before it, which a forced quorum may have undone. */
     public Reply sending(Move move, Supplier<Reply> step) {
         return during(move, () -> recovery.barsFrame() ? recovery.refusal() : step.get());
-    }
-
-    /**
-     * Acts as a move's target, unless it is complete. Slots may not come back while the move that took them away is
-     * unfinished, or a repeated step of that move would give them away again.
-     */
-    public Reply receiving(Move move, Supplier<Reply> action) {
-        if (arrived.get(RowKeys.arrived(move)) != null || log.hadReceived(move) || log.hasReached(move)) {
-            return Reply.OK;
-        }
-        Move leaving = ownedSlots.leaving();
-        if (leaving != null && leaving.overlaps(move)) return Reply.LATER;
-        return recovery.barsFrame() ? recovery.refusal() : action.get();
     }
 
     public boolean isLeaving(int slot) {
@@ -383,68 +363,8 @@ public final class Moves {
         }
         // The shard may have been down since its claims were copied, and this is the last that the target hears of it.
         if (page.isLast() && header.follows(RuleVersion.V0_5)) parcels.addAll(ages(move));
+        if (page.isLast() && resending.isUnderWay()) parcels.add(new Parcel.OfResending());
         return new Reply.Parcels(parcels, page.next());
-    }
-
-    public Reply expect(Command.Expect command) {
-        return header.follows(RuleVersion.V0_6) ? intakes.expect(command.move(), command.upTo()) : Reply.LATER;
-    }
-
-    public Reply unpack(Command.Unpack command) {
-        Move move = command.move();
-        if (!header.follows(RuleVersion.V0_6)) log.note(move, Stage.RECEIVING);
-        else if (!admit(command)) return Reply.OUTDATED;
-        for (Parcel parcel : command.parcels()) {
-            switch (parcel) {
-                case Parcel.OfClaim(KeyHash key, Claim claim) -> keys.adopt(key, claim);
-                case Parcel.OfParked(KeyHash key, Parked parked) -> early.unpack(key, parked);
-                case Parcel.OfNotices(KeyHash key, ParkedPage page) -> early.unpack(key, page);
-                case Parcel.OfUse use -> uses.add(use.slot(), use.keyHigh(), use.period());
-                case Parcel.OfPackedUses filter -> uses.take(filter);
-                case Parcel.OfHome home -> moving.promote(home, move.source());
-                case Parcel.OfGaps gaps -> {
-                    inherited.take(gaps.gaps());
-                    passed.note(move, keys.horizon());
-                }
-                case Parcel.OfPassedClaims(long before) -> passed.note(move, before);
-            }
-        }
-        return Reply.OK;
-    }
-
-    /** Claims alone bind the source to nothing. The target remembers the handover from the first page that follows it. */
-    private boolean admit(Command.Unpack command) {
-        Move move = command.move();
-        Consignment page = command.consignment();
-        if (page == null || !intakes.count(move, page)) return false;
-        Long handover = page.handover();
-        if (handover != null) milestones.remember(new Handover(move, handover));
-        if (command.parcels().stream().anyMatch(Parcel.OfHome.class::isInstance)) log.note(move, Stage.RECEIVING);
-        return true;
-    }
-
-    public Reply accept(Command.Accept command) {
-        Move move = command.move();
-        // A restore sets the counts back, so they cannot be compared with a fence's. The password does that job.
-        boolean sourceWasForced = !header.follows(RuleVersion.V0_5)
-                && recovery.hasBeenForcedSince(move.source(), command.source().forcedQuorums());
-        if (command.forcedQuorums() != recovery.forcedQuorums() || sourceWasForced) return Reply.LATER;
-        if (header.follows(RuleVersion.V0_6)) {
-            Consignment last = command.consignment();
-            if (last == null || !intakes.holdsAllBefore(move, last)) return Reply.OUTDATED;
-            intakes.end(move);
-            milestones.arrive();
-        }
-        log.note(move, Stage.RECEIVED);
-        ownedSlots.reassign(move);
-        recovery.received(move, command.source());
-        return Reply.OK;
-    }
-
-    public Reply own(Move move) {
-        arrived.put(RowKeys.arrived(move), new Rows.Present());
-        ownedSlots.reassign(move);
-        return Reply.OK;
     }
 
     public Reply end(Move move) {

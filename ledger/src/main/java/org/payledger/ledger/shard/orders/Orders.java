@@ -34,6 +34,7 @@ import org.payledger.ledger.shard.payments.Payments;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.OwnedSlots;
 import org.payledger.ledger.shard.state.Recovery;
+import org.payledger.ledger.shard.state.ResendingGate;
 import org.payledger.ledger.shard.state.RuleVersion;
 
 /** What each kind of order does. An order either posts, or is refused, or says what it lacks. */
@@ -52,13 +53,15 @@ public final class Orders {
     private final Sales sales;
     private final OwnedSlots ownedSlots;
     private final Recovery recovery;
+    private final ResendingGate resending;
     /** The currency that was last used, and the ids of two of its accounts in UTF-8. */
     private @Nullable String latestCurrency;
     private byte[] fees = {};
     private byte[] funding = {};
 
     public Orders(Header header, AccountBook book, Journal journal, Postings postings, Holds holds, Payments payments,
-            OwnedSlots ownedSlots, Recovery recovery) {
+            OwnedSlots ownedSlots, Recovery recovery, ResendingGate resending) {
+        this.resending = resending;
         this.ownedSlots = ownedSlots;
         this.recovery = recovery;
         this.header = header;
@@ -72,9 +75,14 @@ public final class Orders {
 
     /** @param disputed whether a dispute waits, so that a payment must also be able to post to {@code disputes:} */
     Reply execute(KeyedCommand command, long claimTime, boolean disputed) {
-        if (!command.pays) return execute(Objects.requireNonNull(command.other), command, claimTime, disputed);
+        if (!command.pays) {
+            Order order = Objects.requireNonNull(command.other);
+            if (resending.needsAmount(order)) return new Reply.PutOff(null);
+            return resending.unlessPremature(execute(order, command, claimTime, disputed),
+                    order instanceof Order.Sale || order instanceof Order.Hold);
+        }
         Reply obstacle = pay(command.payment, null, disputed, command.evidence);
-        if (obstacle != null) return obstacle;
+        if (obstacle != null) return resending.unlessPremature(obstacle, true);
         // The sender takes the id to have its key's prefix, which earlier releases' rules do not give it.
         return header.follows(RuleVersion.V0_4)
                 ? new Reply.Paid(journal.lastPosition(), header.clock)

@@ -24,6 +24,7 @@ import org.payledger.ledger.shard.moves.MoveRecovery;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.OwnedSlots;
 import org.payledger.ledger.shard.state.Registers;
+import org.payledger.ledger.shard.state.ResendingGate;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
 import org.payledger.ledger.shard.state.RuleVersion;
@@ -51,6 +52,7 @@ public final class LostClaims implements MoveRecovery {
     private final Rows<Stored> rows;
     private final Rows<Due> dues;
     private final Registers registers;
+    private final ResendingGate resending;
     private final Header header;
     private final OwnedSlots ownedSlots;
     private Stored state;
@@ -66,6 +68,7 @@ public final class LostClaims implements MoveRecovery {
         this.ownedSlots = ownedSlots;
         this.fences = fences;
         this.registers = registers;
+        resending = new ResendingGate(store, header);
         milestones = new MilestoneBook(ownedSlots.shard, store, header);
         dues = new Rows<>(store, Table.REGISTERS, Due.class);
         due = Objects.requireNonNullElse(dues.get(RowKeys.DUTY), new Due(Duty.OLD_MENDING, null)).duty;
@@ -96,6 +99,7 @@ public final class LostClaims implements MoveRecovery {
     public static void noteRestore(Store store, long timeMicros) {
         // This does nothing if the register is set already.
         new Registers(store).set(new Command.SetRegister(RESTORED, 0, Codec.of(Long.class).encode(timeMicros)));
+        ResendingGate.beginIn(store);
     }
 
     @Override
@@ -199,6 +203,7 @@ public final class LostClaims implements MoveRecovery {
             setDue(new Due(Duty.OLD_MENDING, oldLossMicros()));
             beginDoubt(count, Hashes.mix(dateMicros) + count);
             milestones.force();
+            resending.begin();
         } else if (count < state.forcedQuorums) {
             save(new Stored(count, state.doubt));
         }
@@ -231,6 +236,15 @@ public final class LostClaims implements MoveRecovery {
         }
         awaitsRecord = false;
         return milestones.note(order.forcings());
+    }
+
+    /** Hears of other shards' losses. A lost request may come here next, since any shard can execute it. */
+    public Reply note(Command.NoteForcings command) {
+        if (fences.barsFrame()) return fences.refusal();
+        int known = milestones.forcings().size();
+        Reply reply = milestones.note(command.forcings());
+        if (milestones.forcings().size() > known) resending.begin();
+        return reply;
     }
 
     Duty duty() {

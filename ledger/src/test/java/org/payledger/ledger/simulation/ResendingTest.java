@@ -1,0 +1,156 @@
+package org.payledger.ledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.AccountStatus;
+import org.payledger.ledger.model.IfShort;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.Register;
+import org.payledger.ledger.model.ShardStatus;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Resending;
+import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.testkit.KnownIssue;
+
+/** From a loss until the operator's word, no answer can contradict a lost success for good. */
+final class ResendingTest extends ForcedLedger {
+    @Test
+    void aPayoutWaitsForItsAmountAndItsFunds() {
+        losePayout();
+        assertPutOff("payout", payout(null), "add `exactly`");
+        assertPutOff("payout", payout(5L), "insufficient_funds for " + shop);
+        assertThat(world.await(gateway.findByKey("payout"))).isEmpty();
+        applied("deposit", deposit);
+        applied("later", deposit);
+        var id = applied("payout", payout(5L));
+        assertThat(applied("payout", payout(null))).isEqualTo(id);
+        assertThat(balance(shop)).isEqualTo(5);
+    }
+
+    @Test
+    void aShardThatLostNothingChoosesNoAmountEither() {
+        losePayout();
+        applied("later", deposit);
+        int slot = SlotMap.slotOf(shop);
+        gateway = new Gateway(world.newPort(), world.rules, () -> world.genesis.assign(slot, slot + 1, THIRD));
+        assertPutOff(key, payout(null), "add `exactly`");
+    }
+
+    @Test
+    void aPaymentWaitsForItsAccount() {
+        open(RuleVersion.LATEST);
+        Order purchase = new Order.Payment(bob.id(), shop, 10, 0, USD, Metadata.NONE);
+        world.await(gateway.createAccount(bob));
+        applied(key, purchase);
+        lose();
+        assertPutOff(key, purchase, "account_not_found");
+        world.await(gateway.createAccount(bob));
+        applied(key, purchase);
+    }
+
+    @Test
+    void aPayoutWaitsForTheLostEndOfABlock() {
+        open(RuleVersion.LATEST);
+        applied("deposit", deposit);
+        applied("block", new Order.Update(shop, AccountStatus.DEBITS_BLOCKED, Metadata.NONE));
+        surviving = loser.entries();
+        Order unblock = new Order.Update(shop, AccountStatus.ACTIVE, Metadata.NONE);
+        applied("unblock", unblock);
+        lose();
+        assertPutOff(key, payout(5L), "account_blocked");
+        applied("unblock", unblock);
+        applied(key, payout(5L));
+    }
+
+    @Test
+    void afterTheEndAmountsAreChosenAndRefusalsAreFinal() {
+        losePayout();
+        assertPutOff("payout", payout(5L), "insufficient_funds");
+        assertPutOff("new", payout(null), "add `exactly`");
+        assertThat(world.await(gateway.endResending())).isTrue();
+        mend();
+        assertThat(world.await(gateway.endResending())).isFalse();
+        assertThat(world.await(gateway.submit("payout", payout(5L))))
+                .isEqualTo(new Outcome.Refused<>(new Refusal(Refusal.Reason.INSUFFICIENT_FUNDS, shop), false));
+        applied("later", deposit);
+        applied("new", payout(null));
+        assertThat(balance(shop)).isZero();
+    }
+
+    @Test
+    void theEndWaitsForTheMending() {
+        open(RuleVersion.LATEST);
+        loser.loseAllBut(surviving);
+        assertThatThrownBy(() -> world.await(gateway.endResending())).hasMessageContaining("is recovering");
+    }
+
+    @Test
+    void aLateEndDoesNotCoverALaterLoss() {
+        losePayout();
+        Command late = Resending.end(world.await(gateway.register(THIRD, Resending.REGISTER)));
+        surviving = loser.entries();
+        lose();
+        world.send(THIRD, late);
+        assertThat(world.await(gateway.statuses())).extracting(ShardStatus::awaitsResending).containsOnly(true);
+    }
+
+    @Test
+    void aShardThatIsAddedLaterHearsOfItWithItsSlots() {
+        var grown = new World(1, LedgerRules.defaults(1), 1, 1);
+        Gateway first = grown.newGateway();
+        grown.await(first.createAccount(new AccountDefinition(shop, AccountKind.MERCHANT, USD, 7, 0)));
+        grown.send(0, Resending.begin(Register.UNSET));
+        grown.await(first.moveSlots(0, SlotMap.SLOTS, 1));
+        grown.adoptMove(0, SlotMap.SLOTS, 1);
+        Gateway second = grown.newGateway();
+        assertThatThrownBy(() -> grown.await(second.submit(key, payout(null)))).hasMessageContaining("add `exactly`");
+        grown.await(second.endResending());
+        assertThat(grown.await(second.submit(key, payout(null)))).isInstanceOf(Outcome.Applied.class);
+    }
+
+    @Test
+    @KnownIssue(symptom = "Expecting code to raise a throwable")
+    void aPaymentIsNotRefusedForGoodBeforeItsFunds() {
+        open(RuleVersion.LATEST);
+        world.await(gateway.createAccount(bob));
+        surviving = loser.entries();
+        applied("top-up", new Order.Transfer("funding:USD", bob.id(), 50, USD, Metadata.NONE));
+        Order purchase = new Order.Payment(bob.id(), shop, 100, 0, USD, Metadata.NONE);
+        applied(key, purchase);
+        lose();
+        assertPutOff(key, purchase, "insufficient_funds");
+    }
+
+    private void losePayout() {
+        open(RuleVersion.LATEST);
+        applied("deposit", deposit);
+        applied("payout", payout(null));
+        lose();
+    }
+
+    private void lose() {
+        loser.loseAllBut(surviving);
+        mend();
+    }
+
+    private Order payout(@Nullable Long exactly) {
+        return new Order.Transfer(shop, "funding:USD", 1000, USD, Metadata.NONE, IfShort.MOVE_LESS, exactly);
+    }
+
+    private void assertPutOff(String name, Order order, String why) {
+        assertThatThrownBy(() -> world.await(gateway.submit(name, order))).isInstanceOf(Unavailable.class)
+                .hasMessageContainingAll(why, "end-resending");
+    }
+}
