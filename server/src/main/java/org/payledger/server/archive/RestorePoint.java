@@ -111,12 +111,15 @@ public record RestorePoint(long timeMicros, LedgerRules rules, SlotMap genesis, 
         return Arrays.equals(store.read(name), bytes);
     }
 
-    /** The volumes in a store that it may need. Only replaying a shard would tell exactly. */
+    /** The volumes in a store that it may need, which are not those that left the nodes later. Only replaying a shard would tell exactly. */
     public List<VolumeFiles.Name> volumesIn(ObjectStore store) throws IOException {
         List<VolumeFiles.Name> all = new ArrayList<>();
         cuts.forEach(cut -> all.addAll(cut.volumes()));
-        for (int shard = 0; replays != null && shard < shards(); shard++)
-            all.addAll(new VolumeFiles(store, rules.ledgerId(), shard).list());
+        for (int shard = 0; replays != null && shard < shards(); shard++) {
+            long floor = replays.shards.get(shard).floor;
+            new VolumeFiles(store, rules.ledgerId(), shard).list().stream().filter(volume -> volume.first() <= floor)
+                    .forEach(all::add);
+        }
         return all;
     }
 

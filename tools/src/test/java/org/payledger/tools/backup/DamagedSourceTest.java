@@ -45,6 +45,7 @@ class DamagedSourceTest {
         try (TestCluster old = startWithShortKeys()) {
             Instant made = makeHistory(old);
             Path whole = backupOf(old, vault);
+            Path wholeInArchive = backupOf(old, archive);
             Path piece = evict(old, made, "piece");
             flipLastBit(piece);
             open(old, "late");
@@ -54,7 +55,9 @@ class DamagedSourceTest {
 
             Path mended = root.resolve("mended");
             assertIncomplete(backUp(old, mended), piece);
-            assertIncomplete(backUp(old, archive), piece);
+            assertIncomplete(backUp(old, archive, "--keep", 1), piece);
+            assertThat(wholeInArchive).exists();
+            assertThat(ledgers.restore("whole", "--from", wholeInArchive).status()).isZero();
             flipLastBit(piece);
             backupOf(old, mended, "--verify");
         }
