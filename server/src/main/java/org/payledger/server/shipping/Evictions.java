@@ -279,8 +279,19 @@ final class Evictions {
     private Volume copy(Volume volume, String source, String location) throws IOException {
         VolumeFiles target = volumes.at(location, volume.shard());
         VolumeFiles.Name name = VolumeFiles.Name.of(volume);
-        List<BadObject> faults = target.copy(name, volumes.at(source, volume.shard()), scratch);
-        if (!faults.isEmpty()) throw faults.getFirst();
+        try {
+            List<BadObject> faults = target.copy(name, volumes.at(source, volume.shard()), scratch);
+            if (!faults.isEmpty()) throw faults.getFirst();
+        } catch (IOException e) {
+            String former = volume.former();
+            if (former == null || former.equals(source)) throw e;
+            try {
+                return copy(volume, former, location);
+            } catch (IOException also) {
+                e.addSuppressed(also);
+                throw e;
+            }
+        }
         target.verify(name);
         return volume.at(location);
     }

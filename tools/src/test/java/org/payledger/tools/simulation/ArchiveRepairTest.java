@@ -70,6 +70,22 @@ final class ArchiveRepairTest {
     }
 
     @Test
+    void aLostArchivesSuccessorGetsTheOldHistoryFromTheFormerOne() {
+        String piece = evict();
+        var lost = new SimulatedStore(() -> 0);
+        var next = new SimulatedStore(() -> 0);
+        archive.bucket.apart.put("s3://lost", _ -> lost);
+        archive.bucket.apart.put("s3://next", _ -> next);
+        archive.setArchive(0, "s3://lost");
+        archive.script.runFor(20);
+        assertThat(lost.objects).containsKey(piece);
+        lost.objects.clear();
+        archive.setArchive(0, "s3://next");
+        archive.script.runFor(20);
+        assertThat(next.objects).containsKey(piece);
+    }
+
+    @Test
     @KnownIssue(symptom = "/log/[0-9]{18} is missing")
     void aTimeBeforeTheLatestCheckpointCanBeRestoredThoughItsChunkWasLost() throws IOException {
         archive.depositAndShip();
