@@ -2,6 +2,7 @@ package org.payledger.server.cluster;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -23,7 +24,6 @@ import org.payledger.server.host.log.ClusterVersions;
  * @param replicaRoom see {@link HeapRoom}
  * @param eventLists the names of those that it heals from while it leads shard 0
  * @param hindrance a sentence for an operator, if its machine is far slower than a neighbour's
- * @param process random, and new after each restart
  */
 public record NodeReport(int node, String version, ClusterVersions supports, boolean ready, long clockMicros,
         long paymentsPerSecond, long p50Micros, long p99Micros, List<Replica> replicas, AuditStatus audit,
@@ -35,14 +35,15 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
         @Since(value = 5, ignorable = true) @Nullable List<String> eventLists,
         @Since(value = 6, ignorable = true) @Nullable ArchiveReport archive,
         @Since(value = 6, ignorable = true) @Nullable String hindrance,
-        @Since(value = 7, ignorable = true) @Nullable Long process) {
+        @Since(value = 7, ignorable = true) @Nullable Life process) {
     private static final long THIS_PROCESS = UUID.randomUUID().getLeastSignificantBits();
 
     /** The report of a node that runs this release. */
     public NodeReport(int node, String version, boolean ready, long clockMicros, long paymentsPerSecond, long p50Micros,
             long p99Micros, List<Replica> replicas, AuditStatus audit, List<String> problems) {
         this(node, version, ClusterVersions.THIS_RELEASE, ready, clockMicros, paymentsPerSecond, p50Micros, p99Micros,
-                replicas, audit, problems, null, 0L, 0L, null, HeapRoom.ofThisNode(), null, null, null, THIS_PROCESS);
+                replicas, audit, problems, null, 0L, 0L, null, HeapRoom.ofThisNode(), null, null, null,
+                new Life(THIS_PROCESS, ManagementFactory.getRuntimeMXBean().getUptime()));
     }
 
     public NodeReport withCluster(List<String> more, long saved, long known, @Nullable ArchiveReport archived,
@@ -72,6 +73,13 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
     public boolean hasSavedRootRevocation() {
         return keys != null && keys.rootRevoked;
     }
+
+    /**
+     * The node's present process.
+     *
+     * @param id random, and new after each restart
+     */
+    public record Life(long id, long ageMillis) {}
 
     /** Only release 0.5.0 sends or reads it. */
     public record Origin(boolean converted) {}

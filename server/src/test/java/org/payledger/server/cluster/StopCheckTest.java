@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.payledger.consensus.ReplicaStatus.Phase;
@@ -47,7 +48,10 @@ class StopCheckTest {
         assertThat(leave.holds(reports, time -> time < 599_000_000)).isTrue();
         assertThat(leave.holds(reports, time -> time < 601_000_000)).isFalse();
         assertThat(leave.holds(List.of(), _ -> false)).as("while it is silent").isTrue();
-        assertThat(StopReservation.of(2, List.of(), 0).holds(reports, _ -> false)).as("if it was silent").isTrue();
+        long age = 1000 * Objects.requireNonNull(reports.get(2).process()).ageMillis();
+        StopReservation unseen = StopReservation.of(2, List.of(), 0);
+        assertThat(unseen.holds(reports, time -> time < 1000)).as("if it was only silent").isTrue();
+        assertThat(unseen.holds(reports, time -> time <= age)).as("if it has started since").isFalse();
         assertThat(new StopReservation(2, 1L, 0).holds(reports, _ -> false)).as("in another process").isFalse();
     }
 
