@@ -75,6 +75,9 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
     // Only on the loop. A read in progress began too early to serve a later caller, who waits for the next.
     private boolean reading;
     private @Nullable CompletableFuture<Register> nextRead;
+    /** After how many forced quorums the archive's revocations were last read. */
+    private int archiveReadAfter = -1;
+    private CompletableFuture<?> archiveRead = CompletableFuture.completedFuture(true);
 
     /** @param gateway belongs to the loop */
     public ApiKeys(String rootHash, Path cacheFile, Loop loop, Gateway gateway, KeyCluster cluster) {
@@ -264,9 +267,17 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
                 .whenComplete((_, _) -> loop.schedule(MILLISECONDS.toNanos(pollMillis()), this::poll));
     }
 
-    /** A forced quorum on shard 0 can lose a revocation that the other shards or this node remember. */
+    /** A forced quorum on shard 0 can lose a revocation that the other shards, the archive or this node remember. */
     private CompletableFuture<?> repair(Register read) {
         KeyTable table = KeyTable.of(read);
+        if (archiveReadAfter != table.reviewed() && archiveRead.isDone()) {
+            archiveRead = cluster.revokedInArchive().thenAcceptAsync(hashes -> {
+                Set<String> named = Set.copyOf(hashes);
+                noteRevoked(table.live(root).stream().filter(key -> named.contains(key.hash())).map(ApiKey::number)
+                        .toList());
+                archiveReadAfter = table.reviewed();
+            }, loop);
+        }
         return table.live(root).stream().anyMatch(key -> revoked.contains(key.number()))
                 ? review.retire(revoked)
                 : review.keepAdmin(table);

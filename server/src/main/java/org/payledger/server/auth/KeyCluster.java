@@ -25,6 +25,11 @@ public interface KeyCluster {
     /** The nodes that do not confirm that they have {@linkplain ApiKeys#hasSavedRootRevocation saved} the root key's revocation. */
     CompletableFuture<List<Integer>> nodesThatMayKeepRoot();
 
+    /** The hashes of the keys that the cluster's archive knows to be revoked. It fails while that cannot be read. */
+    default CompletableFuture<List<String>> revokedInArchive() {
+        return CompletableFuture.completedFuture(List.of());
+    }
+
     /** Makes a new admin key, whose secret it leaves for the operator in this node's directory. */
     CompletableFuture<ApiKey> leaveRescueKey();
 

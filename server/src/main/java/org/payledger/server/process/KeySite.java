@@ -16,19 +16,22 @@ import org.payledger.server.cluster.NodeReport;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.http.Permission;
+import org.payledger.server.shipping.Archiver;
 
 /** The cluster, as this node's API keys see it. */
 final class KeySite implements KeyCluster {
     private final ClusterContext node;
     private final Census census;
+    private final Archiver archiver;
     private final FirstShardTrouble trouble;
     private final NodeDirectory directory;
     private final String peerSecret;
 
-    KeySite(ClusterContext node, Census census, NodeDirectory directory, String peerSecret) {
+    KeySite(ClusterContext node, Census census, Archiver archiver, NodeDirectory directory, String peerSecret) {
         this.directory = directory;
         this.node = node;
         this.census = census;
+        this.archiver = archiver;
         this.peerSecret = peerSecret;
         trouble = new FirstShardTrouble(node.loop(), node.maps(), census);
     }
@@ -46,6 +49,11 @@ final class KeySite implements KeyCluster {
     @Override
     public CompletableFuture<?> renewMap() {
         return node.register().latest();
+    }
+
+    @Override
+    public CompletableFuture<List<String>> revokedInArchive() {
+        return archiver.revokedKeys();
     }
 
     @Override

@@ -156,7 +156,7 @@ public final class Server implements AutoCloseable {
         api = keep(ApiServer.start(new ApiServer.Options(listener, loop -> node.gatewayOn(NettyLoop.of(loop)),
                 checker -> balancers.checked(checker, isHealthy() && !stalls.turnCallersAway()), registry, clusterTime,
                 config.apiKeyHash(), config.webhookSecrets(), directory.apiKeys(),
-                new KeySite(node.cluster(), census, directory, config.peerSecret())),
+                new KeySite(node.cluster(), census, node.archiver(), directory, config.peerSecret())),
                 routes));
         node.listens();
         started.push(() -> awaitBalancers(balancers));

@@ -141,6 +141,16 @@ public final class Archiver implements AutoCloseable {
                 : overview.of(maps.current(), reports), loop);
     }
 
+    /** The hashes of the API keys that the archive knows to be revoked. It fails while the archive cannot be read. */
+    public CompletableFuture<List<String>> revokedKeys() {
+        return Chore.DONE.thenComposeAsync(_ -> {
+            Destination present = destination();
+            return present == null
+                    ? CompletableFuture.completedFuture(List.of())
+                    : present.write(_ -> present.archive.revoked());
+        }, loop);
+    }
+
     /** Adds the archive's demand to the check of an order to force a quorum. Call it on the replica's loop. */
     public Examination guard(int shard, ForceOrder order, Examination examination) {
         return new OrderGuard(check, Objects.requireNonNull(hosts.get(shard)), ArchiveTerms.of(order), examination);

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.payledger.client.model.ApiKey;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.auth.Secrets;
 import org.payledger.server.objects.DirectoryStore;
+import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.TestCluster;
 
 @Timeout(240)
@@ -42,6 +46,27 @@ class RevocationsTest {
         try (TestCluster restored = ledgers.startRestored("new", "--from", ledgers.archive(), "--as-of",
                 refused.err().strip().replaceFirst("(?s).*--as-of ", ""))) {
             assertThat(restored.run("keys", "list")).doesNotContain(leaked);
+        }
+    }
+
+    @Test
+    void aClusterRevokesAKeyWhoseRevocationOnlyItsArchiveHas(@TempDir Path root) throws Exception {
+        var ledgers = new SmallLedgers(root);
+        ApiKey leaked;
+        try (LocalCluster nodes = ledgers.startNew("only").nodes()) {
+            var cluster = new TestCluster(nodes);
+            leaked = cluster.client().build().createApiKey("leaked", "read-write");
+            SmallLedgers.await(cluster, "restorable_until");
+        }
+        ClusterArchive.in(new DirectoryStore(ledgers.archive())).getFirst()
+                .revoke(Secrets.hash(Objects.requireNonNull(leaked.secret())));
+        Path away = Files.move(ledgers.archive(), root.resolve("away"));
+        try (TestCluster cluster = ledgers.start("only")) {
+            assertThat(cluster.run("keys", "list")).contains(leaked.id());
+            Files.move(away, ledgers.archive());
+            for (int tries = 0; tries < 300 && cluster.run("keys", "list").contains(leaked.id()); tries++)
+                Thread.sleep(100);
+            assertThat(cluster.run("keys", "list")).doesNotContain(leaked.id());
         }
     }
 
