@@ -1,7 +1,6 @@
 # Handing over by withheld time
 
-**This rule is not in the product.** It was committed as ec097ec0 and removed in d6473480. After later changes, its test `leadershipStaysWhenAllMachinesAreStarvedAlike` failed at 30d944f7: the leader moved once the starvation was over.
-The cause was not found, so [the earlier rule](a-slow-leader.md) stands. The figures below show what mending it would gain.
+This rule was taken out of 0.6.0, since the leader moved once a starvation of all machines was over. It is back in 0.7.0, with [that bug](bugs/slow-leader-keeps-the-lead.md) mended.
 
 ## The problem
 

@@ -12,6 +12,7 @@
 #   second-rebooted  the same, but it is killed, and started after 5.5 s
 #   second-killed    the same, but it is started at once
 #   slow-leader      shard 0's leader runs for 10 ms in every 100 under that load
+#   lagging-leader   a real-time process takes SHARE (default 67) percent of its core instead, in turns of 3 ms. Needs root
 #   start            the nodes are new, and later one restarts under a fifth of that load
 #
 # CORES names a core for each node, and then the load's. PAYLEDGER runs the nodes, and this checkout always makes the load.
@@ -126,6 +127,19 @@ recovery() {
   tail -1 "$dir/log-load" | sed 's/.*: //'
 }
 
+take_share() {
+  local busy=$((30 * ${SHARE:-67})) rest end
+  printf -v rest 0.%06d $((3000 - busy))
+  mkfifo "$dir/silence"
+  exec <>"$dir/silence"
+  taskset -cp "$1" $BASHPID >/dev/null
+  chrt -fp 1 $BASHPID
+  until read -rt "$rest"; do
+    end=$((${EPOCHREALTIME/./} + busy))
+    while ((${EPOCHREALTIME/./} < end)); do :; done
+  done
+}
+
 each_p99() {
   tr -d , <"$dir/log-load" | awk -v from="$1" '$2 == "s" && $1 > from { printf " %d", $8 } END { print " ms: p99 of each second" }'
 }
@@ -163,12 +177,16 @@ second-paused | second-rebooted | second-killed)
   esac
   recovery
   ;;
-slow-leader)
+slow-leader | lagging-leader)
   found '"warm_up_seconds": 0'
   load $((8 + ${AFTER:-25}))
   leader=$("$payledger" status --dir "$dir" --json | grep -m 1 -oE '"leader" *: *[0-9]+' | tr -dc 0-9 || true)
   from=$(seconds_measured)
-  while kill -STOP "${pids[leader]}" && sleep 0.088 && kill -CONT "${pids[leader]}"; do sleep 0.008; done 2>/dev/null &
+  if [[ $1 == slow* ]]; then
+    while kill -STOP "${pids[leader]}" && sleep 0.088 && kill -CONT "${pids[leader]}"; do sleep 0.008; done 2>/dev/null &
+  else
+    take_share "${cores[leader]}" &
+  fi
   sleep 10
   grep 'is slow' <("$payledger" status --dir "$dir") || echo "status names no slow node"
   wait "$bench" || true
@@ -191,7 +209,7 @@ start)
   echo "failures to warm up: $(cat "$dir"/log-? | grep -c 'Could not warm up')"
   ;;
 *)
-  echo "usage: $0 flood|client-flood|partition|all-killed|second-paused|second-rebooted|second-killed|slow-leader|start" >&2
+  echo "usage: $0 flood|client-flood|partition|all-killed|second-paused|second-rebooted|second-killed|slow-leader|lagging-leader|start" >&2
   exit 2
   ;;
 esac

@@ -9,7 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** For how long a thread has wanted a core. On a full machine, much of that is spent waiting for one. */
-final class ThreadDemand {
+public final class ThreadDemand {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     /** The nanoseconds that the reading thread has run, and that it has waited to. Only Linux tells the second. */
     private static final Path SCHEDULING = Path.of("/proc/thread-self/schedstat");
@@ -23,7 +23,7 @@ final class ThreadDemand {
     }
 
     /** Only one thread may call this. */
-    long nanos() {
+    public long nanos() {
         try {
             if (HAS_WAITS) waitedNanos = Long.parseLong(Files.readString(SCHEDULING, US_ASCII).split(" ", -1)[1]);
         } catch (IOException _) {

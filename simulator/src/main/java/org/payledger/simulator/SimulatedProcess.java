@@ -23,6 +23,7 @@ public final class SimulatedProcess {
     private Runnable afterTurn = () -> {};
     private boolean alive = true;
     private boolean paused;
+    private long starvedNanos;
 
     SimulatedProcess(Machine machine, Scheduler scheduler, SimulatedNetwork network, int node, int loopCount) {
         this.machine = machine;
@@ -62,6 +63,19 @@ public final class SimulatedProcess {
     /** Freezes its loops and workers. Its clocks run on. */
     public void pause() {
         paused = true;
+    }
+
+    /** Gives its cores to another process for a moment, which the kernel counts. */
+    public void starve(Duration time) {
+        pause();
+        scheduler.after(time, () -> {
+            starvedNanos += time.toNanos();
+            resume();
+        });
+    }
+
+    public long starvedNanos() {
+        return starvedNanos;
     }
 
     public void resume() {

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -62,6 +63,7 @@ public final class Gossip {
     private final Slowness slowness;
     private final Elders elders;
     private final Map<Integer, Contact> contacts = new ConcurrentHashMap<>();
+    private final List<Runnable> whenHindered = new CopyOnWriteArrayList<>();
     private final AtomicBoolean fetching = new AtomicBoolean();
     private volatile List<Integer> neighbours = List.of();
     private volatile List<Integer> witnesses = List.of();
@@ -92,9 +94,14 @@ public final class Gossip {
         ofReplicas.askWith(node -> loop.execute(() -> pingAnew(node)));
     }
 
-    /** Has it carry this node's {@link Hindrance} too. */
-    public void carry(HindranceMeter meter) {
-        hindrance = meter::hindrance;
+    /** Has it measure and carry this node's {@link Hindrance} too. Call it on the loop. */
+    public void measure(HindranceMeter.Core core, LongSupplier writeNanos) {
+        hindrance = new HindranceMeter(loop, core, writeNanos, this::askWhoElseStalls, this::tellIfHindered)::hindrance;
+    }
+
+    /** Runs a task on the loop whenever a neighbour turns out to be far better off. A node that stalls has few rounds to wait for. */
+    public void whenHindered(Runnable task) {
+        whenHindered.add(task);
     }
 
     /** Starts to ping and to answer. The register is for taking back a node whose addition a forced quorum has lost. */
@@ -342,6 +349,18 @@ public final class Gossip {
         Stream.concat(neighbours.stream(), distant.stream()).forEach(this::ping);
     }
 
+    /** They may share this node's machine, so what they said before counts for nothing. */
+    private void askWhoElseStalls() {
+        for (int node : neighbours) {
+            contact(node).hindrance = null;
+            pingAnew(node);
+        }
+    }
+
+    private void tellIfHindered() {
+        if (describeHindrance() != null) whenHindered.forEach(Runnable::run);
+    }
+
     private void pingAnew(int node) {
         if (!neighbours.contains(node)) return;
         contact(node).askAgain = true;
@@ -360,6 +379,7 @@ public final class Gossip {
             contact.answering = failure == null;
             contact.asked = false;
             if (contact.askAgain) ping(node);
+            tellIfHindered();
         });
     }
 

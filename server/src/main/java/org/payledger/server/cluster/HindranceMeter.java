@@ -2,76 +2,151 @@ package org.payledger.server.cluster;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.payledger.runtime.Loop;
 
 /**
- * Measures this node's {@link Hindrance}. A loop that is late because the node works is only busy, so that CPU time is taken off.
- * It runs on one loop, and any thread may ask.
+ * Measures this node's {@link Hindrance}. Time is <b>withheld</b> while the loop is due or waits for a core, and the process
+ * does not get that core. So a node that is only busy has none. It runs on one loop, and any thread may ask.
  */
 public final class HindranceMeter {
+    /**
+     * The core of the thread that asks.
+     *
+     * @param usedNanos how long this process's own work has had it
+     * @param wantedNanos how long that thread has had it or waited for it
+     */
+    public record Core(LongSupplier usedNanos, LongSupplier wantedNanos) {}
+
     /** Each wait is random, or it would fall into step with a throttle's period. */
-    private static final long LONGEST_WAIT_NANOS = MILLISECONDS.toNanos(100);
-    private static final long WINDOW_NANOS = MILLISECONDS.toNanos(500);
-    /** Stalls count once all but one of so many windows have had them. One long pause falls into a single window. */
-    private static final int WINDOWS = 4;
+    private static final long LONGEST_WAIT_NANOS = MILLISECONDS.toNanos(50);
+    /** Any timer may be so late. */
+    private static final long SLACK_NANOS = MILLISECONDS.toNanos(1);
+    /** No sample counts for more, so one long pause is not held against a node. */
+    private static final long LONGEST_SAMPLE_NANOS = MILLISECONDS.toNanos(100);
+    /** Stalls harm once so much more than a fifth of the time has been withheld. The worse they are, the sooner that is. */
+    private static final long HARMFUL_NANOS = MILLISECONDS.toNanos(120);
     /** A node that has handed over has less to do, and may look well for a while. */
-    private static final int REMEMBERED_WINDOWS = 20;
+    private static final long REMEMBERED_NANOS = SECONDS.toNanos(10);
+    private static final double FADING_NANOS = (double) SECONDS.toNanos(1);
+
+    /** The share of the wanted time that was withheld, in samples that fade. */
+    private static final class Share {
+        private double elapsed;
+        private double wanted;
+        private double withheld;
+
+        void add(long elapsedNanos, long wantedNanos, long withheldNanos) {
+            double kept = 1 - elapsedNanos / FADING_NANOS;
+            elapsed = kept * elapsed + elapsedNanos;
+            wanted = kept * wanted + wantedNanos;
+            withheld = kept * withheld + withheldNanos;
+        }
+
+        /** An idle loop's few late wakes say little, so it is taken to want a third of the time. */
+        int percent() {
+            return withheld <= 0 ? 0 : (int) (100 * withheld / Math.max(wanted, elapsed / 3));
+        }
+    }
+
+    /** The highest value of each recent second. They outlast the harm, so that nodes which stalled together never look apart. */
+    private static final class Worst {
+        private final NavigableMap<Long, Integer> bySecond = new TreeMap<>();
+
+        int with(int next, long nowNanos) {
+            bySecond.merge(NANOSECONDS.toSeconds(nowNanos), next, Math::max);
+            bySecond.headMap(NANOSECONDS.toSeconds(nowNanos - REMEMBERED_NANOS) - 2).clear();
+            return Collections.max(bySecond.values());
+        }
+    }
 
     private final Loop loop;
-    private final LongSupplier cpuNanos;
+    private final Core core;
     private final LongSupplier writeNanos;
-    private final ArrayDeque<Integer> stalledPercents = new ArrayDeque<>();
-    private final ArrayDeque<Hindrance> recent = new ArrayDeque<>();
-    private long windowStart;
-    private long stalledNanos;
-    private volatile Hindrance worst = Hindrance.NONE;
+    private final Runnable whenWarned;
+    private final Runnable whenHarmed;
+    private final Worst stalls = new Worst();
+    private final Worst writes = new Worst();
+    private final Share lately = new Share();
+    /** Since there was last no excess. */
+    private Share spell = new Share();
+    private long excessNanos;
+    private long sampledNanos;
+    private boolean warned;
+    private long harmEndsNanos;
+    private long usedNanos;
+    private long wantedNanos;
+    private volatile Hindrance hindrance = Hindrance.NONE;
 
     /**
      * Make it on the loop.
      *
-     * @param cpuNanos how long this process's own work has had the core of the thread that asks
      * @param writeNanos how long the quickest recent write of a log took
+     * @param whenWarned runs as stalls get halfway to doing harm
+     * @param whenHarmed runs as they begin to
      */
-    public HindranceMeter(Loop loop, LongSupplier cpuNanos, LongSupplier writeNanos) {
+    HindranceMeter(Loop loop, Core core, LongSupplier writeNanos, Runnable whenWarned, Runnable whenHarmed) {
+        this.whenWarned = whenWarned;
         this.loop = loop;
-        this.cpuNanos = cpuNanos;
+        this.core = core;
         this.writeNanos = writeNanos;
-        windowStart = loop.nanoTime();
+        this.whenHarmed = whenHarmed;
+        sampledNanos = loop.nanoTime();
+        harmEndsNanos = sampledNanos;
+        usedNanos = core.usedNanos.getAsLong();
+        wantedNanos = core.wantedNanos.getAsLong();
         sample();
     }
 
     Hindrance hindrance() {
-        return worst;
+        return hindrance;
     }
 
     private void sample() {
         long wait = loop.random().nextLong(LONGEST_WAIT_NANOS);
-        long due = loop.nanoTime() + wait;
-        long cpuBefore = cpuNanos.getAsLong();
         loop.schedule(wait, () -> {
-            long now = loop.nanoTime();
-            stalledNanos += Math.max(0, now - due - (cpuNanos.getAsLong() - cpuBefore));
-            if (now - windowStart >= WINDOW_NANOS) endWindow(now);
+            long elapsed = loop.nanoTime() - sampledNanos;
+            long used = core.usedNanos.getAsLong() - usedNanos;
+            long wanted = core.wantedNanos.getAsLong() - wantedNanos;
+            sampledNanos += elapsed;
+            usedNanos += used;
+            wantedNanos += wanted;
+            // A process that is stopped or throttled waits in no queue of the kernel's, so only the timer tells.
+            add(elapsed, Math.min(elapsed, Math.max(wanted, elapsed - wait - SLACK_NANOS)), used);
+            judge();
             sample();
         });
     }
 
-    private void endWindow(long now) {
-        keep(stalledPercents, (int) (100 * stalledNanos / (now - windowStart)), WINDOWS);
-        windowStart = now;
-        stalledNanos = 0;
-        int lasting = stalledPercents.size() < WINDOWS
-                ? 0
-                : stalledPercents.stream().sorted().skip(1).findFirst().orElseThrow();
-        keep(recent, new Hindrance(lasting, (int) NANOSECONDS.toMillis(writeNanos.getAsLong())), REMEMBERED_WINDOWS);
-        worst = recent.stream().reduce(Hindrance.NONE, Hindrance::orWorse);
+    private void add(long elapsed, long wanted, long used) {
+        long counted = Math.min(elapsed, LONGEST_SAMPLE_NANOS);
+        double weight = (double) counted / Math.max(1, elapsed);
+        long withheld = (long) (weight * (wanted - used));
+        if (excessNanos == 0) spell = new Share();
+        spell.add(counted, (long) (weight * wanted), withheld);
+        lately.add(counted, (long) (weight * wanted), withheld);
+        excessNanos = Math.clamp(excessNanos + withheld - counted * Hindrance.HARMFUL_PERCENT / 100, 0, HARMFUL_NANOS);
     }
 
-    private static <T> void keep(ArrayDeque<T> latest, T value, int most) {
-        if (latest.size() == most) latest.removeFirst();
-        latest.add(value);
+    private void judge() {
+        boolean harmed = hindrance.stallsHarm();
+        // A neighbour whose stalls began together with these must not take this node for well.
+        int presentPercent = (excessNanos > HARMFUL_NANOS / 4 ? spell : lately).percent();
+        // Only present stalls prolong the harm, or it would last as long as the neighbours' memory of theirs.
+        boolean harms = excessNanos == HARMFUL_NANOS || (harmed && lately.percent() >= Hindrance.HARMFUL_PERCENT);
+        if (harms) harmEndsNanos = sampledNanos + REMEMBERED_NANOS;
+        int worstPercent = stalls.with(harms ? presentPercent : 0, sampledNanos);
+        hindrance = new Hindrance(Math.max(worstPercent, presentPercent),
+                writes.with((int) NANOSECONDS.toMillis(writeNanos.getAsLong()), sampledNanos),
+                harmEndsNanos - sampledNanos > 0);
+        boolean wasWarned = warned;
+        warned = excessNanos > (warned ? 0 : HARMFUL_NANOS / 2);
+        if (warned && !wasWarned && !harmed) whenWarned.run();
+        if (hindrance.stallsHarm() && !harmed) whenHarmed.run();
     }
 }

@@ -74,6 +74,7 @@ public final class NodeReconciler {
         saving = new Chore(loop, "save the cluster map", PERIOD, this::save);
         recalling = new Chore(loop, "read the cluster map", PERIOD,
                 () -> node.maps().isWhole() ? DONE : node.register().read().exceptionally(_ -> null));
+        node.gossip().whenHindered(() -> tended.values().forEach(shard -> shard.reconciler().giveWay()));
     }
 
     /** Says that the node now takes callers. */

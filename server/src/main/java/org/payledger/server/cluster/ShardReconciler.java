@@ -67,10 +67,7 @@ final class ShardReconciler {
             return DONE;
         }
         if (!trusted && !fitVoters().isEmpty()) return resign();
-        List<Integer> better = fitVoters().stream()
-                .filter(other -> mayKeepLead(other) && node.gossip().isHindered(node.self(), other))
-                .toList();
-        if (!better.isEmpty()) return handOverToOneOf(better);
+        if (!lessHindered().isEmpty()) return giveWay();
         if (node.maps().isRecovering()) return DONE;
         if (shard == 0 && node.maps().isRegisterOverruled()) return node.register().latest();
         Optional<Step> likely = next(node.map());
@@ -85,6 +82,19 @@ final class ShardReconciler {
     /** Hands leadership to any voter that can take it, as a node does before it stops. */
     CompletableFuture<Void> resign() {
         return replica.status().phase() == ReplicaStatus.Phase.LEADING ? handOverToOneOf(fitVoters()) : DONE;
+    }
+
+    /** Hands leadership to a voter whose machine is far better off, if there is one. A refusal does not delay the next try. */
+    CompletableFuture<Void> giveWay() {
+        return replica.status().phase() == ReplicaStatus.Phase.LEADING && shard < node.map().placements().size()
+                ? handOverToOneOf(lessHindered()).exceptionallyCompose(_ -> DONE)
+                : DONE;
+    }
+
+    private List<Integer> lessHindered() {
+        return fitVoters().stream()
+                .filter(other -> mayKeepLead(other) && node.gossip().isHindered(node.self(), other))
+                .toList();
     }
 
     private CompletableFuture<Void> handOverToOneOf(List<Integer> fit) {

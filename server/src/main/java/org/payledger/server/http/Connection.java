@@ -75,6 +75,13 @@ final class Connection implements Transport.Receiver {
         loop.eventLoop().schedule(this::close, LINGER_SECONDS, TimeUnit.SECONDS);
     }
 
+    /** Sends its caller elsewhere. A stream is cut, since other nodes answer its backlog sooner than this one would. */
+    void release() {
+        if (intake.hasStream()) close();
+        else
+            intake.endAfterNext();
+    }
+
     void closeAfterNext() {
         intake.endAfterNext();
         if (intake.hasStream()) drain();

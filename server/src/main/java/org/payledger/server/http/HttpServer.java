@@ -87,9 +87,9 @@ public final class HttpServer implements AutoCloseable {
         return acceptor.address();
     }
 
-    /** Ends each connection after its next answer, so that its caller connects anew, perhaps to another node. */
+    /** Cuts each stream, and ends each other connection after its next answer, so that its caller connects anew, perhaps to another node. */
     public void releaseCallers() {
-        forEachConnection(Connection::closeAfterNext);
+        forEachConnection(Connection::release);
     }
 
     /** Stops listening, gives the requests in flight a few seconds to finish, and closes every connection. It blocks. */

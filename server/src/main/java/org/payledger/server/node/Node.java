@@ -71,12 +71,11 @@ public final class Node {
      * @param chart the view of {@code maps} by which the network routes
      * @param compilingMillis how long the JVM's compilers have worked so far
      * @param probeNanos does a small, fixed piece of work, and says how long that took
-     * @param cpuNanos how long this process's own work has had the core of the thread that asks
      * @param charges is called on the first loop
      */
     public record Environment(Loops loops, Network network, NodeDirectory directory, Maps maps, MapChart chart,
             ConsensusOptions consensus, Storage storage, Duration rebuildAfter, MeterRegistry registry,
-            LongSupplier compilingMillis, LongSupplier probeNanos, LongSupplier cpuNanos, FailedCharges charges,
+            LongSupplier compilingMillis, LongSupplier probeNanos, HindranceMeter.Core core, FailedCharges charges,
             Archiving archiving) {}
 
     private final Maps maps;
@@ -127,8 +126,8 @@ public final class Node {
                 new Gossip(network, loop, maps, clock, environment.compilingMillis(), environment.probeNanos()),
                 environment.rebuildAfter());
         cluster.gossip().carry(hosts);
-        cluster.gossip().carry(new HindranceMeter(loop, environment.cpuNanos(),
-                () -> hosts.all().stream().mapToLong(host -> host.replica().writeNanos()).max().orElse(0)));
+        cluster.gossip().measure(environment.core(),
+                () -> hosts.all().stream().mapToLong(host -> host.replica().writeNanos()).max().orElse(0));
         archiver = new Archiver(loop, maps, cluster.register(), hosts, network, environment.directory(),
                 environment.archiving(),
                 background.gateway().calls, volumes, environment.registry());

@@ -152,7 +152,7 @@ public final class Server implements AutoCloseable {
         var listener = new HttpServer.Listener(config.httpListen().resolve(), loops.forCallers(),
                 certificates.clients(), Limits.DEFAULT);
         var balancers = Balancers.of(registry);
-        var stalls = keep(new Stalls(first, node.cluster().gossip()::isTooSlowForCallers, this::releaseCallers));
+        var stalls = keep(new Stalls(first, node.cluster().gossip(), this::releaseCallers));
         api = keep(ApiServer.start(new ApiServer.Options(listener, loop -> node.gatewayOn(NettyLoop.of(loop)),
                 checker -> balancers.checked(checker, isHealthy() && !stalls.turnCallersAway()), registry, clusterTime,
                 config.apiKeyHash(), config.webhookSecrets(), directory.apiKeys(),
@@ -207,7 +207,7 @@ public final class Server implements AutoCloseable {
         return new Node.Environment(loops.loops(), network, directory, maps, chart, consensus,
                 Storage.create(tuning.storeMemoryBytes(), tuning.indexMemoryBytes(), new SecureRandom()),
                 tuning.rebuildAfter(), registry,
-                ThisMachine.compilingMillis(), new SpeedProbe(), ThisMachine.ownCpuNanos(),
+                ThisMachine.compilingMillis(), new SpeedProbe(), ThisMachine.core(),
                 new OldCharges(loops.loops().first()), Archiving.DEFAULT);
     }
 

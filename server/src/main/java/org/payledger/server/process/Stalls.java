@@ -1,9 +1,9 @@
 package org.payledger.server.process;
 
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 import org.payledger.runtime.Loop;
 import org.payledger.server.cluster.Chore;
+import org.payledger.server.cluster.Gossip;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,9 +17,9 @@ final class Stalls implements AutoCloseable {
     private final Chore watch;
     private volatile boolean stalling;
 
-    Stalls(Loop loop, BooleanSupplier tooSlow, Runnable releaseCallers) {
-        watch = Chore.of(loop, "watch for stalls", Duration.ofMillis(200), () -> {
-            boolean now = tooSlow.getAsBoolean();
+    Stalls(Loop loop, Gossip gossip, Runnable releaseCallers) {
+        Runnable look = () -> {
+            boolean now = gossip.isTooSlowForCallers();
             if (now == stalling) return;
             stalling = now;
             if (now) {
@@ -28,7 +28,9 @@ final class Stalls implements AutoCloseable {
             } else {
                 LOG.info("This node's machine no longer stalls more than its neighbours'");
             }
-        });
+        };
+        watch = Chore.of(loop, "watch for stalls", Duration.ofMillis(200), look);
+        gossip.whenHindered(look);
     }
 
     boolean turnCallersAway() {

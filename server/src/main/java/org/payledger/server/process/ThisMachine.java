@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.payledger.net.ThreadDemand;
+import org.payledger.server.cluster.HindranceMeter;
 
 /** What replicas need to know of the real machine, to tell a restart of the process from anything worse. */
 final class ThisMachine {
@@ -27,8 +29,15 @@ final class ThisMachine {
         return compiler == null ? () -> 0 : compiler::getTotalCompilationTime;
     }
 
+    /** For one thread. */
+    static HindranceMeter.Core core() {
+        var demand = new ThreadDemand();
+        var steal = new Steal(Path.of("/proc/stat"), System::nanoTime);
+        return new HindranceMeter.Core(ownCpuNanos(), () -> demand.nanos() + steal.nanos());
+    }
+
     /** The CPU time of the thread that asks, and one core's share of that of the process's other threads. */
-    static LongSupplier ownCpuNanos() {
+    private static LongSupplier ownCpuNanos() {
         var threads = ManagementFactory.getThreadMXBean();
         var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         int cores = Runtime.getRuntime().availableProcessors();

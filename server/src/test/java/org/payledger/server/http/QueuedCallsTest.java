@@ -55,7 +55,11 @@ class QueuedCallsTest extends ServerFixture implements Authenticator {
     }
 
     private Wire openStream(Limits limits) throws IOException {
-        Wire wire = connect(start(limits, loops, this))
+        return openStream(start(limits, loops, this));
+    }
+
+    private Wire openStream(HttpServer server) throws IOException {
+        Wire wire = connect(server)
                 .send("POST /v1/stream HTTP/1.1\r\nHost: t\r\nTransfer-Encoding: chunked\r\n" + ADMIN + "\r\n\r\n");
         assertThat(wire.readHead().status()).isEqualTo(200);
         return wire;
@@ -68,6 +72,16 @@ class QueuedCallsTest extends ServerFixture implements Authenticator {
     private static Stream<String> answers(Wire stream, int most) {
         return Stream.generate(stream::readChunk).takeWhile(chunk -> !chunk.isEmpty()).flatMap(String::lines)
                 .limit(most);
+    }
+
+    @Test
+    void aNodeThatSendsItsCallersElsewhereEndsAStreamWithoutWaitingForItsCalls() throws IOException {
+        HttpServer server = start(Limits.DEFAULT, loops, this);
+        Wire stream = openStream(server);
+        call(stream, 1);
+        await(() -> !waiting.isEmpty());
+        server.releaseCallers();
+        assertThat(stream.atEnd()).isTrue();
     }
 
     @Test

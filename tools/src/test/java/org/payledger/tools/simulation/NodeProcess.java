@@ -29,6 +29,7 @@ import org.payledger.server.cluster.Census;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.ClusterStatus;
 import org.payledger.server.cluster.Finalization;
+import org.payledger.server.cluster.HindranceMeter;
 import org.payledger.server.cluster.JoinTokens;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
@@ -99,7 +100,8 @@ final class NodeProcess {
         var environment = new Node.Environment(loops, process.network(), directory, maps, chart, consensus,
                 Storage.create(plan.storeMemoryBytes(), plan.indexMemoryBytes(), random), plan.rebuildAfter(),
                 new CompositeMeterRegistry(),
-                () -> 0, () -> machine.turnDelay().toNanos(), () -> 0, FailedCharges.UNKNOWN, archiving);
+                () -> 0, () -> machine.turnDelay().toNanos(), new HindranceMeter.Core(() -> 0, process::starvedNanos),
+                FailedCharges.UNKNOWN, archiving);
         loops.first().execute(() -> {
             var made = new Node(environment);
             census = new Census(process.network(), this::report);

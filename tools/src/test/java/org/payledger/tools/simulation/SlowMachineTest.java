@@ -9,6 +9,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.simulator.SimulatedProcess;
 import org.payledger.simulator.Simulation;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
@@ -47,8 +48,9 @@ final class SlowMachineTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"90, 10", "900, 100"})
-    void aLeaderThatRunsATenthOfTheTimeIsNamedAndLeadsAgainOnlyOnceItIsWell(int stoppedMillis, int runningMillis) {
+    @CsvSource({"90, 10, 500", "900, 100, 6000"})
+    void aLeaderThatRunsATenthOfTheTimeIsNamedAndLeadsAgainOnlyOnceItIsWell(int stoppedMillis, int runningMillis,
+            int leadsMillis) {
         try (var script = new Script(1)) {
             Cluster cluster = script.cluster;
             int slow = cluster.map().preferredLeaderOf(0);
@@ -59,12 +61,50 @@ final class SlowMachineTest {
                 cluster.scheduler.runFor(Duration.ofMillis(stoppedMillis));
                 process.resume();
                 cluster.scheduler.runFor(Duration.ofMillis(runningMillis));
-                if (millis >= 6_000) assertThat(cluster.leadersOf(0)).hasSize(1).doesNotContain(slow);
+                if (millis >= leadsMillis) assertThat(cluster.leadersOf(0)).hasSize(1).doesNotContain(slow);
                 if (millis < 20_000) assertThat(tooSlowForCallers(cluster)).as("soon after its start").isEmpty();
             }
             assertOnlyThisIsNamed(cluster, slow, "its machine is slow");
             assertThat(tooSlowForCallers(cluster)).containsExactly(slow);
             assertLeadsAgain(cluster, slow);
+        }
+    }
+
+    @Test
+    void aLeaderThatGetsAThirdOfItsCoreInShortTurnsHandsOverWithinASecondAndOnlyOnce() {
+        try (var script = new Script(1)) {
+            Cluster cluster = script.cluster;
+            int slow = cluster.map().preferredLeaderOf(0);
+            cluster.demand("the usual leader", () -> cluster.leadersOf(0).equals(List.of(slow)));
+            starveForASecond(cluster, List.of(slow));
+            List<Integer> heir = cluster.leadersOf(0);
+            for (int second = 0; second < 30; second++) {
+                starveForASecond(cluster, List.of(slow));
+                assertThat(cluster.leadersOf(0)).isEqualTo(heir).hasSize(1).doesNotContain(slow);
+            }
+            assertOnlyThisIsNamed(cluster, slow, "its machine is slow");
+            assertLeadsAgain(cluster, slow);
+        }
+    }
+
+    /** The seed decides in which order the nodes forget their stalls. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void leadershipStaysWhenAllMachinesAreStarvedAlike(long seed) {
+        try (var script = new Script(seed)) {
+            Cluster cluster = script.cluster;
+            int usual = cluster.map().preferredLeaderOf(0);
+            script.runFor(40);
+            for (int second = 0; second < 20; second++) {
+                starveForASecond(cluster, cluster.ids());
+                assertThat(cluster.leadersOf(0)).containsExactly(usual);
+                assertThat(tooSlowForCallers(cluster)).isEmpty();
+            }
+            for (int tenth = 0; tenth < 150; tenth++) {
+                cluster.scheduler.runFor(Duration.ofMillis(100));
+                assertThat(cluster.leadersOf(0)).as("once that is over").containsExactly(usual);
+                assertThat(tooSlowForCallers(cluster)).isEmpty();
+            }
         }
     }
 
@@ -154,6 +194,13 @@ final class SlowMachineTest {
                 cursor = callers.await(new ReadPage(path)).as(JsonNode.class).path("next_cursor").stringValue(null);
             }
             assertThat(pages).as("pages in two minutes").isGreaterThanOrEqualTo(ROWS);
+        }
+    }
+
+    private static void starveForASecond(Cluster cluster, List<Integer> nodes) {
+        for (int turn = 0; turn < 333; turn++) {
+            nodes.forEach(id -> requireNonNull(cluster.machine(id).process()).starve(Duration.ofMillis(2)));
+            cluster.scheduler.runFor(Duration.ofMillis(3));
         }
     }
 

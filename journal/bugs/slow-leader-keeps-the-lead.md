@@ -1,0 +1,25 @@
+# A leader that was short of CPU kept the lead for 20 s
+
+**Found by** the developer who [ran the peak on 24 machines](../a-slow-leader.md), a model.
+
+**How it showed.** Other work took most of a leader's core in short turns. Its timers were hardly late, so it did not count as stalled, and its shard fell behind.
+
+**Cause.** The [rule that sees this](../withheld-time.md) had been taken out, because it moved the lead after all machines had been starved alike. A node is meant to tell of its stalls for 2 s longer than it acts on them.
+But the remembered figure itself prolonged the acting, so both ended in the same second. A leader that forgot a few milliseconds after a neighbour then took that one for far better.
+
+**Fix.** The rule is back, and only present stalls prolong the acting. Its new field is one that 0.6.0 passes over.
+
+**Tests.** `SlowMachineTest.leadershipStaysWhenAllMachinesAreStarvedAlike` failed with the rule as it was. It now plays twelve seeds, and 200 passed once.
+`aLeaderThatGetsAThirdOfItsCoreInShortTurnsHandsOverWithinASecondAndOnlyOnce` came back with the rule.
+
+Three real nodes had a core each, under 4,000 payments a second. Four busy processes then joined a core for 40 s. Each row is one run.
+
+| Starved | Rule | Outcome |
+|---|---|---|
+| The leader | 0.6.0's | The lead left after 22 s, and came back 7 s later. The p99 reached 598 ms |
+| The leader | This one | It left after 0.33 s, and came back 12 s after the end. One second had a p99 of 234 ms |
+| All three | This one | It stayed |
+
+**Cost.** One loop reads a file of the kernel's about 40 times a second. A node that sends its callers elsewhere cuts their streams.
+
+**What is left.** A processor that is simply slower withholds nothing, and is judged by a median of 15 s.

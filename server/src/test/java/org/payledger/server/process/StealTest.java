@@ -1,0 +1,28 @@
+package org.payledger.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class StealTest {
+    private long nowNanos;
+
+    @ParameterizedTest
+    @CsvSource({"100 200 300, 500", "0 200 200 200, 0"})
+    void lastingStealCountsForEachCoreAndOnePauseDoesNot(String ticksEachSecond, long millis, @TempDir Path directory)
+            throws IOException {
+        Path stat = directory.resolve("stat");
+        var steal = new Steal(stat, () -> nowNanos);
+        for (String ticks : ticksEachSecond.split(" ", -1)) {
+            Files.writeString(stat, "cpu  1 2 3 4 5 6 7 " + ticks + " 0 0\ncpu0 1\ncpu1 1\nintr 9\n");
+            nowNanos += 1_000_000_000;
+            steal.nanos();
+        }
+        assertThat(steal.nanos()).isEqualTo(millis * 1_000_000);
+    }
+}
