@@ -38,8 +38,10 @@ import org.payledger.tools.verify.VerifyCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.IExecutionStrategy;
 import picocli.CommandLine.IParameterExceptionHandler;
 import picocli.CommandLine.MissingParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -80,6 +82,17 @@ public final class Main {
         return commandLine(COMMANDS);
     }
 
+    /** Help succeeds without doing the command, so it must be asked for in a way that no script's id could be. */
+    private static void requirePlainHelp(ParseResult parsed) {
+        List<CommandLine> path = parsed.asCommandLineList();
+        CommandLine last = path.getLast();
+        if (!last.isUsageHelpRequested() && !last.isVersionHelpRequested()) return;
+        List<String> words = parsed.originalArgs();
+        boolean isAlone = words.size() == path.size() && !words.getLast().contains("=");
+        if (!isAlone && !words.contains("--help") && !last.getCommandSpec().positionalParameters().isEmpty())
+            throw new UnmatchedArgumentException(last, "Nothing was done: -h and -V take no value, and stand alone");
+    }
+
     /** Reading every subcommand's options takes longer than most of them take to run. */
     private static List<Class<?>> neededFor(String[] args) {
         if (List.of(args).equals(List.of("--version"))) return List.of();
@@ -103,6 +116,11 @@ public final class Main {
                             .println("If an id begins with -, give the options first, and put -- before it.");
             }
             return status;
+        });
+        IExecutionStrategy run = line.getExecutionStrategy();
+        line.setExecutionStrategy(parsed -> {
+            requirePlainHelp(parsed);
+            return run.execute(parsed);
         });
         // Otherwise an id such as -Vb7 would be a request for the version, which succeeds.
         line.setPosixClusteredShortOptionsAllowed(false);

@@ -27,6 +27,14 @@ record ExitStatusTest(TestCluster cluster) {
         assertThat(TestCluster.command(line("account block", "--", id)).out()).contains("blocked");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"-V=true", "-h=true", "--version=true", "--help=true", "-V", "-h"})
+    void aFlagThatMayBeAnIdDoesNotMakeACommandSucceed(String id) {
+        assertThat(TestCluster.command(line("account block", id))).returns(2, Run::status).extracting(Run::err)
+                .asString().contains("put -- before");
+        assertThat(TestCluster.command("account", "block", id).status()).isEqualTo(id.contains("=") ? 2 : 0);
+    }
+
     @Test
     void aKeyThatCannotBePrintedIsNotSent() {
         cluster.run("account", "create", "unprinted", "customer", "RON");
