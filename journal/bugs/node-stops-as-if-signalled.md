@@ -8,3 +8,6 @@ cause is a signal from somebody else on that machine. No node stopped unasked in
 **Change.** A node already logged the other two reasons, and now logs that it was sent a signal.
 
 **Test.** `ManyShardsTest.growthRefusesMoreShardsThanTheHeapCanHold` ends by checking that line.
+
+**Two gaps, found later by reading.** A node that was signalled while it started logged nothing. And `up` said nothing of a node that had ended by a signal, since it took every signal for its own stop. It now prints each node's reason
+(`UpCommandTest.saysWhyANodeHasStoppedWhenSomethingElseSignalledIt`). It still does not start the node again, because people stop its nodes to test their programs, and start them by hand.

@@ -1,6 +1,7 @@
 package org.payledger.tools.cluster;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.BindException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -9,6 +10,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,6 +43,8 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
     private static final long STOP_SECONDS = 40;
     private static final int MAX_NODES = 200;
+    private static final int KILLED = 137;
+    private static final int LAST_WORDS_BYTES = 256 << 10;
     /** Beside the nodes' directories, wherever they are moved to together. */
     private static final String ARCHIVE = "../archive";
     /** Kept only because a socket that is collected is closed. */
@@ -249,6 +253,23 @@ public final class LocalCluster implements AutoCloseable {
         Disk.deleteTree(root());
     }
 
+    /** The reason that a node has logged for its stop, or else its last words. */
+    String whyEnded(int node) {
+        if (process(node).exitValue() == KILLED) return "it was killed, perhaps by the system for want of memory";
+        try (InputStream log = Files.newInputStream(log(node))) {
+            log.skipNBytes(Math.max(0, Files.size(log(node)) - LAST_WORDS_BYTES));
+            String end = new String(log.readAllBytes(), StandardCharsets.UTF_8).strip();
+            // A node that stops in good order logs more after its reason.
+            int reason = end.lastIndexOf(NodeCommand.STOPS);
+            String last = end.substring(end.lastIndexOf('\n') + 1);
+            return reason > end.lastIndexOf("listens on") && last.startsWith("{")
+                    ? end.substring(reason + NodeCommand.STOPS.length()).split("[\"\n]", 2)[0]
+                    : last;
+        } catch (IOException e) {
+            return CommandFailure.describe(e);
+        }
+    }
+
     /** Sends SIGTERM to all, and SIGKILL to those that outstay it. */
     static void stop(List<ProcessHandle> nodes) {
         nodes.forEach(ProcessHandle::destroy);
@@ -267,10 +288,8 @@ public final class LocalCluster implements AutoCloseable {
 
     private void requireAlive() throws IOException {
         for (int node : started()) {
-            if (process(node).isAlive()) continue;
-            List<String> lines = Files.readAllLines(log(node));
-            throw new CommandFailure("node " + node + " has ended (see " + log(node) + ")"
-                    + (lines.isEmpty() ? "" : ": " + lines.getLast()));
+            if (!process(node).isAlive())
+                throw new CommandFailure("node " + node + " has ended (see " + log(node) + "): " + whyEnded(node));
         }
     }
 

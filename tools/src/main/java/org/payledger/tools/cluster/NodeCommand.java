@@ -25,6 +25,8 @@ import picocli.CommandLine.Spec;
 /** {@code payledger node}. */
 @Command(name = "node", description = "Run one node. SIGTERM hands its shards over, then stops it.")
 public final class NodeCommand implements Callable<Integer> {
+    /** How a node's log begins to say why it stops. */
+    static final String STOPS = "This node stops, since ";
     private static final int AS_IF_BY_SIGTERM = 143;
 
     @Option(names = "--dir", paramLabel = "D", description = "The node's directory, from init or up. Default with --join: "
@@ -61,6 +63,7 @@ public final class NodeCommand implements Callable<Integer> {
         if (!child) HeapToucher.start();
         directory.sync();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            if (!orphaned && !givenUp) LoggerFactory.getLogger(Server.class).info(STOPS + "it was sent a signal");
             if (running != null) stop(running, directory);
             LogQueue.flush();
         }, "stop"));
@@ -75,10 +78,13 @@ public final class NodeCommand implements Callable<Integer> {
                     "cannot listen for clients on " + directory.readConfig().httpListen() + ": " + e.getMessage());
         } catch (UnknownFormat e) {
             throw new CommandFailure(String.valueOf(e.getMessage()));
+        } finally {
+            // The command then ends with the reason.
+            if (running == null) givenUp = true;
         }
         if (!child) Thread.currentThread().join();
         System.in.transferTo(OutputStream.nullOutputStream());
-        LoggerFactory.getLogger(Server.class).info("This node stops, since the process that started it has ended");
+        LoggerFactory.getLogger(Server.class).info(STOPS + "the process that started it has ended");
         orphaned = true;
         return AS_IF_BY_SIGTERM;
     }
@@ -94,13 +100,11 @@ public final class NodeCommand implements Callable<Integer> {
 
     private void giveUp(String reason) {
         givenUp = true;
-        LoggerFactory.getLogger(Server.class).error("This node stops, since {}", reason);
+        LoggerFactory.getLogger(Server.class).error(STOPS + "{}", reason);
         System.exit(1);
     }
 
     private void stop(Server node, NodeDirectory directory) {
-        if (!orphaned && !givenUp)
-            LoggerFactory.getLogger(Server.class).info("This node stops, since it was sent a signal");
         node.close();
         try {
             if (orphaned) TemporaryCluster.around(directory).removeIfIdle();

@@ -58,6 +58,8 @@ public final class UpCommand implements Callable<Integer> {
     @Mixin
     private LedgerOptions ledger;
 
+    private volatile boolean stopping;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         requireValidCredentials();
@@ -137,17 +139,17 @@ public final class UpCommand implements Callable<Integer> {
     }
 
     private void reportEnd(int node, int status, LocalCluster cluster) {
-        // SIGINT and SIGTERM, which are how the whole cluster is stopped.
-        if (status == 130 || status == 143) return;
+        if (stopping) return;
         PrintWriter err = spec.commandLine().getErr();
-        err.printf("Node %d ended with status %d: see %s. To start it again: payledger node --dir %s%n", node, status,
-                cluster.log(node),
+        err.printf("Node %d ended with status %d (see %s): %s. To start it again: payledger node --dir %s%n", node, status,
+                cluster.log(node), cluster.whyEnded(node),
                 cluster.directory(node).root());
         err.flush();
     }
 
     /** A node that was started again with {@code payledger node} is no child of this process, but is part of the cluster. */
     private void cleanUp(ClusterDirectory directory) {
+        stopping = true;
         Housekeeping.attempt("clean up", spec.commandLine().getErr()::println, () -> {
             List<ProcessHandle> running = new ArrayList<>();
             for (int node : directory.nodes())

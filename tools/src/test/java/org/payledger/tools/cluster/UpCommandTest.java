@@ -3,6 +3,7 @@ package org.payledger.tools.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,7 @@ class UpCommandTest {
             up.destroy();
             up.waitFor();
             assertThat(PidFile.holder(cluster.nodes().directory(0))).isEmpty();
+            assertThat(errorsOf(root)).content().doesNotContain("Node 0");
             assertThat(TestCluster.command("up", "--dir", root.toString(), "--shards=2").err())
                     .contains("another --shards");
 
@@ -43,11 +45,32 @@ class UpCommandTest {
         }
     }
 
+    @Test
+    void saysWhyANodeHasStoppedWhenSomethingElseSignalledIt() throws Exception {
+        Path root = dir.resolve("cluster");
+        Process up = up(root, "--nodes=1", "--shards=1", "--port=" + LocalCluster.freePorts(2));
+        try (var cluster = new TestCluster(awaitReady(up, root))) {
+            ProcessHandle node = PidFile.holder(cluster.nodes().directory(0)).orElseThrow();
+            node.destroy();
+            node.onExit().join();
+            for (int tenths = 0; tenths < 300 && !Files.readString(errorsOf(root)).contains("Node 0"); tenths++)
+                Thread.sleep(100);
+            assertThat(errorsOf(root)).content().contains("Node 0 ended", "it was sent a signal", "To start it again");
+        } finally {
+            up.destroy();
+            up.waitFor();
+        }
+    }
+
+    private static Path errorsOf(Path root) {
+        return root.resolveSibling("errors");
+    }
+
     private static Process up(Path root, String... options) throws IOException {
         var command = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-cp",
                 System.getProperty("java.class.path"), Main.class.getName(), "up", "--dir", root.toString());
         command.command().addAll(List.of(options));
-        return command.redirectError(ProcessBuilder.Redirect.DISCARD).start();
+        return command.redirectError(errorsOf(root).toFile()).start();
     }
 
     private static LocalCluster awaitReady(Process up, Path root) throws IOException {
