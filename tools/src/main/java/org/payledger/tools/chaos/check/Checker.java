@@ -48,7 +48,7 @@ public final class Checker {
                 facts.healed(exchange, notify);
             if (exchange.reply().unknown()) continue;
             switch (exchange.operation()) {
-                case Operation.Notify notify -> facts.notification(exchange, notify);
+                case Operation.Notify notify -> facts.notification(exchange, notify, endings);
                 case Operation.ReadAccount read -> balances.read(exchange, read);
                 case Operation.ReadPayment read -> facts.lookUp(exchange, payments.withId(read.payment()));
                 case Operation.ReadKey read -> facts.lookUpByKey(exchange, read.key());

@@ -99,6 +99,14 @@ final class EndingCheck {
         return ending != null && ending.window().before(window);
     }
 
+    /** A fact waits exactly while a card's hold is open. */
+    void notified(Exchange exchange, String hold) {
+        boolean right = exchange.reply().status() == 202
+                ? !hasEnded(hold, exchange.window())
+                : mayHaveEnded(hold, exchange.window()) || lapses.mayHaveExpired(hold, exchange.window());
+        findings.expect(Promise.ANSWERS, right, () -> exchange + " for a hold that ended with " + endings.get(hold));
+    }
+
     void read(Exchange exchange, String hold) {
         Commit ending = endings.get(hold);
         String status = exchange.reply().succeeded() ? exchange.reply().as(Hold.class).status() : "not found";

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Journal.Commit;
@@ -107,9 +108,11 @@ final class PaymentCheck {
                 .anyMatch(commit -> notify.fact().equals(factOf(commit))), () -> "never found: " + listing);
     }
 
-    void notification(Exchange exchange, Notify notify) {
+    void notification(Exchange exchange, Notify notify, EndingCheck endings) {
         Known payment = payments.namedBy(notify, exchange.sent());
-        boolean byHold = notify.payment() != null && outcomes.madeBy(notify.payment()) instanceof PlaceHold;
+        boolean byHold = notify.payment() != null && outcomes.madeBy(notify.payment()) instanceof PlaceHold hold
+                && hold.processor() != null;
+        if (byHold && payment == null) endings.notified(exchange, Objects.requireNonNull(notify.payment()));
         boolean right = switch (exchange.reply().status()) {
             // A failure is no news for a hold that has ended with no capture.
             case 200 ->

@@ -85,6 +85,13 @@ final class ExceptionCheckTest {
         breaks(EXCEPTIONS, listing(voided.get()));
         breaks(EXCEPTIONS, listing(voided.get(), open("unknown_payment", "hold_1", "payment.succeeded")));
         breaks(EXCEPTIONS, listing(held.get().ask(collected, accepted(202)), unmatched));
+
+        var failed = new Notify("evt3", "hold_1", null, Fact.FAILED);
+        holds(held.get().ask(failed, accepted(202)));
+        holds(voided.get().ask(failed, accepted(200)));
+        breaks(Promise.ANSWERS, held.get().ask(failed, accepted(200)));
+        breaks(Promise.ANSWERS, voided.get().ask(failed, accepted(202)));
+        breaks(Promise.ANSWERS, held.get().ask(collected, refused(404, "payment_not_found")));
     }
 
     @Test
