@@ -5,6 +5,7 @@ import static org.payledger.tools.chaos.check.Promise.AUDIT;
 import io.netty.channel.EventLoopGroup;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,9 +45,9 @@ public final class Health implements AutoCloseable {
         while (true) {
             List<Response> answers = IntStream.range(0, nodes).mapToObj(node -> get(node, "/health")).toList();
             if (answers.stream().allMatch(answer -> answer.status() == 200)) {
-                // A node is healthy even while one of its shards is not, which only the status shows.
+                // A node is healthy even while one of its shards is not.
                 answers = List.of(get(0, "/v1/status"));
-                if (allUp(answers.getFirst())) return;
+                if (allServe(answers.getFirst()) && IntStream.range(0, nodes).allMatch(this::isCaughtUp)) return;
             }
             if (System.nanoTime() - deadline > 0) throw new TimeoutException("not every node is healthy: " + answers);
             Thread.sleep(100);
@@ -68,9 +69,18 @@ public final class Health implements AutoCloseable {
         }
     }
 
-    private static boolean allUp(Response status) {
-        return status.status() == 200 && Views.JSON.readTree(status.body()).path("nodes").valueStream()
-                .allMatch(node -> node.path("state").asString().equals("up"));
+    private static boolean allServe(Response answer) {
+        if (answer.status() != 200) return false;
+        JsonNode status = Views.JSON.readTree(answer.body());
+        return status.path("nodes").valueStream().noneMatch(node -> node.path("state").asString().equals("down"))
+                && status.path("shards").valueStream().allMatch(shard -> shard.path("leader").isNumber());
+    }
+
+    /** The status would also wait for new copies to be compared, and so spare them the next fault. */
+    private boolean isCaughtUp(int node) {
+        Response metrics = get(node, "/metrics");
+        return metrics.status() == 200 && new String(metrics.body(), StandardCharsets.UTF_8).lines()
+                .filter(line -> line.startsWith("payledger_replica_caught_up")).allMatch(line -> line.endsWith(" 1.0"));
     }
 
     /** Runs {@code payledger verify}, and asks every node what its own audit has found. Both must find nothing. */
