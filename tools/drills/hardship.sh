@@ -16,6 +16,7 @@
 #   start            the nodes are new, and later one restarts under a fifth of that load
 #
 # CORES names a core for each node, and then the load's. PAYLEDGER runs the nodes, and this checkout always makes the load.
+# With AGED=1, nodes make their archive of classes before they are killed. Otherwise they start again without one.
 set -euo pipefail
 
 own=$(dirname "$0")/../../payledger
@@ -55,8 +56,9 @@ found() {
 }
 
 # Nodes that have served for 90 s have made the archive of classes from which they next start.
-found_and_age() {
+found_for_kills() {
   found '"warm_up_seconds": 0'
+  [[ -n ${AGED:-} ]] || return 0
   "$own" bench --dir "$dir" --client --rate 500 --customers 1000 --merchants 100 --warm-up 0 --seconds 2 >/dev/null 2>&1
   for node in 0 1 2; do
     until compgen -G "$dir/node-$node/classes/classes-*-*.jsa" >/dev/null; do kill -0 "${pids[node]}"; sleep 0.2; done
@@ -159,14 +161,14 @@ partition)
   recovery
   ;;
 all-killed)
-  found_and_age
+  found_for_kills
   load $((3 + ${AFTER:-50}))
   stop 0 1 2
   for node in 0 1 2; do start $node; done
   recovery
   ;;
 second-paused | second-rebooted | second-killed)
-  if [[ $1 == *paused ]]; then found '"warm_up_seconds": 0'; else found_and_age; fi
+  if [[ $1 == *paused ]]; then found '"warm_up_seconds": 0'; else found_for_kills; fi
   load $((24 + ${AFTER:-30}))
   stop 2
   sleep 15

@@ -1,7 +1,5 @@
 package org.payledger.tools.cluster;
 
-import static org.assertj.core.api.Assumptions.assumeThat;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,8 +47,9 @@ class NewDiskTest {
             long startedNanos = System.nanoTime();
             cluster.restartUntilItListens(emptied);
 
+            // A node that took longer may have given up waiting, and then only the status tells.
+            if (System.nanoTime() - startedNanos >= LONGEST_START.toNanos()) cluster.awaitStatus(NewDiskTest::isCaughtUp);
             cluster.nodes().kill((leader + 2) % 3);
-            assumeThat(Duration.ofNanos(System.nanoTime() - startedNanos)).isLessThan(LONGEST_START);
             shoppers.verify(ledger);
         }
     }
