@@ -12,7 +12,7 @@ From then on a worker tries each frame by itself (`Trials`), so that only those 
 **What was tried.** At first only a leader that already knew of damage read ahead, which missed the write that was first to meet it. Naming the rows both before logging and before applying would double that
 work, and make every success notice look like a second one and take the slow path.
 
-**Limit.** A row that cannot be foreseen is still read after the commit: one that depends on an entry in flight, or that a shard reads unasked at the start of an entry.
+**Limit.** A row that cannot be foreseen is still read after the commit: one that depends on an entry in flight, or that a shard reads unasked at the start of an entry. The shard is then [repaired from the archive](damage-on-every-replica-needs-a-restore.md).
 
 **Tests.** `DamagedStoreTest.aWriteThatTouchesKnownDamageOnEveryReplicaStopsNoOtherWrite` and `aWriteThatIsTheFirstToTouchDamageOnEveryReplicaStopsNoOtherWrite`.
 

@@ -46,4 +46,15 @@ public interface AppliedLog {
      * @return whether it took the state
      */
     CompletableFuture<Boolean> adopt(LogMark mark, Path checkpoint);
+
+    /** Whether the replica's files are damaged, and no peer is about to rebuild it. One that follows leaves the repair to its leader. */
+    CompletableFuture<Boolean> needsMending();
+
+    /**
+     * Replaces a damaged replica's checkpoint, as {@link #adopt} does. The replica keeps its log and its vote, and applies the
+     * entries after the mark again. It fails, and changes nothing, unless the log holds the mark's entry.
+     *
+     * @return false if the replica no longer needs it
+     */
+    CompletableFuture<Boolean> mend(LogMark mark, Path checkpoint);
 }

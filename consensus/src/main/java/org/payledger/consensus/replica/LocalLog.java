@@ -21,6 +21,8 @@ import org.payledger.runtime.Loop;
 
 /** A replica's {@link AppliedLog}, from run to run. */
 final class LocalLog implements AppliedLog {
+    private record Mending(Plan.Mend plan, CompletableFuture<Boolean> done) {}
+
     private final Loop loop;
     private final StateMachine<?> machine;
     private final Supplier<@Nullable Run<?>> runs;
@@ -28,6 +30,8 @@ final class LocalLog implements AppliedLog {
     private final ForcedQuorum order;
     private final Consumer<Plan> reopen;
     private @Nullable CompletableFuture<Boolean> adoption;
+    /** It waits for the next opening of the files. */
+    private @Nullable Mending mending;
 
     /** @param reopen ends the present run, if there is one, and opens the files by a plan */
     LocalLog(Loop loop, StateMachine<?> machine, Supplier<@Nullable Run<?>> runs, Repair repair, ForcedQuorum order,
@@ -83,6 +87,40 @@ final class LocalLog implements AppliedLog {
                     ? begin(mark, checkpoint)
                     : Jobs.refusal("the copy has another history than this replica"));
         });
+    }
+
+    @Override
+    public CompletableFuture<Boolean> needsMending() {
+        return CompletableFuture.supplyAsync(() -> repair.needsMending(runs.get()), loop);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> mend(LogMark mark, Path checkpoint) {
+        return onLoop(() -> {
+            if (!repair.mayBeMended() || mending != null) return CompletableFuture.completedFuture(false);
+            var begun = new Mending(new Plan.Mend(mark, checkpoint), new CompletableFuture<>());
+            mending = begun;
+            return begun.done;
+        });
+    }
+
+    /** Has the files opened for a mending that waits. A replica that neither runs nor awaits a rebuild is about to open them. */
+    void tend() {
+        if (mending != null && !order.isDecided() && (runs.get() != null || repair.awaitsRebuild()))
+            reopen.accept(new Plan.AsTheyAre());
+    }
+
+    /** The plan for an opening that is due. A mending takes the place only of one that would leave the files as they are. */
+    Plan planFor(Plan due) {
+        Mending waiting = mending;
+        mending = null;
+        if (waiting == null) return due;
+        if (repair.mayBeMended() && (due instanceof Plan.AsTheyAre || due instanceof Plan.Retry)) {
+            adoption = waiting.done;
+            return waiting.plan;
+        }
+        waiting.done.complete(false);
+        return due;
     }
 
     /** Hears how an opening of the files has ended. */

@@ -295,6 +295,7 @@ final class LocalReplica<A> implements Replica<A> {
     private void open() {
         if (closed) return;
         halt = null;
+        plan = appliedLog.planFor(plan);
         repair.endWaiting(plan);
         Jobs started = new Jobs(loop, this::halted);
         jobs = started;
@@ -314,6 +315,7 @@ final class LocalReplica<A> implements Replica<A> {
                 throw e;
             }
         }, opened -> {
+            if (chosen instanceof Plan.Mend) repair.forgetDamage();
             long now = clock.advance();
             boolean sure = opened.sure() && opening.generation() == site.witness().generation();
             Run<A> begun = new Run<>(site, started, clock, opened.files(), sure, machine, repair.damage, board::show);
@@ -388,6 +390,7 @@ final class LocalReplica<A> implements Replica<A> {
         repair.damage.failedRead.tend(now);
         writeNanos = run == null ? 0 : run.writer.quickestNanos();
         if (run != null) tendRun(run, now);
+        appliedLog.tend();
         if (!choresRunning && now >= choresAt) doChores(now);
     }
 

@@ -47,6 +47,9 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         /** After another plan, a state from outside the group becomes the latest checkpoint. */
         record Adopt(Plan first, LogMark mark, Path checkpoint) implements Plan {}
 
+        /** A state from outside the group takes the place of a damaged one. */
+        record Mend(LogMark mark, Path checkpoint) implements Plan {}
+
         /** For a running replica that has learned of a lineage which overrules its own. */
         static Plan overruled(Lineage own, RaftLog log, Lineage theirs) {
             return log.last().index() == 0
@@ -97,6 +100,14 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         // The plan may take an unread order away with the other files.
         boolean ordered = directory.orders().isGiven();
         prepare(plan);
+        if (plan instanceof Plan.Mend(LogMark mark, Path state)) {
+            ReplicaFiles.requireEntry(site, mark);
+            LOG.warn("Group {} replaces its damaged state with a copy as of entry {}", site.group(), mark.index());
+            machine.restore(null);
+            directory.origin().write(new Origin(site.self(), nonce | 1));
+            directory.replaceCheckpoints(state,
+                    Manifest.of(LogReader.positionOf(mark), Membership.decode(mark.members())), nonce);
+        }
         ReplicaFiles files = ReplicaFiles.open(site);
         try {
             boolean sure = files.consult(site, generation, nonce, nowMicros, startedAtMicros);

@@ -24,6 +24,7 @@ final class Repair {
     private static final int DOUBT_TIMEOUTS = 15;
     private static final long FIRST_TENURE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MAX_TENURE_NANOS = TimeUnit.MINUTES.toNanos(10);
+    private static final long PROMISE_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long NEVER = Long.MAX_VALUE;
 
     final Damage damage;
@@ -36,6 +37,8 @@ final class Repair {
     private long electingSince = NEVER;
     private boolean asking;
     private long askAt;
+    /** Until when a leader that was checking its files is counted on. */
+    private long promisedUntil;
     /** When it was last anything but a damaged leader that does not serve. */
     private long hopefulAt;
     private long handOverAt;
@@ -103,6 +106,29 @@ final class Repair {
         electingSince = NEVER;
     }
 
+    /** Whether the replica has stopped for damage, and does nothing until it is given other files. */
+    boolean awaitsRebuild() {
+        return lost == Halt.Remedy.REBUILD;
+    }
+
+    /** Whether a sound state might cure the replica. */
+    boolean mayBeMended() {
+        return awaitsRebuild() || damage.ofState != null || damage.failedRead.lasts();
+    }
+
+    boolean needsMending(@Nullable Run<?> run) {
+        boolean follows = run != null && !run.isStalled() && run.raft.leader() != Raft.NOBODY
+                && run.raft.leader() != site.self();
+        return mayBeMended() && !follows && clock.advance() >= promisedUntil;
+    }
+
+    /** Notes that the replica has new files. */
+    void forgetDamage() {
+        damage.clear();
+        tenureNanos = FIRST_TENURE_NANOS;
+        handOverAt = 0;
+    }
+
     boolean hasNoFiles() {
         return lost == Halt.Remedy.FILL;
     }
@@ -111,10 +137,7 @@ final class Repair {
     void endWaiting(Plan plan) {
         lost = null;
         if (plan instanceof Plan.Adopt adopt) endWaiting(adopt.first());
-        if (!(plan instanceof Plan.Renew || plan instanceof Plan.Join || plan instanceof Plan.SetAside)) return;
-        damage.clear();
-        tenureNanos = FIRST_TENURE_NANOS;
-        handOverAt = 0;
+        if (plan instanceof Plan.Renew || plan instanceof Plan.Join || plan instanceof Plan.SetAside) forgetDamage();
     }
 
     /**
@@ -150,6 +173,7 @@ final class Repair {
         site.askFor(leader, request).whenComplete((answer, _) -> {
             asking = false;
             askAt = clock.advance() + (answer == Answer.NOT_YET ? site.timing().heartbeat() : site.timing().timeout());
+            if (answer == Answer.NOT_YET) promisedUntil = clock.advance() + PROMISE_NANOS;
             if (answer == Answer.AGREED) ifExcused.run();
         });
     }
@@ -161,6 +185,7 @@ final class Repair {
                 .toList();
         CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new)).thenRun(() -> {
             List<Answer> answers = asked.stream().map(CompletableFuture::resultNow).toList();
+            if (answers.contains(Answer.NOT_YET)) promisedUntil = clock.advance() + PROMISE_NANOS;
             if (answers.contains(Answer.AGREED)) {
                 open.accept(new Plan.Renew(lineage));
             } else if (answers.isEmpty() || (clock.advance() >= until && !answers.contains(Answer.NOT_YET))) {

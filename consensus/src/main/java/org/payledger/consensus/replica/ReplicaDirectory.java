@@ -64,7 +64,23 @@ public final class ReplicaDirectory {
 
     /** Makes the latest checkpoint of links to a state's files. */
     void link(Path state, Manifest described, long nonce) throws IOException {
-        Path draft = checkpoints().beginDraft(nonce);
+        link(state, checkpoints(), described, nonce);
+    }
+
+    /** The same in place of all others, even later ones. A crash may leave none, which counts as damage. */
+    void replaceCheckpoints(Path state, Manifest described, long nonce) throws IOException {
+        Path swap = root.resolve("swap");
+        Path present = checkpoints().directory();
+        Disk.deleteTree(swap);
+        link(state, new Checkpoints(swap.resolve("new")), described, nonce);
+        if (Files.exists(present)) Files.move(present, swap.resolve("old"), StandardCopyOption.ATOMIC_MOVE);
+        Files.move(swap.resolve("new"), present, StandardCopyOption.ATOMIC_MOVE);
+        Disk.sync(root);
+        Disk.deleteTree(swap);
+    }
+
+    private static void link(Path state, Checkpoints into, Manifest described, long nonce) throws IOException {
+        Path draft = into.beginDraft(nonce);
         try (Stream<Path> paths = Files.walk(state)) {
             for (Path file : paths.filter(Files::isRegularFile).toList()) {
                 Path link = draft.resolve(state.relativize(file).toString());
@@ -72,7 +88,7 @@ public final class ReplicaDirectory {
                 Files.createLink(link, file);
             }
         }
-        checkpoints().commitDraft(draft, described, Manifest.NONE);
+        into.commitDraft(draft, described, Manifest.NONE);
     }
 
     /** Only a group that is unused can be forced where it has no log. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.payledger.consensus.LogMark;
 import org.payledger.consensus.checkpoint.Manifest;
 import org.payledger.consensus.core.Entry;
 import org.payledger.consensus.core.HardState;
@@ -34,8 +35,7 @@ record ReplicaFiles(Log log, Manifest checkpoint) implements Closeable {
         if (!directory.hasLog()) throw new Halt(Halt.Remedy.FILL, "its disk is empty");
         directory.syncNames();
         var earlier = new EarlierFiles();
-        Log log = Log.open(directory.log(), Math.clamp(site.options().checkpointLogBytes() / 8, 16 << 10, 16 << 20),
-                earlier);
+        Log log = openLog(site, earlier);
         try {
             if (log.node() != site.self()) {
                 throw new Halt(Halt.Remedy.STOP, directory.log() + " holds the data of node " + log.node()
@@ -56,6 +56,23 @@ record ReplicaFiles(Log log, Manifest checkpoint) implements Closeable {
             log.close();
             throw e;
         }
+    }
+
+    /** Throws a {@link Halt} unless the log holds a mark's entry, and therefore all that the replica has after it. */
+    static void requireEntry(Site site, LogMark mark) throws IOException {
+        try (Log log = openLog(site, new EarlierFiles())) {
+            site.directory().checkNotCondemned();
+            if (!LogReader.positionOf(mark).equals(log.at(mark.index()))
+                    || !LogReader.lineageOf(mark).equals(log.state().lineage())) {
+                throw new Halt(Halt.Remedy.RESTART,
+                        "its log does not hold entry " + mark.index() + ", with which the copy ends");
+            }
+        }
+    }
+
+    private static Log openLog(Site site, EarlierFiles earlier) throws IOException {
+        return Log.open(site.directory().log(),
+                Math.clamp(site.options().checkpointLogBytes() / 8, 16 << 10, 16 << 20), earlier);
     }
 
     /** Asks the witness whether the replica is sure. This comes before any other write, which would raise the serial. */

@@ -110,6 +110,11 @@ public record NodeDirectory(Path root) {
         return data().resolve("archive-copy-" + shard);
     }
 
+    /** Where damaged replicas' states are being rebuilt from the archive. */
+    public Path repairs() {
+        return data().resolve("repairs");
+    }
+
     public Path consensus() {
         return data().resolve("consensus");
     }

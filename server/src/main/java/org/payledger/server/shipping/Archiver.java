@@ -63,6 +63,7 @@ public final class Archiver implements AutoCloseable {
     private final MapRegister register;
     private final ArchiveCheck check;
     private final Copies copies;
+    private final StateRepairs repairs;
     private final Peers peers;
     private final Map<Integer, Shipper> shippers = new TreeMap<>();
     private final Map<Integer, Long> shipped = new ConcurrentHashMap<>();
@@ -100,6 +101,7 @@ public final class Archiver implements AutoCloseable {
         archivist = new Archivist(network.self(), loop, directory.archiveUploads());
         check = new ArchiveCheck(loop, maps, volumes);
         copies = new Copies(loop, directory, maps, hosts, check);
+        repairs = new StateRepairs(loop, directory.repairs(), maps, hosts, check);
         peers = new Peers(loop, maps, hosts, network, volumes);
         evictions = new Evictions(loop, maps, register, hosts, network, calls, volumes, archiving,
                 directory.data().resolve("volume.draft"));
@@ -111,7 +113,7 @@ public final class Archiver implements AutoCloseable {
                         ? Chore.DONE
                         : volumeChecks.round(destination.settings.location(), evictions.led()));
         hosts.keepLogsAfter(
-                shard -> maps.current().archive() == null ? Long.MAX_VALUE : shipped.getOrDefault(shard, 0L));
+                shard -> maps.current().archive() == null ? Long.MAX_VALUE : Math.min(shipped.getOrDefault(shard, 0L), repairs.logWantedAfter(shard)));
         network.serve(Service.ARCHIVE, (_, request, responder) -> {
             Notice notice = Notice.CODEC.decode(request);
             loop.enter(() -> responder.reply(Notice.Answer.CODEC.encode(hear(notice))));
@@ -192,6 +194,7 @@ public final class Archiver implements AutoCloseable {
     private void round() {
         Destination current = destination();
         copies.look();
+        repairs.look();
         evictions.look();
         if (current == null) {
             shown = new Shown(null, historyProblems(""), 0);
@@ -313,6 +316,7 @@ public final class Archiver implements AutoCloseable {
         if (current == null) return;
         List<String> problems = new ArrayList<>(historyProblems(current.settings.location()));
         if (split != null && current.settings.identity() == null) problems.add("The archive needs care: " + split);
+        repairs.problems().forEach(problems::add);
         List<Shipper> behind = shippers.values().stream().filter(shipper -> shipper.lagNanos() > PROMISED_NANOS)
                 .toList();
         long lagNanos = shippers.values().stream().mapToLong(Shipper::lagNanos).max().orElse(0);
