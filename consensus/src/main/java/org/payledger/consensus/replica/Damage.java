@@ -47,7 +47,8 @@ final class Damage {
     @Nullable
     String problem() {
         return Stream.of(ofState, ofLog, failedRead.problem()).filter(Objects::nonNull).findFirst()
-                .map(what -> what + "; it goes on until a peer with sound files, or the archive, can rebuild it").orElse(null);
+                .map(what -> what + "; it goes on until a peer with sound files, or the archive, can rebuild it")
+                .orElse(null);
     }
 
     void clear() {

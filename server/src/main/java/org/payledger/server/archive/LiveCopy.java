@@ -7,10 +7,11 @@ import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.payledger.consensus.LogMark;
-import org.payledger.server.cluster.ClusterMap;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.SlotMap;
 
 /** Rebuilds a shard's state from an archive that may grow meanwhile. It blocks. */
-public record LiveCopy(ShardArchive archive, ClusterMap map, RandomGenerator.SplittableGenerator random) {
+public record LiveCopy(ShardArchive archive, LedgerRules rules, SlotMap genesis, RandomGenerator.SplittableGenerator random) {
     /** A shard could gain entries as fast as they are replayed. */
     private static final int PASSES = 10;
 
@@ -23,7 +24,7 @@ public record LiveCopy(ShardArchive archive, ClusterMap map, RandomGenerator.Spl
         Extent extent = archive.survey().stream().filter(each -> !each.checkpoints().isEmpty())
                 .max(Comparator.comparing(Extent::stretch, Stretch.BY_RANK))
                 .orElseThrow(() -> new IOException("it has no checkpoint of the shard"));
-        var workshop = new Replay.Workshop(checkpoint.resolveSibling("replay"), map.rules(), map.genesis(), random,
+        var workshop = new Replay.Workshop(checkpoint.resolveSibling("replay"), rules, genesis, random,
                 _ -> {}, _ -> {});
         try (Replay replay = Replay.from(archive, extent.stretch(), extent.checkpoints().getLast(), workshop)) {
             for (int pass = 0; pass < PASSES; pass++) {

@@ -113,7 +113,9 @@ public final class Archiver implements AutoCloseable {
                         ? Chore.DONE
                         : volumeChecks.round(destination.settings.location(), evictions.led()));
         hosts.keepLogsAfter(
-                shard -> maps.current().archive() == null ? Long.MAX_VALUE : Math.min(shipped.getOrDefault(shard, 0L), repairs.logWantedAfter(shard)));
+                shard -> maps.current().archive() == null
+                        ? Long.MAX_VALUE
+                        : Math.min(shipped.getOrDefault(shard, 0L), repairs.logWantedAfter(shard)));
         network.serve(Service.ARCHIVE, (_, request, responder) -> {
             Notice notice = Notice.CODEC.decode(request);
             loop.enter(() -> responder.reply(Notice.Answer.CODEC.encode(hear(notice))));

@@ -141,7 +141,8 @@ public final class UpCommand implements Callable<Integer> {
     private void reportEnd(int node, int status, LocalCluster cluster) {
         if (stopping) return;
         PrintWriter err = spec.commandLine().getErr();
-        err.printf("Node %d ended with status %d (see %s): %s. To start it again: payledger node --dir %s%n", node, status,
+        err.printf("Node %d ended with status %d (see %s): %s. To start it again: payledger node --dir %s%n", node,
+                status,
                 cluster.log(node), cluster.whyEnded(node),
                 cluster.directory(node).root());
         err.flush();
