@@ -7,10 +7,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Recorded;
@@ -64,6 +67,37 @@ final class EntryWorkTest {
         assertThat(ledger.await(ledger.gateway.account(seller(63))).orElseThrow().available()).isEqualTo(8000);
         assertThat(List.of(ledger.balance(seller(0)), ledger.balance("disputes:USD"))).containsExactly(8000L, 64L);
         assertThat(ledger.view(payment).lines()).hasSize(2000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitingFactsOfManyChargesWriteTheirPaymentAndItsExceptionsOnce(boolean byHold) {
+        Recorded hold = LedgerScript
+                .value(ledger.submit(new Order.Hold("", "shop", 30_000, "USD", 60, Metadata.NONE, "acme")));
+        IntFunction<String> step = i -> "refund captured=30000 amount=1 id=r" + i + " charge=c" + i % 100;
+        if (byHold) report(hold, 200, step);
+        else
+            each(2000,
+                    i -> ledger.gateway.notifyByKey("order", Story.notice(step.apply(i)), PrerequisiteFetcher.ALWAYS));
+
+        ledger.await(ledger.gateway.submit("order", new Order.Capture(hold.id(), 30_000, 0, Metadata.NONE, null)));
+
+        assertThat(ledger.mostFrameBytes).isLessThan(3 * MEGABYTE);
+        assertThat(ledger.openKinds()).hasSize(99).containsOnly(Case.Kind.SECOND_CHARGE);
+        assertThat(ledger.balance("shop")).isEqualTo(byHold ? 29_998 : 29_980);
+    }
+
+    @Test
+    void waitingFailuresDoNotEachGoThroughAllRefunds() {
+        each(4050, i -> ledger.gateway.notifyByKey("order",
+                Story.notice((i < 4000 ? "refund amount=1 id=r" + i : "fail") + " charge=c" + i % 50),
+                PrerequisiteFetcher.ALWAYS));
+
+        ledger.pay("order", 30_000);
+
+        assertThat(ledger.mostFrameBytes).isLessThan(5 * MEGABYTE);
+        assertThat(openCases()).isEqualTo(4000);
+        assertThat(ledger.balance("shop")).isZero();
     }
 
     @Test

@@ -11,7 +11,8 @@ import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 
 /** Rebuilds a shard's state from an archive that may grow meanwhile. It blocks. */
-public record LiveCopy(ShardArchive archive, LedgerRules rules, SlotMap genesis, RandomGenerator.SplittableGenerator random) {
+public record LiveCopy(ShardArchive archive, LedgerRules rules, SlotMap genesis,
+        RandomGenerator.SplittableGenerator random) {
     /** A shard could gain entries as fast as they are replayed. */
     private static final int PASSES = 10;
 

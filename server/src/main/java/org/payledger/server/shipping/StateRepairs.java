@@ -114,7 +114,8 @@ final class StateRepairs {
     }
 
     private CompletableFuture<Boolean> repair(Case known, ArchiveSettings archive) {
-        var copy = new LiveCopy(check.at(archive.location()).shard(known.host.number()), maps.current().rules(), maps.current().genesis(),
+        var copy = new LiveCopy(check.at(archive.location()).shard(known.host.number()), maps.current().rules(),
+                maps.current().genesis(),
                 new SplittableRandom(loop.random().nextLong()));
         Path checkpoint = work.resolve("state");
         known.logWantedAfter = 0;

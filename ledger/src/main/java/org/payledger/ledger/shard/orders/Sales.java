@@ -69,7 +69,7 @@ final class Sales {
         Recorded payment = post(terms, inherits ? order.metadata().orElse(held.metadata()) : order.metadata(), hold,
                 inherits ? order.metadata() : null);
         holds.end(hold, new Sequel.Captured(payment.id()));
-        holds.notices.take(hold).forEach(notice -> payments.applyEarly(payment, notice));
+        payments.applyEarly(payment, holds.notices.take(hold));
         return new Reply.Posted(payment, false);
     }
 

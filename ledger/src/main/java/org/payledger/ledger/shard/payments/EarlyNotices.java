@@ -2,6 +2,7 @@ package org.payledger.ledger.shard.payments;
 
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
@@ -53,6 +54,7 @@ public final class EarlyNotices {
     /** A payment applies them all in one step, which must stay short. */
     private static final int MAX_PER_KEY = Payments.MAX_PARTS;
     private static final int PACKED_PER_STEP = 1000;
+    private static final int MOST_IN_ORDER = 200;
 
     @FunctionalInterface
     public interface Execution {
@@ -148,8 +150,11 @@ public final class EarlyNotices {
         Unposted unposted = new Unposted();
         List<Notice> waiting = new ArrayList<>();
         parked.drain(key, queue, page -> waiting.addAll(page.notices()));
-        Notice.withoutDeparted(waiting).forEach(notice -> requireDone(
-                apply(key, queue, payment, notice, evidence, nets ? unposted.adding(notice) : Baseline.BEFORE)));
+        // A charge that fails goes through all the parts that came before it.
+        if (header.follows(RuleVersion.V0_7) && waiting.size() > MOST_IN_ORDER)
+            waiting.sort(Comparator.comparing(notice -> !(notice instanceof Notice.Failed)));
+        payments.writer.together(payment, () -> Notice.withoutDeparted(waiting).forEach(notice -> requireDone(
+                apply(key, queue, payment, notice, evidence, nets ? unposted.adding(notice) : Baseline.BEFORE))));
         PaymentTotals posted = unposted.since;
         if (posted != null && unposted.last != null)
             requireDone(payments.apply(journal.track(payment), unposted.last, evidence, (_, _) -> posted));

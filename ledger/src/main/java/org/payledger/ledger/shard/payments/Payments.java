@@ -55,7 +55,6 @@ public final class Payments {
     /** A look-up lists them all, and must fit in one reply. */
     static final int MAX_PARTS = 20_000;
     private static final int MAX_CHARGES = 100;
-    private static final int TIMELINE_STRETCH = 16;
     /** What each split and each charge adds to the work of a fact. See {@link Header#allowance}. */
     private static final int WORK_OF_A_SHARE = 6;
 
@@ -87,6 +86,7 @@ public final class Payments {
         }
     }
 
+    final PaymentWriter writer;
     private final Header header;
     private final Journal journal;
     private final Postings postings;
@@ -108,6 +108,7 @@ public final class Payments {
         this.overdue = overdue;
         this.old = old;
         rows = new PaymentRows(store);
+        writer = new PaymentWriter(header, journal, rows, cases);
         oldReleases = new OldReleases(rows, cases);
         oldRequests = new OldRequests(store, rows, cases);
     }
@@ -144,7 +145,8 @@ public final class Payments {
     }
 
     /** @param early present if the notice is applied together with its payment, and so cannot be put off */
-    Reply apply(Tracked tracked, Notice notice, List<Evidence> evidence, @Nullable Baseline early) {
+    Reply apply(Tracked stored, Notice notice, List<Evidence> evidence, @Nullable Baseline early) {
+        Tracked tracked = writer.latest(stored);
         if (!header.follows(RuleVersion.V0_4) && notice instanceof Notice.Plain(Fact fact, _)) {
             return old.apply(tracked, fact, evidence);
         }
@@ -188,10 +190,13 @@ public final class Payments {
         };
     }
 
-    /** Applies a notice that has waited for a payment, whose own credits pay for it. */
-    public void applyEarly(Recorded payment, Notice notice) {
-        Reply applied = apply(journal.track(payment), notice, List.of(), Baseline.BEFORE);
-        Checks.invariant(isDone(applied), "a new payment can take any notice", applied);
+    /** Applies the notices that have waited for a payment, whose own credits pay for them. */
+    public void applyEarly(Recorded payment, List<Notice> notices) {
+        if (notices.isEmpty()) return;
+        writer.together(payment, () -> notices.forEach(notice -> {
+            Reply applied = apply(journal.track(payment), notice, List.of(), Baseline.BEFORE);
+            Checks.invariant(isDone(applied), "a new payment can take any notice", applied);
+        }));
     }
 
     /** Unlike a fact, this may be refused: it must fit the payment and its merchants' funds. */
@@ -384,7 +389,7 @@ public final class Payments {
                 ? payment.mostWork()
                 : payment.leastWork()), payment.mostWork());
         List<Leg> legs = payment.terms.change(posted, after.totals());
-        List<Leg> pending = Leg.difference(payment.terms.pending(after.totals()),
+        List<Leg> pending = posted.equals(after.totals()) ? List.of() : Leg.difference(payment.terms.pending(after.totals()),
                 payment.terms.pending(posted));
         Reply obstacle = postings.obstacle(legs, pending, debits, evidence);
         if (obstacle != null) return obstacle;
@@ -395,9 +400,8 @@ public final class Payments {
         draft.save();
         PaymentState next = draft.state();
         if (recorded != null || !next.equals(payment.state)) {
-            save(payment.recorded, next, payment.recent, recorded);
-            draft.mattersBefore.addAll(before.matters(header.follows(RuleVersion.V0_5)));
-            draft.mattersAfter.addAll(after.matters(header.follows(RuleVersion.V0_5)));
+            writer.save(payment.recorded, next, payment.recent, recorded);
+            writer.addMatters(draft, before, after);
         }
         Charge bound = after.charge();
         if (bound != null && after.bound != before.bound && !bound.id().isEmpty() && header.follows(RuleVersion.V0_6)) {
@@ -408,16 +412,6 @@ public final class Payments {
         oldRequests.follow(payment.recorded, next, after);
         cases.restate(payment.recorded, draft.mattersBefore, draft.mattersAfter);
         return recorded == null ? Reply.OK : new Reply.Posted(recorded, false);
-    }
-
-    private void save(Recorded payment, PaymentState state, List<Long> recent, @Nullable Recorded latest) {
-        List<Long> later = new ArrayList<>(recent);
-        if (later.size() >= TIMELINE_STRETCH) {
-            rows.put(payment.position(), new PaymentRows.Stretch(recent));
-            later.clear();
-        }
-        if (latest != null) later.add(latest.position() - payment.position());
-        journal.setSequel(payment, new Sequel.Totalled(state, later));
     }
 
     private PaymentDraft draft(Stored payment) {
@@ -447,7 +441,7 @@ public final class Payments {
         PaymentDraft draft = draft(recorded, bare);
         old.parts(tracked).forEach(draft::put);
         draft.save();
-        save(recorded, draft.state(), known.later(), null);
+        writer.save(recorded, draft.state(), known.later(), null);
         return load(journal.track(recorded));
     }
 }
