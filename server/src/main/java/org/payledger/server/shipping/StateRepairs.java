@@ -1,6 +1,7 @@
 package org.payledger.server.shipping;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -64,7 +65,7 @@ final class StateRepairs {
 
     /** Begins a repair if one is due. */
     void look() {
-        for (Case known : cases.values()) {
+        for (Case known : List.copyOf(cases.values())) {
             boolean isGone = !known.host.equals(hosts.get(known.host.number()));
             if (isGone) known.mending.cancel(false);
             if (isGone || (!busy && isWell(known.host))) cases.remove(known.host.number());

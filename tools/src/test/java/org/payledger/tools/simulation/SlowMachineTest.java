@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.simulator.SimulatedProcess;
 import org.payledger.simulator.Simulation;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Pay;
 import org.payledger.tools.chaos.history.Operation.ReadPage;
@@ -105,6 +106,19 @@ final class SlowMachineTest {
                 assertThat(cluster.leadersOf(0)).as("once that is over").containsExactly(usual);
                 assertThat(tooSlowForCallers(cluster)).isEmpty();
             }
+        }
+    }
+
+    @Test
+    @KnownIssue(symptom = "the leaders after five seconds")
+    void aLeaderWhoseProcessorSlowsHandsOverWithinFiveSeconds() {
+        try (var script = new Script(1)) {
+            int slow = script.cluster.map().preferredLeaderOf(0);
+            script.cluster.ids().forEach(id -> setMicrosPerTurn(script.cluster, id, 100));
+            script.runFor(35);
+            setMicrosPerTurn(script.cluster, slow, 400);
+            script.runFor(5);
+            assertThat(script.cluster.leadersOf(0)).as("the leaders after five seconds").doesNotContain(slow);
         }
     }
 

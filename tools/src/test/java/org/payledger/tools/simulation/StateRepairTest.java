@@ -14,11 +14,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.server.host.ShardHost;
 import org.payledger.storage.files.Disk;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.load.Population;
 
 /** Every replica of a shard has damaged files, so only the archive can repair them. */
 final class StateRepairTest {
-    private enum Harm {
+    enum Harm {
         ROT, BAD_SECTOR, DELETION
     }
 
@@ -78,6 +79,16 @@ final class StateRepairTest {
             // The same bits are flipped back, as by an operator who has sound copies of the files.
             restartWith(Harm.ROT, archive);
             assertThat(archive.script.balance("ann")).isEqualTo(6);
+        }
+    }
+
+    @Test
+    @KnownIssue(symptom = "a repair: ")
+    void aShardWithNoArchiveComesBackToo() throws IOException {
+        try (var archive = withFiles(1)) {
+            archive.script.change(0, map -> map.withArchive(null));
+            restartWith(Harm.ROT, archive);
+            assertRepaired(archive, 3);
         }
     }
 

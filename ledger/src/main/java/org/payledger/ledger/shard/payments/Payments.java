@@ -389,8 +389,10 @@ public final class Payments {
                 ? payment.mostWork()
                 : payment.leastWork()), payment.mostWork());
         List<Leg> legs = payment.terms.change(posted, after.totals());
-        List<Leg> pending = posted.equals(after.totals()) ? List.of() : Leg.difference(payment.terms.pending(after.totals()),
-                payment.terms.pending(posted));
+        List<Leg> pending = posted.equals(after.totals())
+                ? List.of()
+                : Leg.difference(payment.terms.pending(after.totals()),
+                        payment.terms.pending(posted));
         Reply obstacle = postings.obstacle(legs, pending, debits, evidence);
         if (obstacle != null) return obstacle;
         Recorded recorded = draft.visible || !legs.isEmpty() || before.status() != after.status()
