@@ -109,7 +109,9 @@ public final class ClusterApi {
         Address peer = peerIn(body);
         String zone = zoneIn(body);
         Integer replaces = body.has("replaces") ? (int) body.integer("replaces", 0, Integer.MAX_VALUE) : null;
-        return change(map -> map.adding(url, peer, zone, replaces));
+        if (replaces == null) return change(map -> map.adding(url, peer, zone, null));
+        return reports(node.maps().current()).thenCompose(reports -> change(
+                map -> ZoneSpread.checked(map, map.adding(url, peer, zone, replaces), replaces, reports)));
     }
 
     static String urlIn(Fields body) {
@@ -134,7 +136,9 @@ public final class ClusterApi {
 
     private CompletableFuture<Response> drain(Request request) {
         if (!request.parameter().matches("[0-9]{1,9}")) throw Problem.invalid("a node's id is a number");
-        return changeIfRoom(map -> map.draining(Integer.parseInt(request.parameter())));
+        int id = Integer.parseInt(request.parameter());
+        return reports(node.maps().current()).thenCompose(reports -> change(
+                map -> HeapRoom.checked(map, ZoneSpread.checked(map, map.draining(id), id, reports), reports)));
     }
 
     private CompletableFuture<Response> changeIfRoom(UnaryOperator<ClusterMap> change) {

@@ -83,7 +83,7 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
                 shards,
                 openExceptions, traffic, audit, ArchiveStatus.NONE, problems,
                 Stream.of(Finalization.toDo(map, reports, known).stream(), resending(known), unevenHealing(reports),
-                        slowMachines(reports)).flatMap(steps -> steps).toList());
+                        slowMachines(reports), ZoneSpread.toDo(map).stream()).flatMap(steps -> steps).toList());
     }
 
     ClusterStatus withArchive(ArchiveStatus.Survey found) {

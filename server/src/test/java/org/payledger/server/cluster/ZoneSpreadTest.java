@@ -1,0 +1,40 @@
+package org.payledger.server.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ZoneSpreadTest {
+    /** Node 2 is alone in its zone. */
+    private final ClusterMap map = Clusters.settled(Clusters.founded(4, 3, 2, 3));
+    private final List<NodeReport> reports = List.of(Clusters.report(2, 0, List.of()),
+            Clusters.report(3, 0, List.of()));
+
+    @Test
+    void aZonesLastNodeLeavesOnlyOnceAnotherHasComeOrItHasStopped() {
+        assertThatThrownBy(() -> ZoneSpread.checked(map, map.draining(2), 2, reports))
+                .hasMessageContaining("one zone would hold most");
+        assertThatThrownBy(() -> ZoneSpread.checked(map, Clusters.adding(map, "zone-0", 2), 2, reports))
+                .hasMessageContaining("one zone would hold most");
+        assertAllowed(map, map.draining(3), 3, reports);
+        assertAllowed(map, Clusters.adding(map, "zone-9", 2), 2, reports);
+        assertAllowed(map, map.draining(2), 2, List.of());
+        ClusterMap grown = Clusters.joined(map, "zone-2", null);
+        assertAllowed(grown, grown.draining(2), 2, reports);
+    }
+
+    @Test
+    void theStatusAsksForAThirdZone() {
+        assertThat(ZoneSpread.toDo(map)).isEmpty();
+        assertThat(ZoneSpread.toDo(map.draining(2))).isPresent();
+        assertThat(ZoneSpread.toDo(Clusters.founded(3, 2, 1, 3))).isPresent();
+        assertThat(ZoneSpread.toDo(Clusters.founded(3, 0, 1, 3))).isEmpty();
+        assertThat(ZoneSpread.toDo(Clusters.founded(5, 3, 1, 5))).isEmpty();
+    }
+
+    private static void assertAllowed(ClusterMap before, ClusterMap after, int leaving, List<NodeReport> reports) {
+        assertThat(ZoneSpread.checked(before, after, leaving, reports)).isEqualTo(after);
+    }
+}
