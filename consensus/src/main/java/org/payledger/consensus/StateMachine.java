@@ -19,7 +19,11 @@ public interface StateMachine<A> {
     /** How the state's history ended at one moment. */
     @FunctionalInterface
     interface Ending {
-        /** Whether the history in a whole and verified checkpoint passes through it. It is called once, on a worker. */
+        /**
+         * Whether the history in a whole and verified checkpoint passes through it. It is called once, on a worker.
+         *
+         * @throws DamagedStore if the state's own end cannot be read
+         */
         boolean isIn(Path checkpoint) throws IOException;
     }
 

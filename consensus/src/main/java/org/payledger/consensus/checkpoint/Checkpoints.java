@@ -133,7 +133,8 @@ public record Checkpoints(Path directory) {
                     && Files.isSameFile(path, filesOf(before).resolve(name));
             files.add(same && old != null ? old : StoredFile.of(draft, name));
         }
-        var manifest = new Manifest(described.last(), described.members(), files, described.termStarts());
+        var manifest = new Manifest(described.last(), described.members(), files, described.termStarts(),
+                described.trails());
         commit(Objects.requireNonNull(draft.getParent()), manifest);
         return manifest;
     }
@@ -182,7 +183,7 @@ public record Checkpoints(Path directory) {
                 .filter(name -> name.matches("\\d{1,18}")).map(Long::valueOf).sorted().toList();
     }
 
-    private Path directoryOf(long index) {
+    public Path directoryOf(long index) {
         return directory.resolve(Long.toString(index));
     }
 }

@@ -1,10 +1,14 @@
 package org.payledger.consensus.checkpoint;
 
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Decoder;
+import org.payledger.codec.Since;
 import org.payledger.consensus.core.Membership;
 import org.payledger.consensus.core.Position;
+import org.payledger.consensus.core.RaftLog;
 
 /**
  * Describes a checkpoint. A new field goes at the end.
@@ -12,8 +16,11 @@ import org.payledger.consensus.core.Position;
  * @param last the last entry that it holds
  * @param members as of that entry
  * @param termStarts the first entry of each of the latest terms up to that one, oldest first
+ * @param trails those of the other members
  */
-public record Manifest(Position last, Membership members, List<StoredFile> files, List<Position> termStarts) {
+public record Manifest(Position last, Membership members, List<StoredFile> files, List<Position> termStarts,
+        @Since(Manifest.VERSION_OF_TRAILS) @Nullable List<Trail> trails) {
+    public static final int VERSION_OF_TRAILS = 7;
     /** Stands for the empty state before the first entry. */
     public static final Manifest NONE = of(Position.START, Membership.NONE);
     private static final int MAX_TERMS = 1000;
@@ -26,7 +33,7 @@ public record Manifest(Position last, Membership members, List<StoredFile> files
 
     /** Describes a checkpoint that has no files yet, and no known history. */
     public static Manifest of(Position last, Membership members) {
-        return new Manifest(last, members, List.of(), List.of());
+        return new Manifest(last, members, List.of(), List.of(), null);
     }
 
     public static Manifest decode(byte[] bytes) {
@@ -37,10 +44,26 @@ public record Manifest(Position last, Membership members, List<StoredFile> files
         return CODEC.encode(this);
     }
 
-    /** Whether this checkpoint is known to have another entry in the place of one that is before its last. */
-    public boolean contradicts(Position entry) {
-        return termStarts.reversed().stream().filter(start -> start.index() <= entry.index()).findFirst()
-                .filter(start -> start.term() != entry.term()).isPresent();
+    /** Whether this checkpoint is known to have another entry in the place of one that a log has committed. */
+    public boolean contradicts(RaftLog log) {
+        Position committed = log.at(log.commit());
+        boolean inAnotherTerm = committed.index() < index() && termStarts.reversed().stream()
+                .filter(start -> start.index() <= committed.index()).findFirst()
+                .filter(start -> start.term() != committed.term()).isPresent();
+        return inAnotherTerm || allTrails().anyMatch(trail -> trail.contradicts(log));
+    }
+
+    /** Whether this checkpoint is known to follow from all that a log has committed. */
+    public boolean continues(RaftLog log) {
+        return allTrails().anyMatch(trail -> trail.confirms(log));
+    }
+
+    public @Nullable Trail trailOf(int node) {
+        return allTrails().filter(trail -> trail.node() == node).findAny().orElse(null);
+    }
+
+    private Stream<Trail> allTrails() {
+        return trails == null ? Stream.empty() : trails.stream();
     }
 
     public long index() {

@@ -228,6 +228,9 @@ public final class Leader implements Role {
         follower.acknowledged(ack);
         attendance.overheard(from, ack.overheard());
         if (Boolean.logicalOr(advanceCommit(), confirmRound())) thrift.promote(follower);
+        // A quorum that has applied an entry has recorded its commit, so a stalled disk here holds up no answer.
+        if (follower.applied > log.recorded())
+            log.recordedUpTo(reachedByQuorum(0, other -> other.applied, log.recorded()));
     }
 
     void rejected(int from, Message.Reject reject) {
@@ -246,6 +249,8 @@ public final class Leader implements Role {
         if (index <= log.commit() || index < firstIndex) return false;
         log.commitUpTo(index);
         commit = index;
+        // No leader can be elected without the only voter.
+        if (log.members().voters().size() == 1) log.recordedUpTo(index);
         thrift.answered();
         return true;
     }

@@ -50,6 +50,7 @@ public final class Raft {
     private Role role;
     private HardState syncedState;
     private @Nullable HardState writingState;
+    private long writingCommit;
     private boolean writeWanted;
     private long soleVoterTrustedUntil;
     private long lastOverheardAt;
@@ -119,6 +120,11 @@ public final class Raft {
         Membership members = log.members();
         return members.voters().stream().filter(node -> node != self && members.isActive(node)).map(holdings::of)
                 .toList();
+    }
+
+    /** How far a member is known to have synced the committed log, or 0. */
+    public long heldBy(int node) {
+        return holdings.of(node);
     }
 
     /** Whether a node has been heard from lately. */
@@ -223,6 +229,7 @@ public final class Raft {
         syncedState = Objects.requireNonNull(writingState);
         writingState = null;
         log.written();
+        log.recordedUpTo(writingCommit);
         role.written();
     }
 
@@ -254,9 +261,9 @@ public final class Raft {
         return role.hasNews();
     }
 
-    /** Whether {@link #ready} would begin a write of entries. */
+    /** Whether {@link #ready} would begin a write of entries, or of their commit. */
     public boolean hasWriteDue() {
-        return writingState == null && log.hasUnsubmitted();
+        return writingState == null && (log.hasUnsubmitted() || log.recorded() < log.commit());
     }
 
     /** Takes the work that is due. */
@@ -270,11 +277,12 @@ public final class Raft {
             awaitingSync.clear();
         }
         Ready.Write write = null;
-        if (writingState == null && (writeWanted || log.hasUnsubmitted() || !isStateSynced())) {
+        if (hasWriteDue() || (writingState == null && (writeWanted || !isStateSynced()))) {
             writingState = isStateSynced()
                     ? syncedState
                     : new HardState(lineage, term, ballot, trust() == Trust.DAMAGED);
-            write = new Ready.Write(writingState, log.commit(), log.submit());
+            writingCommit = log.commit();
+            write = new Ready.Write(writingState, writingCommit, log.submit());
             writeWanted = false;
         }
         if (outbox.isEmpty() && write == null && loads.isEmpty()) return Ready.NOTHING;

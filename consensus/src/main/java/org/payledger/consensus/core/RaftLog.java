@@ -39,6 +39,7 @@ public final class RaftLog {
     private Membership members;
     private Position checkpoint;
     private long commit;
+    private long recorded;
     /** The last entry that has been handed to the disk, and the last that the disk has confirmed. */
     private long submitted;
     private long synced;
@@ -65,6 +66,7 @@ public final class RaftLog {
         submitted = synced;
         evicted = synced;
         this.commit = Math.clamp(commit, checkpoint.index(), synced);
+        recorded = this.commit;
     }
 
     public Position base() {
@@ -82,6 +84,14 @@ public final class RaftLog {
 
     public long commit() {
         return commit;
+    }
+
+    /**
+     * The last entry whose commit is on disk. No later one may be applied, or a replica that lost power could take an entry that
+     * it had answered for one that was never committed, and let a leader with another history replace it.
+     */
+    public long recorded() {
+        return recorded;
     }
 
     public long synced() {
@@ -169,6 +179,10 @@ public final class RaftLog {
     void commitUpTo(long index) {
         check(index <= last().index(), "only held entries are committed", index, last().index());
         commit = Math.max(commit, index);
+    }
+
+    void recordedUpTo(long index) {
+        recorded = Math.max(recorded, Math.min(index, commit));
     }
 
     boolean hasUnsubmitted() {

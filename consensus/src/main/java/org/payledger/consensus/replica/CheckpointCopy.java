@@ -3,6 +3,7 @@ package org.payledger.consensus.replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +18,7 @@ import org.payledger.consensus.core.Position;
 import org.payledger.consensus.core.Raft;
 import org.payledger.net.CallFailed;
 import org.payledger.runtime.Loop;
+import org.payledger.storage.DamagedStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +33,7 @@ final class CheckpointCopy {
     private final Jobs jobs;
     private final Raft raft;
     private final Checkpointer checkpointer;
+    private final Applier<?> applier;
     private final StateMachine<?> machine;
     private final Download download;
     private final ArrayDeque<Integer> missing = new ArrayDeque<>();
@@ -40,7 +43,9 @@ final class CheckpointCopy {
     private int originNode;
     private boolean tidy;
 
-    CheckpointCopy(Site site, Jobs jobs, Raft raft, Checkpointer checkpointer, StateMachine<?> machine) {
+    CheckpointCopy(Site site, Jobs jobs, Raft raft, Checkpointer checkpointer, Applier<?> applier,
+            StateMachine<?> machine) {
+        this.applier = applier;
         this.machine = machine;
         this.site = site;
         this.jobs = jobs;
@@ -81,10 +86,7 @@ final class CheckpointCopy {
                 giveUp("the peer has another history");
                 return;
             }
-            Position committed = raft.log().at(raft.log().commit());
-            if (committed.index() < offered.index() && offered.contradicts(committed)) {
-                throw new Diverged(source, committed);
-            }
+            if (offered.contradicts(raft.log())) throw diverged();
             LOG.info("Group {} is copying checkpoint {} from node {}", site.group(), target.index(), source);
             manifest = offered;
             Manifest own = checkpointer.latest();
@@ -153,16 +155,39 @@ final class CheckpointCopy {
         }
     }
 
-    /** The terms in the manifest do not show a history that parted from this replica's within one of them. */
+    /** Where no hash in the manifest settles it, only the states can show that two histories parted within one term. */
     private void compare() {
-        Position committed = raft.log().at(raft.log().commit());
+        if (!target.equals(raft.wantedCheckpoint())) {
+            giveUp("it is no longer wanted");
+        } else if (manifest.continues(raft.log())) {
+            install(false);
+        } else if (applier.applied() < raft.log().commit() && !applier.isStalled()) {
+            site.loop().schedule(site.timing().heartbeat(), () -> jobs.guard(this::compare));
+        } else {
+            compareStates();
+        }
+    }
+
+    private void compareStates() {
+        Diverged diverged = diverged();
         StateMachine.Ending ending = ofStateMachine(machine::ending);
-        jobs.offload(Loop.Workers.BACKGROUND, () -> ofStateMachine(() -> ending.isIn(download.files())), continued -> {
-            if (!continued) throw new Diverged(source, committed);
-            if (target.equals(raft.wantedCheckpoint())) install();
+        jobs.offload(Loop.Workers.BACKGROUND, () -> ofStateMachine(() -> {
+            try {
+                return Optional.of(ending.isIn(download.files()));
+            } catch (DamagedStore _) {
+                // The copy may be this replica's only way back.
+                return Optional.<Boolean>empty();
+            }
+        }), continued -> {
+            if (!continued.orElse(true)) throw diverged;
+            if (target.equals(raft.wantedCheckpoint())) install(continued.isEmpty() || applier.isStalled());
             else
                 giveUp("it is no longer wanted");
         });
+    }
+
+    private Diverged diverged() {
+        return new Diverged(source, raft.log().at(raft.log().commit()));
     }
 
     private static <T> T ofStateMachine(Callable<T> call) {
@@ -176,11 +201,15 @@ final class CheckpointCopy {
     /**
      * The run ends before the checkpoint appears. It must acknowledge nothing more, since the checkpoint will replace
      * its whole log.
+     *
+     * @param unchecked whether nothing has shown that the checkpoint continues this replica's history
      */
-    private void install() {
+    private void install(boolean unchecked) {
+        Manifest own = checkpointer.latest();
         Manifest copied = manifest;
         Origin origin = new Origin(originNode, site.loop().random().nextLong() | 1);
         jobs.perform(Loop.Workers.URGENT, () -> {
+            if (unchecked) site.directory().keepUnchecked(own, copied.index());
             site.directory().origin().write(origin);
             download.commit(copied);
         }, () -> {});

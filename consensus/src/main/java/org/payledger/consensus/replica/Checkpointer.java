@@ -11,13 +11,16 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ConsensusException;
 import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.checkpoint.Checkpoints;
 import org.payledger.consensus.checkpoint.Manifest;
 import org.payledger.consensus.checkpoint.StoredFile;
+import org.payledger.consensus.checkpoint.Trail;
 import org.payledger.consensus.core.Membership;
 import org.payledger.consensus.core.Position;
+import org.payledger.consensus.core.Raft;
 import org.payledger.consensus.core.RaftLog;
 import org.payledger.consensus.log.Damaged;
 import org.payledger.consensus.log.Log;
@@ -45,6 +48,7 @@ final class Checkpointer {
 
     private final Site site;
     private final Jobs jobs;
+    private final Raft raft;
     private final RaftLog log;
     private final Log disk;
     private final Checkpoints checkpoints;
@@ -68,12 +72,13 @@ final class Checkpointer {
     private boolean unswept = true;
     private boolean tidying;
 
-    Checkpointer(Site site, Jobs jobs, RaftLog log, ReplicaFiles files, Applier<?> applier, StateMachine<?> machine,
+    Checkpointer(Site site, Jobs jobs, Raft raft, ReplicaFiles files, Applier<?> applier, StateMachine<?> machine,
             Damage damage) {
         this.damage = damage;
         this.site = site;
         this.jobs = jobs;
-        this.log = log;
+        this.raft = raft;
+        log = raft.log();
         this.applier = applier;
         this.machine = machine;
         disk = files.log();
@@ -259,7 +264,7 @@ final class Checkpointer {
             if (termStarts.isEmpty() || termStarts.getLast().term() != log.at(index).term())
                 termStarts.add(log.at(index));
         }
-        var described = new Manifest(last, log.membersAt(last.index()), List.of(), termStarts);
+        var described = new Manifest(last, log.membersAt(last.index()), List.of(), termStarts, trailsUpTo(last));
         boolean endsStretch = !served.isEmpty() || isDue() || isFullAfter(stretchIndex);
         restartCounting();
         CompletableFuture<?> filled;
@@ -282,6 +287,12 @@ final class Checkpointer {
                         finish();
                     });
         }, site.loop());
+    }
+
+    private @Nullable List<Trail> trailsUpTo(Position last) {
+        if (site.roster().clusterVersion() < Manifest.VERSION_OF_TRAILS) return null;
+        return log.members().all().stream().filter(node -> node != site.self())
+                .map(node -> Trail.of(node, raft.heldBy(node), latest().trailOf(node), log, last.index())).toList();
     }
 
     private void finish() {

@@ -8,7 +8,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +28,13 @@ import org.payledger.consensus.log.Log;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.SealedFile;
+import org.payledger.storage.files.UnreadableFile;
 
 /** The directory of one replica. The replica exists exactly when its log does, so the log is made last. It blocks. */
 public final class ReplicaDirectory {
     private static final String LOG = "log";
     private static final String WITH_LOSS = "-lost-";
+    private static final String UNCHECKED = "-unchecked-";
     private static final SealedFile LINEAGE_FILE = new SealedFile(0x504c4c4e, 1);
 
     private final int group;
@@ -117,7 +121,7 @@ public final class ReplicaDirectory {
         if (Files.notExists(lineageFile())) return Lineage.FIRST;
         try {
             return Wire.LINEAGES.decode(LINEAGE_FILE.read(lineageFile()));
-        } catch (DamagedStore _) {
+        } catch (DamagedStore | UnreadableFile _) {
             return Lineage.EARLIEST_FORCED;
         }
     }
@@ -172,11 +176,32 @@ public final class ReplicaDirectory {
         }
     }
 
+    /** Keeps the log and its checkpoint before a peer's replaces them, if it may lack some of their entries. */
+    void keepUnchecked(Manifest own, long copiedIndex) throws IOException {
+        Path target = setAside.resolve(root.getFileName() + UNCHECKED + copiedIndex);
+        Disk.deleteTree(target);
+        List<Path> files = new ArrayList<>(Disk.filesUnder(log()));
+        if (own.index() > 0) files.addAll(Disk.filesUnder(checkpoints().directoryOf(own.index())));
+        for (Path file : files) {
+            Path kept = target.resolve(root.relativize(file));
+            Disk.createDirectories(Objects.requireNonNull(kept.getParent()));
+            // The log's files are used again, so a link would not keep their bytes.
+            if (file.startsWith(log())) Disk.replace(kept, Disk.read(file));
+            else
+                Files.createLink(kept, file);
+        }
+        Disk.syncTree(target);
+    }
+
+    static boolean isUnchecked(Path setAside) {
+        return setAside.getFileName().toString().contains(UNCHECKED);
+    }
+
     /** A replica that was set aside with committed entries, and that no operator has yet taken away. */
     Optional<Path> setAsideWithLoss() throws IOException {
         if (!Files.isDirectory(setAside)) return Optional.empty();
-        return Disk.list(setAside).stream()
-                .filter(found -> found.getFileName().toString().startsWith(root.getFileName() + WITH_LOSS)).findFirst();
+        return Disk.list(setAside).stream().filter(found -> Stream.of(WITH_LOSS, UNCHECKED)
+                .anyMatch(kind -> found.getFileName().toString().startsWith(root.getFileName() + kind))).findFirst();
     }
 
     /** Removes the log in one step, so that a crash leaves no part of it under its name, and then the rest. */

@@ -81,9 +81,9 @@ final class Run<A> {
         reader = new LogReader(loop, jobs, log, disk, applier, lineage, damage);
         tail = new Tail(jobs, log, disk, applier, machine);
         reads = new Reads(loop);
-        checkpointer = new Checkpointer(site, jobs, log, files, applier, machine, damage);
+        checkpointer = new Checkpointer(site, jobs, raft, files, applier, machine, damage);
         selfCheck = new SelfCheck(site, jobs, log, disk, checkpointer, damage);
-        copy = new CheckpointCopy(site, jobs, raft, checkpointer, machine);
+        copy = new CheckpointCopy(site, jobs, raft, checkpointer, applier, machine);
         soleVoter = new SoleVoter(site);
         lookout = new Lookout(site, log.last().isFounding());
         status = new RunStatus(site.self(), raft, soleVoter, lookout, lineage.forcedQuorums());

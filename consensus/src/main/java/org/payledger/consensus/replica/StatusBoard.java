@@ -41,10 +41,15 @@ final class StatusBoard {
 
     /** Names a replica that was set aside with committed entries. It is a problem until an operator takes it away. */
     void noteSetAside(@Nullable Path directory) {
-        loss = directory == null
-                ? null
-                : "a forced quorum overruled entries that had been committed here. They are kept in " + directory
-                        + ". Move that away once their requests have been sent again";
+        if (directory == null) {
+            loss = null;
+        } else if (ReplicaDirectory.isUnchecked(directory)) {
+            loss = "it was too damaged to check that the leader has all its entries. Its old files are kept in "
+                    + directory + ". Delete that, unless a running machine was put back to a snapshot";
+        } else {
+            loss = "a forced quorum overruled entries that had been committed here. They are kept in " + directory
+                    + ". Move that away once their requests have been sent again";
+        }
     }
 
     /** Shows a replica that is not running. */

@@ -62,6 +62,31 @@ class DamagedLineageTest {
     }
 
     @Test
+    void aBadSectorInTheNoteOfTheLineageIsMendedFromTheLog() throws IOException {
+        force();
+        group.kill(0);
+        breakTheNote();
+        group.start(0);
+        group.write(1);
+        assertThat(group.directory(0).lineage()).isEqualTo(group.node(0).replica().lineage());
+    }
+
+    @Test
+    void aSurvivorThatCanReadNeitherItsLogNorThatNoteHelpsNobodyToLead() throws IOException {
+        force();
+        group.losePower(0);
+        flipBitInLog(0);
+        breakTheNote();
+        group.startAll();
+        group.assertNoLeader();
+        assertThat(group.node(0).replica().lineage().forcedQuorums()).isOne();
+    }
+
+    private void breakTheNote() throws IOException {
+        group.machine(0).disk().breakSector(group.directory(0).log().resolveSibling("lineage"), 0);
+    }
+
+    @Test
     void whatAReplicaKeptWhileItWasRebuiltIsSetAsideWhenItIsOverruled() throws IOException {
         force();
         group.directory(1).renew(1, Lineage.FIRST, 1);

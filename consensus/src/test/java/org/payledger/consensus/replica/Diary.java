@@ -37,6 +37,9 @@ final class Diary implements StateMachine<Diary.Receipt> {
     boolean findsRot;
     /** It meets damage whenever it has added the line with this number, until it has started afresh. */
     int rottenLine;
+    /** Whether its entries leave nothing by which two histories could be told apart. */
+    boolean hidesEnding;
+    boolean hasRottenEnding;
     /** While it is set, no entry is ready. */
     boolean stalled;
     /** While it is set, checkpoints wait for it before they write. */
@@ -103,7 +106,10 @@ final class Diary implements StateMachine<Diary.Receipt> {
 
     @Override
     public Ending ending() {
-        if (lines.isEmpty()) return _ -> true;
+        if (lines.isEmpty() || hidesEnding) return _ -> true;
+        if (hasRottenEnding) return checkpoint -> {
+            throw new DamagedStore(checkpoint, "planted");
+        };
         int last = lines.size() - 1;
         String line = lines.getLast();
         return checkpoint -> {

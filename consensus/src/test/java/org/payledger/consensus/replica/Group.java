@@ -89,12 +89,12 @@ final class Group {
 
         @Override
         public int clusterVersion() {
-            return unfinalized ? 5 : 6;
+            return unfinalized ? 5 : version;
         }
 
         @Override
         public int newestVersion() {
-            return outdated.contains(node) ? 5 : 6;
+            return outdated.contains(node) ? 5 : version;
         }
 
         @Override
@@ -118,6 +118,7 @@ final class Group {
     final Simulation simulation;
     final Scheduler scheduler;
     final SplittableRandom random;
+    int version = 6;
     boolean unfinalized;
     /** The nodes that run an older release. */
     final Set<Integer> outdated = new HashSet<>();

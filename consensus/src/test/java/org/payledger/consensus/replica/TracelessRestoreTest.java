@@ -1,7 +1,10 @@
 package org.payledger.consensus.replica;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -9,15 +12,94 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.simulator.disk.SimulatedDisk.Snapshot;
+import org.payledger.storage.files.Disk;
 import org.payledger.testkit.KnownIssue;
 
 /** A whole machine goes back by a moment, with the kernel's own record of its files, so that nothing on it shows that. */
 class TracelessRestoreTest {
     private final Group group = Group.started(3);
 
-    /** The leader's history goes on in the very term of the one that it has replaced. */
     @Test
     void aForkWithinOneTermThatIsBehindACheckpointHaltsTheReplicaThatKnowsBetter() {
+        int witness = forkBehindACheckpoint();
+        List<String> lines = List.copyOf(group.node(witness).diary().lines());
+        group.start(witness);
+        group.awaitProblem(witness, "may have been acknowledged");
+        assertThat(group.node(witness).diary().lines()).isEqualTo(lines);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"shows nothing", "is damaged", "is not replayed yet"})
+    void theForkIsNoticedThoughTheStateCannotShowIt(String state) {
+        group.version = 7;
+        int witness = forkBehindACheckpoint();
+        group.start(witness);
+        group.node(witness).diary().hidesEnding = state.equals("shows nothing");
+        group.node(witness).diary().hasRottenEnding = state.equals("is damaged");
+        group.node(witness).diary().stalled = state.equals("is not replayed yet");
+        group.awaitProblem(witness, "may have been acknowledged");
+        assertThat(group.status(witness).phase()).isEqualTo(Phase.HALTED);
+    }
+
+    @Test
+    void withNoHashToGoByTheStatesAreComparedOnlyAfterTheReplay() {
+        int witness = forkBehindACheckpoint();
+        group.start(witness);
+        Diary diary = group.node(witness).diary();
+        diary.stalled = true;
+        group.runFor(5_000);
+        diary.stalled = false;
+        diary.wake.run();
+        group.awaitProblem(witness, "may have been acknowledged");
+    }
+
+    @Test
+    void aHistoryThatCannotBeComparedAtAllIsKeptAndReported() throws IOException {
+        int witness = forkBehindACheckpoint();
+        String last = group.node(witness).diary().lines().getLast();
+        group.start(witness);
+        group.node(witness).diary().hasRottenEnding = true;
+        group.awaitProblem(witness, "kept in /data/set-aside/group-7-unchecked-");
+        group.await("its return", () -> group.status(witness).caughtUp());
+        assertThat(Disk.filesUnder(group.data(witness).resolve("set-aside"))).anySatisfy(
+                file -> assertThat(new String(Files.readAllBytes(file), ISO_8859_1)).contains(last));
+        Disk.deleteTree(group.data(witness).resolve("set-aside"));
+        group.await("the end of the alarm", () -> group.status(witness).problem() == null);
+    }
+
+    @Test
+    void aReplicaThatWasOnlyAwayRaisesNoAlarmThoughItsEndingIsDamaged() {
+        group.version = 7;
+        int away = group.followers().getFirst();
+        group.runFor(200);
+        group.write(5);
+        group.kill(away);
+        leaveTheLogBehind();
+        group.start(away);
+        group.node(away).diary().hasRottenEnding = true;
+        group.awaitAgreement();
+        group.runFor(2_000);
+        assertThat(group.replica(away).origin().isCopy()).isTrue();
+        assertThat(group.status(away).problem()).isNull();
+    }
+
+    @Test
+    void aLeaderWhoseLastEntryWasNeverCommittedDropsItWithNoAlarm() {
+        int leader = group.leader();
+        group.followers().forEach(node -> group.simulation.network().cut(leader, node));
+        group.propose(leader, 0);
+        group.runFor(50);
+        group.losePower(leader);
+        group.simulation.network().heal();
+        group.write(1);
+        group.start(leader);
+        group.awaitAgreement();
+        group.runFor(2_000);
+        assertThat(group.status(leader).problem()).isNull();
+    }
+
+    /** The leader's history goes on in the very term of the one that it has replaced. Returns the stopped node that knows better. */
+    private int forkBehindACheckpoint() {
         int leader = group.leader();
         int behind = group.followers().getFirst();
         int witness = group.followers().getLast();
@@ -29,21 +111,21 @@ class TracelessRestoreTest {
         group.write(30);
         group.runFor(500);
         long term = Objects.requireNonNull(group.raft(witness)).term();
-        List<String> lines = List.copyOf(group.node(witness).diary().lines());
         group.kill(leader, witness);
         rewind(leader, disk, memory);
         group.start(behind);
+        leaveTheLogBehind();
+        assertThat(Objects.requireNonNull(group.raft(leader)).term()).isEqualTo(term);
+        return witness;
+    }
+
+    private void leaveTheLogBehind() {
         group.outgrowKeptLog();
         for (int round = 0; round < 3; round++) {
             group.write(50);
             group.await(group.replica(group.leader()).checkpoint());
         }
         group.runFor(200);
-        assertThat(Objects.requireNonNull(group.raft(leader)).term()).isEqualTo(term);
-
-        group.start(witness);
-        group.awaitProblem(witness, "may have been acknowledged");
-        assertThat(group.node(witness).diary().lines()).isEqualTo(lines);
     }
 
     /** The replica that lacks the last entry has heard from the leader since the snapshot. */
@@ -79,15 +161,34 @@ class TracelessRestoreTest {
         group.assertNoLeader();
     }
 
-    /** A commit reaches the disk after its answer, so the leader cannot tell that it gave one. */
     @Test
-    @KnownIssue(symptom = "\\[the old leader's phase\\] expected: HALTED but was: FOLLOWING")
     void aLeaderThatDiedAsItAnsweredKeepsThatEntry() {
         int leader = loseLastEntry();
         group.write(1);
         group.start(leader);
         group.runFor(5_000);
         assertThat(group.status(leader).phase()).as("the old leader's phase").isEqualTo(Phase.HALTED);
+    }
+
+    /** The leader goes back, and the follower that applied its last entry loses power at that moment. */
+    @Test
+    void aFollowerThatDiedAsItAppliedAnEntryKeepsIt() {
+        int leader = group.leader();
+        int behind = group.followers().getFirst();
+        int witness = group.followers().getLast();
+        List.of(leader, witness).forEach(node -> group.simulation.network().cut(behind, node));
+        Snapshot disk = group.machine(leader).disk().snapshot();
+        Snapshot memory = group.machine(leader).memory().snapshot();
+        group.hastened = 2;
+        group.propose(leader, 0);
+        group.await("the entry", () -> group.node(witness).diary().lines().size() == 4);
+        group.losePower(witness);
+        group.kill(leader);
+        rewind(leader, disk, memory);
+        group.simulation.network().heal();
+        group.write(1);
+        group.start(witness);
+        group.awaitProblem(witness, "may have been acknowledged");
     }
 
     /** Returns the leader, which is stopped and alone holds an entry that it acknowledged. */

@@ -119,9 +119,6 @@ public final class ShardState {
             try (view) {
                 long last = view.lastPosition();
                 return last == 0 || Arrays.equals(view.read(last), storage.readJournal(checkpoint, last));
-            } catch (DamagedStore _) {
-                // Then there is nothing to compare, and the copy may be this replica's only way back.
-                return true;
             }
         };
     }
