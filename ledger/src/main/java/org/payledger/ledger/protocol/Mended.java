@@ -12,6 +12,8 @@ public final class Mended {
     public static final String SOUND_REGISTER = "sound";
     /** One that is never set. It shows the doubts of the shard's fences, except on a leader of release 0.4.0. */
     public static final String FENCES_REGISTER = "fences";
+    /** One that is set when the shard has reviewed what it held when a release before 0.6.0 forced it. */
+    public static final String REVIEWED_REGISTER = "reviewed";
     /** The count of a shard that has unmended accounts from a backup, or from another shard. */
     public static final int DUE = -1;
 

@@ -9,6 +9,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.Case;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
@@ -17,6 +19,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.testkit.KnownIssue;
 
 /** An older release has obeyed orders that this one declines, and has ended their mending before the upgrade. */
 final class OldLossReviewTest extends ForcedLedger {
@@ -35,6 +38,35 @@ final class OldLossReviewTest extends ForcedLedger {
         assertRefused(world.await(gateway.submit(key, otherBody)), Refusal.Reason.IDEMPOTENCY_KEY_REUSED);
         assertThat(applied(key, deposit)).isEqualTo(paid);
         assertThat(balance(shop)).isEqualTo(10);
+    }
+
+    @Test
+    void untilTheReviewHasEndedOnlyAKeyWithSuchAClaimWaits() {
+        TransactionId paid = upgradeWithALostClaimOf(otherBody);
+        assertUnavailable(gateway.submit(key, otherBody));
+        assertThat(balance(shop)).isEqualTo(10);
+        applied(key("first"), deposit);
+        applied(name("new", text -> KeyHash.of(Hashes.sha256(), text).slot() == slot()), deposit);
+        mend();
+        assertRefused(world.await(gateway.submit(key, otherBody)), Refusal.Reason.IDEMPOTENCY_KEY_REUSED);
+        assertThat(applied(key, deposit)).isEqualTo(paid);
+        assertThat(balance(shop)).isEqualTo(15);
+    }
+
+    /** The test takes the claim away, as a mending before 0.5.0 could have missed it. */
+    @Test
+    @KnownIssue(symptom = "the balance after one deposit] expected: 5L but was: 10L")
+    void aKeyThatIsLeftWithNoClaimDoesNotPayAgainBeforeTheReview() {
+        open(RuleVersion.V0_5);
+        String tagged = "{" + ann + "}order";
+        int unclaimed = world.shards.get(SURVIVOR).entries();
+        applied(tagged, deposit);
+        world.shards.get(SURVIVOR).goBackTo(unclaimed);
+        loser.loseAllBut(loser.entries());
+        mend();
+        upgrade();
+        world.await(gateway.submit(tagged, deposit).handle((_, _) -> true));
+        assertThat(balance(shop)).as("the balance after one deposit").isEqualTo(5);
     }
 
     @Test
@@ -114,7 +146,7 @@ final class OldLossReviewTest extends ForcedLedger {
     }
 
     /** A deposed leader pays the key. Its successor's claim goes to two more shards, and the first of those alone keeps it. */
-    private TransactionId bringBackALostClaimOf(Order lostBody) {
+    private TransactionId upgradeWithALostClaimOf(Order lostBody) {
         open(RuleVersion.V0_5);
         applied(key("first"), deposit);
         surviving = loser.entries();
@@ -134,6 +166,11 @@ final class OldLossReviewTest extends ForcedLedger {
         move(slot(), SURVIVOR);
         assertThat(world.await(gateway.findByKey(key))).as("the key before the upgrade").isEmpty();
         upgrade();
+        return paid;
+    }
+
+    private TransactionId bringBackALostClaimOf(Order lostBody) {
+        TransactionId paid = upgradeWithALostClaimOf(lostBody);
         mend();
         return paid;
     }

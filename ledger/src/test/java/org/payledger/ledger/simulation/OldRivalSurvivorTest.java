@@ -20,7 +20,6 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.shard.state.RuleVersion;
-import org.payledger.testkit.KnownIssue;
 
 /**
  * An older release forces a survivor that lacks a deposit, and the deposit is sent again. Then that one is lost too, and it forces
@@ -164,6 +163,8 @@ final class OldRivalSurvivorTest extends ForcedLedger {
     @Test
     void whatWasMadeAgainOnAnotherShardIsListed() {
         payAgainOnAnotherShard();
+        upgrade();
+        mend();
         assertThat(world.await(gateway.cases(true, null, 10)).toString())
                 .containsOnlyOnce("its key had paid again");
     }
@@ -207,9 +208,18 @@ final class OldRivalSurvivorTest extends ForcedLedger {
     }
 
     @Test
-    @KnownIssue(symptom = "the balance after one deposit] expected: 5L but was: 10L")
-    void aKeyPaysOnceThoughAnOlderReleaseForcedRivalsAroundAMove() {
+    void whatAnOlderReleasePaidTwiceAroundAMoveIsListedAndNeverPaysAgain() {
         payAgainOnAnotherShard();
+        mend();
+        upgrade();
+        assertThat(balance(shop)).as("what the older release paid").isEqualTo(10);
+        TransactionId paid = applied(key, deposit);
+        mend();
+        assertThat(applied(key, deposit)).isEqualTo(paid);
+        assertThat(balance(shop)).isEqualTo(10);
+        assertThat(world.await(gateway.cases(true, null, 10)).toString()).containsOnlyOnce("its key had paid again");
+        applied(key("back"), new Order.Reversal(paid, Metadata.NONE));
+        assertThat(applied(key, deposit)).isEqualTo(paid);
         assertThat(balance(shop)).as("the balance after one deposit").isEqualTo(5);
     }
 
@@ -220,8 +230,6 @@ final class OldRivalSurvivorTest extends ForcedLedger {
         move(SlotMap.slotOf(shop), THIRD);
         world.await(world.newGateway().submit(key, deposit));
         forceTheRival.run();
-        upgrade();
-        mend();
     }
 
     private TransactionId loseTwice(RuleVersion version) {

@@ -60,6 +60,7 @@ public final class KeyedRequests {
     private final Invitations invitations;
     private final LostIds lostIds;
     private final Notices notices;
+    private final UnreviewedClaims unreviewed;
     private final MessageDigest sha256 = Hashes.sha256();
     private final Encoder scratch = new Encoder(256);
     /** Where a retry finds its first attempt, by key. If another has taken its place, they meet on the key's shard. */
@@ -72,6 +73,7 @@ public final class KeyedRequests {
         this.fetcher = fetcher;
         this.invitations = invitations;
         this.notices = notices;
+        unreviewed = new UnreviewedClaims(calls);
     }
 
     /** @param joins whether to share the fate of the same request, if that is under way here */
@@ -295,12 +297,14 @@ public final class KeyedRequests {
             if (executed instanceof Reply.Elsewhere) return followHome(claim, executed, 0);
             if (!(executed instanceof Reply.Lapsed)) return completedFuture(executed);
             Command renew = new Command.Renew(claimAt(claim.shard(), false), claim.time());
-            return calls.atOwner(key().slot(), owner -> calls.relay(owner, since, renew)).thenCompose(
-                    next -> next instanceof Reply.Claimed renewed
-                            ? execute(renewed, order(), null).thenCompose(again -> again instanceof Reply.Lost
-                                    ? executeOnReplacement(renewed)
-                                    : followHome(renewed, again, 0))
-                            : completedFuture(next));
+            return unreviewed.check(claim)
+                    .thenCompose(_ -> calls.atOwner(key().slot(), owner -> calls.relay(owner, since, renew)))
+                    .thenCompose(
+                            next -> next instanceof Reply.Claimed renewed
+                                    ? execute(renewed, order(), null).thenCompose(again -> again instanceof Reply.Lost
+                                            ? executeOnReplacement(renewed)
+                                            : followHome(renewed, again, 0))
+                                    : completedFuture(next));
         }
 
         /** An update runs on its account's home, so its key is claimed anew for each shard that the home may have moved to. */

@@ -14,6 +14,7 @@ import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Mended;
 import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Milestones.Duty;
 import org.payledger.ledger.protocol.Query;
@@ -29,7 +30,7 @@ import org.payledger.ledger.protocol.Reply;
  */
 public final class OldLossReview {
     /** The register that is set when a review ends. */
-    public static final String REGISTER = "reviewed";
+    public static final String REGISTER = Mended.REVIEWED_REGISTER;
 
     /**
      * @param untilMicros the end of the last such loss
