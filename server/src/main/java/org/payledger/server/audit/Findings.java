@@ -82,7 +82,7 @@ final class Findings {
     }
 
     void addAccount(Finding.Kind kind, String account, String detail) {
-        if (kind == Finding.Kind.BALANCE || kind == Finding.Kind.STATE) subjects.account(account);
+        subjects.account(account);
         add(kind, "account " + account, detail);
     }
 

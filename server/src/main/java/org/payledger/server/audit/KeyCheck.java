@@ -87,16 +87,19 @@ final class KeyCheck implements AutoCloseable {
 
     /** Shown each of the shard's records, before any claim arrives. */
     void observe(long position, long time, Cause cause) {
-        boolean needsKey = switch (cause) {
+        if (!needsKey(cause) || time <= retainedAfter) return;
+        note(position, KEYED);
+        keyed++;
+    }
+
+    static boolean needsKey(Cause cause) {
+        return switch (cause) {
             case Cause.Payment _,Cause.Transfer _,Cause.Legs _,Cause.Refund _,Cause.Hold _,Cause.Reversal _,Cause.Update _ ->
                 true;
             case Cause.HoldEnd end -> !end.expired();
             case Cause.Creation _,Cause.Opening _,Cause.Notification _,Cause.Reported _,Cause.Shortfall _,Cause.Repayment _,Cause.Seal _ ->
                 false;
         };
-        if (!needsKey || time <= retainedAfter) return;
-        note(position, KEYED);
-        keyed++;
     }
 
     long keyed() {

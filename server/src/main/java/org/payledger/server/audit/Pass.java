@@ -31,7 +31,8 @@ final class Pass {
             / Runtime.getRuntime().availableProcessors();
 
     private final Findings findings;
-    private final @Nullable Rights rights;
+    private final Rights rights;
+    private final Definitions definitions;
 
     private final FileCheck files;
     private final Sweep sweep;
@@ -58,22 +59,23 @@ final class Pass {
     /**
     * The observer sees each transaction once.
     *
-    * @param rights null to leave them unchecked
     * @param history null to start from the closing sums of what has left the nodes
     */
-    Pass(Findings findings, @Nullable Rights rights, FileCheck files, Sample sample, @Nullable ArchivedRecords history,
+    Pass(Findings findings, Rights rights, FileCheck files, Sample sample, @Nullable ArchivedRecords history,
             JournalReader.Observer observer) {
         this.history = history;
         this.findings = findings;
         this.rights = rights;
         this.files = files;
         stored = new StoredAccount(findings);
+        definitions = new Definitions(findings, sample);
         Sequels sequels = new Sequels(findings, sample);
         balances = new RunningBalances(sample.wholeUpTo(), RUNNING_BALANCES_BYTES, this::position);
         this.sweep = new Sweep(new Marks(findings, sample, balances), sequels);
         this.observer = (view, position, time, cause) -> {
             if (position <= observed) return;
             sequels.checkRecord(view, position, cause);
+            definitions.checkRecord(view, position, time, cause);
             observer.observe(view, position, time, cause);
             observed = position;
         };
@@ -105,6 +107,7 @@ final class Pass {
         seenPosition = store.lastPosition();
         try {
             var view = new HotReader(store);
+            definitions.changeView();
             if (history != null) history.supply(view);
             balancesChecked = balancesChecked || checkBalancesAboveFloor(view, deadlineNanos);
             return balancesChecked && sweep.advance(view, newRecords, deadlineNanos);
@@ -127,6 +130,7 @@ final class Pass {
             sketch = Objects.requireNonNull(ClosingSums.at(view));
             first = reader;
             floor = view.catalogue.floor();
+            definitions.skip();
             second = null;
             tallies = new Tallies(suspects::get);
             suspects.clear();
@@ -140,6 +144,7 @@ final class Pass {
         if (second == null) {
             if (!balances.load(view, deadlineNanos)) return false;
             if (!read(first, view, balances.beside(sketch), deadlineNanos)) return false;
+            definitions.conclude();
             compareSlots(view, deadlineNanos);
             if (nextSlot < SlotMap.SLOTS) return false;
             if (suspects.isEmpty()) return true;
@@ -182,7 +187,7 @@ final class Pass {
             }
             if (stored.name(key, 0, key.length).load(value, 0, value.length)) {
                 sketch.subtract(stored);
-                if (rights != null) rights.check(view, stored, Exact.ZERO);
+                rights.check(view, stored, Exact.ZERO);
             }
             accountsInSlot++;
             return true;

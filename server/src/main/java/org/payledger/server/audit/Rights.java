@@ -38,14 +38,18 @@ final class Rights {
         CompletableFuture<Void> run(Gateway gateway, List<String> wrong);
     }
 
-    private final Site site;
+    private final @Nullable Site site;
     private final Findings findings;
     private final boolean thorough;
     private final Semaphore room = new Semaphore(MAX_QUESTIONS);
     private volatile @Nullable Throwable failure;
 
-    /** A thorough check also asks about parts that have received nothing, and waits rather than skip a question. */
-    Rights(Site site, Findings findings, boolean thorough) {
+    /**
+     * A thorough check also asks about parts that have received nothing, and waits rather than skip a question.
+     *
+     * @param site null to ask no other shard
+     */
+    Rights(@Nullable Site site, Findings findings, boolean thorough) {
         this.site = site;
         this.findings = findings;
         this.thorough = thorough;
@@ -149,6 +153,7 @@ final class Rights {
     }
 
     private void ask(StoreReader view, String account, Comparison comparison) {
+        if (site == null) return;
         byte[] mended = view.get(Table.REGISTERS, RowKeys.register(Mended.REGISTER));
         if (thorough) {
             if (failure != null) return;
@@ -156,16 +161,16 @@ final class Rights {
         } else if (!room.tryAcquire()) {
             return;
         }
-        compare(comparison).thenCompose(wrong -> wrong.isEmpty() || thorough
+        compare(site, comparison).thenCompose(wrong -> wrong.isEmpty() || thorough
                 ? CompletableFuture.completedFuture(wrong)
-                : confirm(comparison, mended))
+                : confirm(site, comparison, mended))
                 .thenAccept(wrong -> wrong.forEach(detail -> report(account, detail))).whenComplete((_, cause) -> {
                     if (cause != null) failure = cause;
                     room.release();
                 });
     }
 
-    private CompletableFuture<List<String>> compare(Comparison comparison) {
+    private static CompletableFuture<List<String>> compare(Site site, Comparison comparison) {
         List<String> wrong = new ArrayList<>();
         return site.ask(gateway -> comparison.run(gateway, wrong)).thenApply(_ -> wrong);
     }
@@ -174,12 +179,13 @@ final class Rights {
      * Shards disagree until a forced quorum has been mended. So this compares again if no mending is due, and none has
      * ended here since the row was read. Otherwise the row is left to the next scrub.
      */
-    private CompletableFuture<List<String>> confirm(Comparison comparison, byte @Nullable [] mendedWhenRead) {
+    private CompletableFuture<List<String>> confirm(Site site, Comparison comparison,
+            byte @Nullable [] mendedWhenRead) {
         Register then = mendedWhenRead == null ? Register.UNSET : Codec.of(Register.class).decode(mendedWhenRead);
         return site.ask(gateway -> Janitor.unmended(gateway, site.shards(), false)).thenApply(List::isEmpty)
                 .thenCompose(sound -> site.ask(gateway -> gateway.register(findings.shard(), Mended.REGISTER))
                         .thenCompose(now -> sound && now.version() == then.version()
-                                ? compare(comparison)
+                                ? compare(site, comparison)
                                 : CompletableFuture.completedFuture(List.of())));
     }
 

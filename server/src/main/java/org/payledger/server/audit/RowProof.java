@@ -1,7 +1,9 @@
 package org.payledger.server.audit;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.LedgerRules;
@@ -10,9 +12,15 @@ import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 import org.payledger.server.host.log.WrongRows;
 import org.payledger.server.host.verification.Proof;
+import org.payledger.storage.ViewTakenBack;
 
-/** The {@link Pass} of a replica's {@link Proof}. It samples nothing, asks no other node, and names rows instead of findings. */
+/** The checks of a replica's {@link Proof}: a {@link Pass}, and then its keys. It samples nothing, asks no other node, and names rows instead of findings. */
 public final class RowProof implements Proof.Check, Findings.Subjects {
+    @FunctionalInterface
+    private interface Stage {
+        boolean advance(StoreReader view, long deadlineNanos);
+    }
+
     private static final Duration STEP = Duration.ofMillis(100);
     /** A journal of up to this length takes about one step, and is given no deadline. */
     private static final long FEW_RECORDS = 100_000;
@@ -20,23 +28,40 @@ public final class RowProof implements Proof.Check, Findings.Subjects {
 
     private final Findings findings;
     private final WrongRows found;
-    private @Nullable Pass pass;
+    private final LedgerRules rules;
+    private @Nullable Queue<Stage> stages;
 
     public RowProof(int node, int shard, LedgerRules rules, WrongRows found) {
         this.found = found;
+        this.rules = rules;
         findings = new Findings(node, shard, new Ids(rules), this);
     }
 
     @Override
     public boolean advance(StoreReader view) {
-        if (pass == null)
-            pass = new Pass(findings, null, _ -> true, new Sample(0, 0, view.lastPosition()), null, (_, _, _, _) -> {});
-        return pass.advance(view, System.nanoTime() + (view.lastPosition() > FEW_RECORDS ? STEP : NO_HURRY).toNanos());
+        long deadlineNanos = System.nanoTime() + (view.lastPosition() > FEW_RECORDS ? STEP : NO_HURRY).toNanos();
+        try {
+            if (stages == null) stages = begin(view);
+            while (!stages.isEmpty() && stages.element().advance(view, deadlineNanos))
+                stages.remove();
+            return stages.isEmpty();
+        } catch (ViewTakenBack _) {
+            return false;
+        }
+    }
+
+    private Queue<Stage> begin(StoreReader view) {
+        var results = new ResultCheck(findings.shard(), rules, view, found);
+        var pass = new Pass(findings, new Rights(null, findings, true), _ -> true,
+                new Sample(0, 0, view.lastPosition()),
+                null, results::observe);
+        return new ArrayDeque<>(List.of(pass::advance, results::advance, new ClaimCheck(rules, found)::advance));
     }
 
     @Override
     public void account(String id) {
         found.add(Table.ACCOUNTS, WrongRows.only(RowKeys.account(id)));
+        found.add(Table.SPANS, WrongRows.only(RowKeys.account(id)));
         found.add(Table.MARKS, WrongRows.startingWith(RowKeys.marks(id)));
     }
 

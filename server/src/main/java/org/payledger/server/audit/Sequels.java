@@ -1,5 +1,6 @@
 package org.payledger.server.audit;
 
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
@@ -54,13 +55,14 @@ final class Sequels {
                     sequel -> sequel instanceof Sequel.Reversed reversed && reversed.by().position() == here);
             case Cause.HoldEnd end -> expect(view, here, end.hold(), "ended",
                     sequel -> sequel instanceof Sequel.Released released && released.expired() == end.expired());
-            case Cause.Refund refund -> expect(view, here, refund.payment(), "refunded", sequel -> sequel != null);
+            case Cause.Refund refund ->
+                expect(view, here, refund.payment(), "refunded", sequel -> reaches(sequel, refund.payment()));
             case Cause.Notification notification when isSampled(view, here) ->
                 expect(view, here, notification.payment(),
-                        "notified", sequel -> sequel != null);
+                        "notified", sequel -> reaches(sequel, notification.payment()));
             case Cause.Reported reported when isSampled(view, here) ->
                 expect(view, here, reported.payment(), "notified",
-                        sequel -> sequel != null);
+                        sequel -> reaches(sequel, reported.payment()));
             case Cause.Payment payment -> {
                 if (payment.hold() != null) {
                     expect(view, here, payment.hold(), "captured",
@@ -71,6 +73,13 @@ final class Sequels {
             default -> {
             }
         }
+    }
+
+    /** Whether a payment's row is no older than a record about it. */
+    private static boolean reaches(@Nullable Sequel sequel, Cause.Earlier payment) {
+        return sequel instanceof Sequel.Totalled(_, List<Long> recent)
+                ? recent.isEmpty() || recent.getLast() >= payment.positions()
+                : sequel != null;
     }
 
     /** Checks that the journal has what a row says. */

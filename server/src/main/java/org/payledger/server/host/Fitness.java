@@ -49,6 +49,13 @@ public final class Fitness {
         return !isAtFault() && !crossCheck.inDispute();
     }
 
+    /** After a forced quorum a copy may lead as the sole source, and would then stop the shard until it had checked its rows. */
+    public boolean isReadyToLead() {
+        ReplicaStatus status = replica.status();
+        return status.caughtUp() && isTrusted()
+                && (status.forcedQuorums() == 0 || !replica.origin().isCopy() || proof.prepare());
+    }
+
     /** Whether this replica should give up the lead. An open dispute is no reason, since the heir may be the one that is wrong. */
     public boolean isAtFault() {
         return suspect || !proof.wrongRows().isEmpty() || polls.wasOutvoted() || replica.isDamaged()
@@ -67,6 +74,9 @@ public final class Fitness {
     private @Nullable String problemOfState() {
         if (!proof.wrongRows().isEmpty())
             return "it refuses requests that need some of its rows, since those contradict its journal. Run payledger verify";
+        if (proof.isAwaited() && replica.status().phase() == Phase.LEADING)
+            return "it refuses requests until it has checked its rows against its journal, since no other replica can"
+                    + " confirm its answers. Wait, or start a replica that is down";
         String problem = merges.problem();
         if (problem == null && !crossCheck.inDispute()) problem = polls.problem();
         if (problem == null && replica.status().phase() == Phase.LEADING && !soundTime.isSound()

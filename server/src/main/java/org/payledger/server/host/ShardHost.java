@@ -93,6 +93,8 @@ public final class ShardHost {
     private volatile IntConsumer sightingAsker = _ -> {};
     private volatile LongSupplier logWantedAfter = () -> 0;
     private volatile long lagMicros;
+    /** Whether an entry has been confirmed since it began to lead. */
+    private boolean hasAnswered;
 
     /** @param hasOwnLoop whether its loop serves no callers, and so has nothing else to do while an entry travels */
     ShardHost(int number, Loop loop, boolean hasOwnLoop, ShardState state, EntryClock clock, IntSupplier clusterVersion,
@@ -153,12 +155,22 @@ public final class ShardHost {
 
     private void take(Access access, CheckedFrame frame, Caller caller) {
         ShardState.Open open = state.ifOpen();
-        if (!leads() || open == null || crossCheck.inDispute() || proof.isAwaited()) caller.refuse(Refusal.NOT_LEADER);
+        if (!leads() || open == null || crossCheck.inDispute()) caller.refuse(Refusal.NOT_LEADER);
+        else if (proof.isAwaited() && !polls.hasFollowers()) caller.refuse(Refusal.NOT_LEADER);
+        else if (mayLackProof(access)) afterAnEntry(caller, () -> take(access, frame, caller));
         else if (access == Access.READ) read(open.shard(), frame, caller);
         else if (!batches.mayBeLogged(frame, open.shard())) caller.refuse(Refusal.OVERLOADED);
         else if (access == Access.START && isCongested(open)) caller.refuse(Refusal.OVERLOADED);
         else
             write(access, frame.frame(), caller);
+    }
+
+    /**
+     * Whether it must first learn from an empty entry that it is not a sole source with unchecked rows. What such a leader logs is
+     * applied from those rows for good, even if it withholds the answer.
+     */
+    private boolean mayLackProof(Access access) {
+        return proof.isAwaited() || (!hasAnswered && access != Access.READ && polls.hasFollowers());
     }
 
     private void write(Access access, Frame frame, Caller caller) {
@@ -288,6 +300,7 @@ public final class ShardHost {
         Runnable decided = proposals.confirming();
         polls.about(index).compare(own, verdict -> {
             decided.run();
+            hasAnswered |= verdict == Poll.Verdict.CONFIRMED && leads();
             if (verdict != Poll.Verdict.CONFIRMED) callers.forEach(caller -> caller.refuse(Refusal.NOT_LEADER));
             else if (spread == null) reply(callers, replies);
             else
@@ -487,6 +500,7 @@ public final class ShardHost {
         @Override
         public void changed(ReplicaStatus status) {
             if (status.phase() == Phase.HALTED) state.distrust();
+            hasAnswered &= status.phase() == Phase.LEADING;
             LOG.atInfo().addKeyValue("shard", number).addKeyValue("leader", status.leader())
                     .log("Shard {} is {}{}", number, status.phase(),
                             status.problem() == null ? "" : ": " + status.problem());

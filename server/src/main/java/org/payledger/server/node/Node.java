@@ -328,7 +328,7 @@ public final class Node {
 
     private List<Integer> fitToLead() {
         return hosts.all().stream()
-                .filter(host -> !stopping && host.replica().status().caughtUp() && host.fitness().isTrusted())
+                .filter(host -> !stopping && host.fitness().isReadyToLead())
                 .map(ShardHost::number).toList();
     }
 }

@@ -17,9 +17,6 @@ import tools.jackson.databind.JsonNode;
 @Timeout(300)
 @Isolated
 class NewDiskTest {
-    /** For how long a starting node waits for its replicas at most. */
-    private static final Duration LONGEST_START = Duration.ofSeconds(20);
-
     @Test
     void anotherNodeMayStopOnceStatusListsTheNewDiskAsCaughtUp(@TempDir Path dir) throws Exception {
         try (var cluster = startWithShortLogs(dir)) {
@@ -35,7 +32,7 @@ class NewDiskTest {
         }
     }
 
-    /** A copy that has not been compared confirms nothing, and then the shard needs the node that is stopped here. */
+    /** After a slow start the copy has not been compared yet, and the leader must then go on as the sole source. */
     @Test
     void anotherNodeMayStopAsSoonAsTheNodeWithTheNewDiskListens(@TempDir Path dir) throws Exception {
         try (var cluster = startWithShortLogs(dir)) {
@@ -44,7 +41,6 @@ class NewDiskTest {
             int leader = leaderIn(cluster.awaitStatus(NewDiskTest::isCaughtUp));
             int emptied = (leader + 1) % 3;
             empty(cluster, emptied);
-            long startedNanos = System.nanoTime();
             cluster.restartUntilItListens(emptied);
 
             // A node that took longer may have given up waiting, and then only the status tells.

@@ -11,24 +11,31 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.payledger.codec.Codec;
+import org.payledger.codec.Exact;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.accounts.Balance;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.AccountStatus;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.protocol.Home;
+import org.payledger.ledger.shard.accounts.AccountRow;
 import org.payledger.ledger.shard.keys.ClaimRow;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 import org.payledger.server.host.ShardHost;
 import org.payledger.simulator.Simulation;
-import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.load.Population;
 
 /** One replica forgets that a transfer was reversed. These nodes have no audit, so only their digests and answers can tell. */
@@ -152,16 +159,12 @@ final class DivergenceTest {
     }
 
     @Test
-    void aCopyAndItsSourceWaitForTheThirdAndSaySo() {
+    void aCopyAndItsSourceAgreeWithTheThirdWhenItReturns() {
         int third = (leader + 2) % 3;
         copyFromTheLeader((leader + 1) % 3);
-        cluster.machine(third).kill();
-        assertUnanswered(reversal("second"));
-        assertThat(host(leader).fitness().problem()).contains("copies of one another");
+        assertServesWithout(third);
         cluster.start(third);
-        cluster.demand("a cluster that is well", cluster::isWell);
-        assertThat(reverse("second")).isNotInstanceOf(Outcome.Applied.class);
-        assertThat(balanceOfBob()).isEqualTo(500);
+        assertRepaired();
         assertThat(host(leader).fitness().problem()).isNull();
     }
 
@@ -306,6 +309,11 @@ final class DivergenceTest {
     @Test
     void aForcedSurvivorShowsNoWrongRow() {
         forget(leader);
+        force();
+        assertRefusesOnlyTheTransfer();
+    }
+
+    private void force() {
         cluster.demand("a checkpoint", host(leader).replica().checkpoint()::isDone);
         List<Integer> gone = List.of((leader + 1) % 3, (leader + 2) % 3);
         gone.forEach(id -> cluster.machine(id).kill());
@@ -313,26 +321,97 @@ final class DivergenceTest {
         cluster.scheduler.runFor(Duration.ofSeconds(10));
         cluster.order(leader, 0, gone);
         cluster.demand("the mending", () -> host(leader).replica().status().forcedQuorums() > 0 && cluster.isMended());
-        assertRefusesOnlyTheTransfer();
     }
 
-    /** Only {@code verify} checks keys, since that needs every shard. */
     @Test
-    @KnownIssue(symptom = "the retry is a replay")
     void replicasThatAreAllCopiesOfOnePayNoKeyAgainWhoseClaimIsLost() {
         call(payment("once", "bob", 1));
         alter(leader, store -> claimsIn(store).forEach(key -> store.delete(Table.CLAIMS, key)));
         copyToBothFollowers();
-        balanceOfBob();
-        assertThat(call(payment("once", "bob", 1)).replayed()).as("the retry is a replay").isTrue();
+        assertRefusesOnlyTheKey();
     }
 
     @Test
-    @KnownIssue(symptom = "the balance.*Unavailable")
+    void aForcedSurvivorPaysNoKeyAgainWhoseClaimIsUnderAnotherKey() {
+        call(payment("once", "bob", 1));
+        alter(leader, store -> {
+            byte[] key = RowKeys.key(KeyHash.of(Hashes.sha256(), "once"));
+            byte[] row = requireNonNull(store.get(Table.CLAIMS, key));
+            store.put(Table.CLAIMS, key, ClaimRow.CODEC.encode(ClaimRow.VOID));
+            key[3] ^= 1;
+            store.put(Table.CLAIMS, key, row);
+        });
+        force();
+        assertRefusesOnlyTheKey();
+    }
+
+    @Test
+    void aSoleSourceAllowsNoOverdraftByAWrongCreditLimit() {
+        alterBob(row -> withHome(row, home -> new Home(home.created(), 500, 1_000, Exact.ZERO, Exact.ZERO)));
+        assertBobCannotSpend(501);
+    }
+
+    @Test
+    void aSoleSourceAllowsNoOverdraftByRightsThatNobodyGave() {
+        alterBob(row -> new AccountRow(row.kind(), row.currency(), row.role(), row.sums(),
+                row.counters().receive(Exact.valueOf(1_000)), row.lastPosition(), row.lastTime(), row.unmarked()));
+        assertBobCannotSpend(501);
+    }
+
+    @Test
+    void aSoleSourceSpendsNothingOfAnAccountWhoseBlockIsLost() {
+        call(gateway -> gateway.submit("block", new Order.Update("bob", AccountStatus.DEBITS_BLOCKED, Metadata.NONE)));
+        alterBob(row -> withHome(row, home -> home.with(AccountStatus.ACTIVE)));
+        assertBobCannotSpend(1);
+    }
+
+    @Test
+    void aSoleSourceShowsNoDebtThatWasNeverMade() {
+        alterBob(row -> withHome(row, home -> home.borrow(7)));
+        force();
+        assertUnanswered(gateway -> gateway.account("bob"));
+    }
+
+    @Test
     void aShardServesWithoutANodeWhileAnotherIsAnUncomparedCopy() {
         copyFromTheLeader((leader + 1) % 3);
         cluster.machine((leader + 2) % 3).kill();
         assertThatCode(this::balanceOfBob).as("the balance").doesNotThrowAnyException();
+    }
+
+    @Test
+    void itAlsoServesIfThatNodeIsSilent() {
+        copyFromTheLeader((leader + 1) % 3);
+        cluster.machine((leader + 2) % 3).losePower();
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(call(payment("later", "bob", 1))).isInstanceOf(Outcome.Applied.class);
+    }
+
+    private void assertRefusesOnlyTheKey() {
+        assertUnanswered(payment("once", "bob", 1));
+        assertThat(balanceOfBob()).isEqualTo(499);
+        assertThat(call(payment("later", "bob", 1))).isInstanceOf(Outcome.Applied.class);
+        assertThat(host(leader).fitness().problem()).contains("contradict its journal");
+    }
+
+    private void assertBobCannotSpend(long amount) {
+        force();
+        assertUnanswered(payment("too much", "bob", amount));
+        assertThat(host(leader).fitness().problem()).contains("contradict its journal");
+        assertThat(call(payment("another's", "ann", 1))).isInstanceOf(Outcome.Applied.class);
+    }
+
+    private void alterBob(UnaryOperator<AccountRow> change) {
+        Codec<AccountRow> rows = Codec.of(AccountRow.class);
+        byte[] key = RowKeys.account("bob");
+        alter(leader, store -> store.put(Table.ACCOUNTS, key,
+                rows.encode(change.apply(rows.decode(requireNonNull(store.get(Table.ACCOUNTS, key)))))));
+    }
+
+    private static AccountRow withHome(AccountRow row, UnaryOperator<Home> change) {
+        return new AccountRow(row.kind(), row.currency(),
+                new AccountRow.AtHome(change.apply(((AccountRow.AtHome) row.role()).home()), 0, 0), row.sums(),
+                row.counters(), row.lastPosition(), row.lastTime(), row.unmarked());
     }
 
     private void assertRefusesOnlyTheTransfer() {
@@ -387,7 +466,9 @@ final class DivergenceTest {
         cluster.demand("the benching", () -> host(leader).replica().status().benched().contains(node));
         for (int i = 0; i < 3; i++) {
             cluster.scheduler.runFor(Duration.ofSeconds(3));
-            cluster.demand("a checkpoint", host(leader).replica().checkpoint()::isDone);
+            // A leader that finds a wrong row of its own meanwhile hands over to its copy.
+            for (int source : List.of(leader, 3 - leader - node))
+                cluster.demand("a checkpoint", host(source).replica().checkpoint()::isDone);
         }
         cluster.start(node);
         cluster.demand("a cluster that is well", cluster::isWell);

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Codec;
 import org.payledger.codec.Since;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
@@ -23,6 +24,7 @@ import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 
 /**
@@ -109,6 +111,15 @@ public final class KeyUses {
         packedUpTo = Objects.requireNonNullElse(store.get(Table.REGISTERS, RowKeys.FIRST_USE),
                 new byte[Character.BYTES]);
         past = pastOf(stored.periods, Objects.requireNonNullElse(stored.backfilled, 0L));
+    }
+
+    /** How the rows begin of each period that lies wholly after a time. */
+    public static List<byte[]> prefixesAfter(StoreReader view, LedgerRules rules, long time) {
+        byte[] stored = view.get(Table.REGISTERS, RowKeys.PERIODS);
+        List<Long> periods = stored == null ? List.of() : Codec.of(Stored.class).decode(stored).periods;
+        return IntStream.range(0, periods.size())
+                .filter(index -> periods.get(index) >= 0 && periods.get(index) * rules.keyLifeMicros() > time)
+                .mapToObj(index -> Arrays.copyOf(key(index, 0, 0), Character.BYTES)).toList();
     }
 
     /** As much of a key as a use in a period has. */

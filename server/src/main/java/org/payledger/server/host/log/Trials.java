@@ -7,7 +7,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Decoder;
 import org.payledger.consensus.Replica;
+import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
@@ -52,7 +55,19 @@ public final class Trials {
     }
 
     public void offerQueries(Frame frame, Caller caller, Runnable passed) {
-        offer(new Trial(frame, true, caller, passed));
+        if (onlyListsTies(frame)) passed.run();
+        else
+            offer(new Trial(frame, true, caller, passed));
+    }
+
+    /** A mending walks all the accounts, and the whole shard waits for it. What it then does with each is rehearsed. */
+    private static boolean onlyListsTies(Frame frame) {
+        Decoder in = new Decoder(frame.calls());
+        Frames.open(in);
+        while (in.hasMore()) {
+            if (!(Frames.QUERIES.read(in) instanceof Query.Ties)) return false;
+        }
+        return true;
     }
 
     private void offer(Trial trial) {

@@ -4,9 +4,11 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -25,10 +27,17 @@ public final class WrongRows {
 
     /** A table with more ranges is wrong as a whole. */
     static final int MOST_PER_TABLE = 1_000;
+    private static final int MOST_KEYS = 100_000;
     /** Sorts after whatever may follow a prefix. */
     private static final byte[] LAST = HexFormat.of().parseHex("ff".repeat(32));
 
     private final Map<Table, List<Range>> ranges = new ConcurrentHashMap<>();
+    private final Set<Long> keys = ConcurrentHashMap.newKeySet();
+
+    /** As much of a key's digest as the journal keeps, from the first half of it. */
+    public static long keyOf(long digestHigh) {
+        return KeyHash.prefix(0, digestHigh);
+    }
 
     public static Range only(byte[] key) {
         return new Range(key, Arrays.copyOf(key, key.length + 1));
@@ -39,7 +48,16 @@ public final class WrongRows {
     }
 
     public boolean isEmpty() {
-        return ranges.isEmpty();
+        return ranges.isEmpty() && keys.isEmpty();
+    }
+
+    /** Adds the claim and the result of {@linkplain #keyOf a key}. Scans still pass them, since a mending must end. */
+    public void addKey(long key) {
+        if (!doubtsEveryKey()) keys.add(key);
+    }
+
+    public boolean doubtsEveryKey() {
+        return keys.size() >= MOST_KEYS;
     }
 
     public void add(Table table, Range range) {
@@ -56,7 +74,7 @@ public final class WrongRows {
         return new StoreReader() {
             @Override
             public byte @Nullable [] get(Table table, byte[] key) {
-                if (!isBefore(key, nextFrom(table, key))) throw new Met();
+                if (!isBefore(key, nextFrom(table, key)) || isOfWrongKey(table, key)) throw new Met();
                 return view.get(table, key);
             }
 
@@ -87,6 +105,13 @@ public final class WrongRows {
                 return view.read(position);
             }
         };
+    }
+
+    private boolean isOfWrongKey(Table table, byte[] row) {
+        if (table != Table.CLAIMS && table != Table.RESULTS) return false;
+        long high = RowKeys.digestOf(row).high();
+        // The row with no digest is the shard's own note, which every rehearsal reads.
+        return high != 0 && (doubtsEveryKey() || keys.contains(keyOf(high)));
     }
 
     /** The start of the first range that does not end by a key. */

@@ -355,7 +355,7 @@ public final class Reads {
                         read.caller.reply(answer);
                     }
                     case OVERTAKEN -> putOff(null);
-                    case ALONE, OUTVOTED, CONTRADICTED, ONLY_COPIES, UNHEARD -> refuse(Refusal.NOT_LEADER);
+                    case ALONE, MIXED, OUTVOTED, CONTRADICTED, UNHEARD -> refuse(Refusal.NOT_LEADER);
                 }
             }
 

@@ -62,8 +62,10 @@ public final class ReplyAttester {
 
     /** Gives exactly one opinion. */
     public void ask(Opinion.Question question, Consumer<Opinion> answer) {
-        if (question.release() != ClusterVersions.THIS_RELEASE.newest() || isStoppedByDamage()) {
+        if (question.release() != ClusterVersions.THIS_RELEASE.newest()) {
             answer.accept(Opinion.ABSTAINS);
+        } else if (isStoppedByDamage()) {
+            answer.accept(Opinion.UNABLE);
         } else if (question.isOfEntry() && question.index() <= appliedIndex) {
             answer.accept(ofEntry(question.index()));
         } else if (waitingBytes > MAX_WAITING_BYTES) {
@@ -110,7 +112,7 @@ public final class ReplyAttester {
     private Opinion ofEntry(long index) {
         Applied applied = entries[Math.floorMod(index, KEPT_ENTRIES)];
         if (applied == null || applied.index != index) return Opinion.NONE;
-        return applied.opinion.replies() == Opinion.NO_HASH ? Opinion.ABSTAINS : applied.opinion;
+        return applied.opinion.replies() == Opinion.NO_HASH ? Opinion.UNABLE : applied.opinion;
     }
 
     private boolean isStoppedByDamage() {
@@ -119,7 +121,7 @@ public final class ReplyAttester {
 
     /** What to say in place of an opinion that is no longer worth forming, or null if it still is. */
     private @Nullable Opinion excuseFor(Asked asked) {
-        if (isStoppedByDamage()) return Opinion.ABSTAINS;
+        if (isStoppedByDamage()) return Opinion.UNABLE;
         return loop.nanoTime() - asked.sinceNanos > STALE_NANOS ? Opinion.NONE : null;
     }
 
@@ -213,7 +215,7 @@ public final class ReplyAttester {
                 if (left > 1) left--;
                 else
                     give(hash == Opinion.NO_HASH && frames.size() == 1
-                            ? Opinion.ABSTAINS
+                            ? Opinion.UNABLE
                             : Opinion.ofFrames(time, hashes));
             }
         }

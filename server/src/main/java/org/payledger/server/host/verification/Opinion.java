@@ -18,16 +18,19 @@ import org.payledger.codec.Since;
 public record Opinion(Kind kind, long time, long digest, long replies,
         @Since(value = 6, ignorable = true) @Nullable List<Long> frames) {
     public static final Opinion ABSTAINS = new Opinion(Kind.ABSTAINS, 0, 0, 0, null);
+    public static final Opinion UNABLE = new Opinion(Kind.UNABLE, 0, 0, 0, null);
     public static final Opinion NONE = new Opinion(Kind.NONE, 0, 0, 0, null);
     /** In place of the hash of replies that a replica does not have. Every other is odd. */
     public static final long NO_HASH = 0;
 
     enum Kind {
         GIVEN,
-        /** It runs, but waiting would not help: its files are damaged, or its release answers in other words. */
+        /** It runs another release, which answers in other words. */
         ABSTAINS,
         /** It is away, behind or too busy. */
-        NONE
+        NONE,
+        /** It runs, but waiting would not help, since it cannot read its rows. Only a leader of its own release is told so. */
+        UNABLE
     }
 
     /**

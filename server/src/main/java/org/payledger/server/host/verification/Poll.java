@@ -14,14 +14,14 @@ public final class Poll {
         CONFIRMED,
         /** Nobody says otherwise, and no majority of origins is to be had. The leader's {@link Proof} decides. */
         ALONE,
+        /** The same, but a follower of another origin runs another release. It still compares digests, so nothing waits. */
+        MIXED,
         /** A majority has another answer. */
         OUTVOTED,
         /** A follower has another answer, and no majority is to be had. */
         CONTRADICTED,
         /** A follower had applied later entries and has another answer, or left out one of several frames. Asking again may settle it. */
         OVERTAKEN,
-        /** Only copies of the leader's own state agree, and a replica that could show it wrong is away. */
-        ONLY_COPIES,
         /** Too few followers have said anything. */
         UNHEARD
     }
@@ -53,25 +53,26 @@ public final class Poll {
     /**
      * An answer needs a majority of distinct origins. Where none can be had, it is enough that a majority runs, and that
      * no replica which can be heard says otherwise. The shard then has one source of truth, as if it had one replica.
-     * But copies alone never stand in for a replica of another origin.
      *
-     * @param isCopy whether a follower that gives no opinion is known to be of the leader's origin
+     * @param standsAlone whether the leader already answers as the sole source. Until then it waits for every follower, however slow
      * @param awaited whether a follower that has not been heard may well be soon
      * @return null while it is open
      */
     @Nullable
-    Verdict judge(Vote own, IntPredicate isCopy, IntPredicate awaited) {
+    Verdict judge(Vote own, boolean standsAlone, IntPredicate awaited) {
         Majority with = new Majority(voters);
         if (with.add(own.origin)) return Verdict.CONFIRMED;
         List<Vote> against = new ArrayList<>();
         int running = 1;
         boolean overtaken = false;
         boolean onlyCopies = true;
+        boolean mixed = false;
         for (Vote vote : votes.values()) {
             if (vote.opinion.kind() == Opinion.Kind.NONE) continue;
             running++;
             onlyCopies &= vote.origin == own.origin;
-            if (vote.opinion.kind() == Opinion.Kind.ABSTAINS) continue;
+            mixed |= vote.opinion.kind() == Opinion.Kind.ABSTAINS;
+            if (vote.opinion.kind() != Opinion.Kind.GIVEN) continue;
             if (vote.opinion.bearsOut(own.opinion)) with.add(vote.origin);
             else if (vote.opinion.isComparableWith(own.opinion)) against.add(vote);
             else
@@ -83,9 +84,10 @@ public final class Poll {
         if (overtaken) return Verdict.OVERTAKEN;
         if (!against.isEmpty()) return Verdict.CONTRADICTED;
         boolean mostRun = 2 * running > voters;
-        if (mostRun && (!onlyCopies || followers.stream().allMatch(isCopy::test))) return Verdict.ALONE;
+        if (mostRun && mixed && !onlyCopies) return Verdict.MIXED;
+        if (mostRun && standsAlone) return Verdict.ALONE;
         if (votes.size() < followers.size()) return null;
-        return mostRun ? Verdict.ONLY_COPIES : Verdict.UNHEARD;
+        return mostRun ? Verdict.ALONE : Verdict.UNHEARD;
     }
 
     private boolean hasMajority(Vote one, List<Vote> all) {

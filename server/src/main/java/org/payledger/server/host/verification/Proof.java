@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
-import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.ShardState;
@@ -17,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Checks a replica's rows against its own journal, which is the only evidence left when no replica of another origin can confirm
- * an answer. Answers wait for that, unless it takes too long. It belongs to the replica's loop.
+ * an answer. It gives no answer until then. It belongs to the replica's loop.
  */
 public final class Proof implements ReplyVerifier.Fallback {
     /** The checks themselves, which are the audit's. */
@@ -32,13 +31,14 @@ public final class Proof implements ReplyVerifier.Fallback {
         boolean advance(StoreReader view);
     }
 
+    /** Who has stood beside the replica for its latest answer. */
+    private enum Company {
+        CONFIRMS, ANOTHER_RELEASE, NONE
+    }
+
     private static final Logger LOG = LoggerFactory.getLogger(Proof.class);
-    /** A shard that was serving a moment ago must go on before its calls time out. */
+    /** For this long an answer waits for a check, and after that it is refused at once. */
     private static final long PATIENCE_NANOS = SECONDS.toNanos(1);
-    /** One whose quorum was forced has been down for minutes. */
-    private static final long SURVIVOR_PATIENCE_NANOS = SECONDS.toNanos(20);
-    /** No check is faster, so nothing waits for one that cannot end in time. */
-    private static final long LEAST_NANOS_PER_RECORD = 1_000;
     /** A follower that comes and goes must not have the rows checked without end. */
     private static final long FRESH_NANOS = MINUTES.toNanos(10);
     private static final long FIRST_PAUSE_NANOS = PATIENCE_NANOS / 4;
@@ -49,9 +49,8 @@ public final class Proof implements ReplyVerifier.Fallback {
     private final Replica<?> replica;
     private final Checks checks;
     private volatile WrongRows wrongRows = new WrongRows();
-    private @Nullable Run latest;
-    private boolean alone;
-    private CompletableFuture<Boolean> wait = CompletableFuture.completedFuture(true);
+    private volatile @Nullable Run latest;
+    private volatile Company company = Company.CONFIRMS;
 
     public Proof(int shard, Loop loop, ShardState state, Replica<?> replica, Checks checks) {
         this.shard = shard;
@@ -66,28 +65,36 @@ public final class Proof implements ReplyVerifier.Fallback {
         return wrongRows;
     }
 
-    /** Whether the replica should take no requests yet. */
+    /** Whether the replica is the sole source, and has yet to check its rows. Any thread may ask. */
     public boolean isAwaited() {
-        return !wait.isDone();
+        Run run = latest;
+        return company == Company.NONE && (run == null || !run.over.isDone());
     }
 
     /** Forgets the state that the replica has left. */
     public void restart() {
         wrongRows = new WrongRows();
-        alone = false;
+        company = Company.CONFIRMS;
         latest = null;
-        wait.complete(false);
     }
 
-    /** Says that the audit has found something. A replica that stands alone checks its rows again. */
+    /** Says that the audit has found something. A replica that nobody confirms checks its rows again. */
     public void doubt() {
-        if (latest != null && latest.whole.isDone()) latest = null;
-        if (alone || replica.status().members().size() == 1) run();
+        Run run = latest;
+        if (run != null && run.whole.isDone()) latest = null;
+        if (company != Company.CONFIRMS || replica.status().members().size() == 1) run();
     }
 
     /** Says that the replica has begun to lead as the only voter, after a forced quorum. */
     public void survived() {
-        standAlone(SURVIVOR_PATIENCE_NANOS);
+        keep(Company.NONE);
+    }
+
+    /** Begins a check unless there has been one, and says whether it has ended. Any thread may call it. */
+    public boolean prepare() {
+        Run run = latest;
+        if (run == null) loop.execute(this::run);
+        return run != null && run.whole.isDone();
     }
 
     /** Runs a task once every row has been found right, which may be never. */
@@ -99,37 +106,44 @@ public final class Proof implements ReplyVerifier.Fallback {
 
     @Override
     public void confirmedByAnother() {
-        alone = false;
+        company = Company.CONFIRMS;
+    }
+
+    @Override
+    public void besideAnotherRelease() {
+        keep(Company.ANOTHER_RELEASE);
+    }
+
+    @Override
+    public boolean standsAlone() {
+        return company == Company.NONE && !isAwaited();
     }
 
     @Override
     public void vouch(Consumer<Boolean> then) {
-        standAlone(PATIENCE_NANOS);
-        if (isAwaited()) wait.thenAccept(then);
-        else
+        keep(Company.NONE);
+        if (!isAwaited()) {
             then.accept(true);
+            return;
+        }
+        Run run = run();
+        run.patience.thenRun(() -> then.accept(run.equals(latest) && run.over.isDone() && wrongRows.isEmpty()));
     }
 
-    private void standAlone(long patienceNanos) {
-        if (alone && (latest == null || latest.whole.getNow(true))) return;
-        alone = true;
-        Run run = run();
-        if (run.whole.isDone() || isAwaited()) return;
-        var over = new CompletableFuture<Boolean>();
-        wait = over;
-        Runnable end = () -> over.complete(wrongRows.isEmpty());
-        loop.schedule(patienceNanos, end);
-        run.whole.thenRun(end);
-        run.records.thenAccept(records -> {
-            if (records > patienceNanos / LEAST_NANOS_PER_RECORD) end.run();
-        });
+    private void keep(Company next) {
+        Run run = latest;
+        if (company == Company.CONFIRMS || run == null || !run.whole.getNow(true)) run();
+        company = next;
     }
 
     private Run run() {
-        if (latest != null && latest.isOfUse()) return latest;
+        Run last = latest;
+        if (last != null && last.isOfUse()) return last;
         Run run = new Run();
         latest = run;
-        run.step();
+        run.over.thenRun(() -> run.patience.complete(true));
+        loop.schedule(PATIENCE_NANOS, () -> run.patience.complete(true));
+        loop.execute(run::step);
         return run;
     }
 
@@ -137,7 +151,9 @@ public final class Proof implements ReplyVerifier.Fallback {
     private final class Run {
         /** Completes with false if it could not read them all. */
         private final CompletableFuture<Boolean> whole = new CompletableFuture<>();
-        private final CompletableFuture<Long> records = new CompletableFuture<>();
+        /** Completes once waiting can show no more. */
+        private final CompletableFuture<Boolean> over = new CompletableFuture<>();
+        private final CompletableFuture<Boolean> patience = new CompletableFuture<>();
         private Check check = checks.begin(wrongRows);
         private final long beganNanos = loop.nanoTime();
         private long endedNanos;
@@ -148,32 +164,29 @@ public final class Proof implements ReplyVerifier.Fallback {
         }
 
         void step() {
-            if (equals(latest)) replica.readLocal(this::read, () -> whole.complete(false));
+            if (equals(latest)) replica.readLocal(this::read, () -> loop.schedule(FIRST_PAUSE_NANOS, this::step));
             else
                 whole.complete(false);
         }
 
         private void read() {
-            state.onView(isAwaited() ? Loop.Workers.URGENT : Loop.Workers.BACKGROUND, view -> {
-                long count = view.lastPosition() - new Catalogue(view).floor();
-                loop.execute(() -> records.complete(count));
-                return check.advance(view);
-            }).whenComplete((ended, failure) -> {
-                if (failure != null) fail(failure);
-                else if (ended) end();
-                else
-                    step();
-            });
+            state.onView(isAwaited() ? Loop.Workers.URGENT : Loop.Workers.BACKGROUND, check::advance)
+                    .whenComplete((ended, failure) -> {
+                        if (failure != null) fail(failure);
+                        else if (ended) end();
+                        else
+                            step();
+                    });
         }
 
         /** A replica that stands alone tries again, ever less often. Waiting would not help if a file is damaged. */
         private void fail(Throwable failure) {
             LOG.warn("Could not check the rows of shard {} against its journal: {}", shard, failure.toString());
-            if (!alone || !equals(latest)) {
+            if (company == Company.CONFIRMS || !equals(latest)) {
                 whole.complete(false);
                 return;
             }
-            if (replica.reportFault(failure)) wait.complete(wrongRows.isEmpty());
+            if (replica.reportFault(failure)) over.complete(true);
             check = checks.begin(wrongRows);
             loop.schedule(pauseNanos, this::step);
             pauseNanos = Math.min(2 * pauseNanos, FRESH_NANOS);
@@ -187,6 +200,7 @@ public final class Proof implements ReplyVerifier.Fallback {
             else
                 LOG.error("Some rows of shard {} contradict its journal, so it refuses what needs them", shard);
             whole.complete(true);
+            over.complete(true);
         }
     }
 }

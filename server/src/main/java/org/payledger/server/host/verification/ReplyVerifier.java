@@ -34,7 +34,14 @@ public final class ReplyVerifier {
         /** Says, at once or a little later, whether an answer that no other origin has confirmed may be given. */
         void vouch(Consumer<Boolean> then);
 
+        /** Whether it has been vouching for the latest answers. */
+        default boolean standsAlone() {
+            return false;
+        }
+
         default void confirmedByAnother() {}
+
+        default void besideAnotherRelease() {}
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(ReplyVerifier.class);
@@ -73,9 +80,6 @@ public final class ReplyVerifier {
     private volatile @Nullable Disagreement disagreement;
     /** Followers of the leader's origin, since another replica has had another answer. They no longer stand in for that one. */
     private final Set<Integer> discredited = ConcurrentHashMap.newKeySet();
-    /** Those that have said that they are of the leader's origin, since one of another last gave an opinion. */
-    private final Set<Integer> copies = new HashSet<>();
-    private volatile boolean lacksSecondSource;
     /** How long a follower has lately taken over the leader. */
     private long usualNanos;
     private boolean watching;
@@ -129,11 +133,7 @@ public final class ReplyVerifier {
     /** A sentence for an operator, or null. Any thread may ask. */
     public @Nullable String problem() {
         Disagreement last = recentDisagreement();
-        if (last != null) return describe(last.outvoted) + ". Run payledger verify";
-        return lacksSecondSource && replica.status().phase() == ReplicaStatus.Phase.LEADING
-                ? "it refuses requests, because the replicas that run are copies of one another and were never compared with one"
-                        + " that is away. Start that one, on an empty disk if need be, or stop the other copies and force a quorum"
-                : null;
+        return last == null ? null : describe(last.outvoted) + ". Run payledger verify";
     }
 
     /** Forgets the state that the replica has left, and gives none of its answers. */
@@ -142,8 +142,6 @@ public final class ReplyVerifier {
         ofEntries.clear();
         disagreement = null;
         discredited.clear();
-        copies.clear();
-        lacksSecondSource = false;
     }
 
     private static String describe(boolean outvoted) {
@@ -171,14 +169,6 @@ public final class ReplyVerifier {
 
     private boolean isTwin(int node) {
         return follower(node).origin == replica.origin().node();
-    }
-
-    /** A copy is seldom asked while another origin answers, and may be compared meanwhile. So what it said before is forgotten. */
-    private void noteOrigin(int node, Poll.Vote vote) {
-        if (vote.origin() == replica.origin().node()) copies.add(node);
-        else if (vote.opinion().kind() == Opinion.Kind.GIVEN) copies.clear();
-        else
-            copies.remove(node);
     }
 
     /** The followers that get entries at once, in no order. */
@@ -250,10 +240,8 @@ public final class ReplyVerifier {
             while (asked < Math.min(count, order.size())) {
                 askedAt[asked] = loop.nanoTime();
                 int node = order.get(asked++);
-                crossCheck.consult(node, question).whenComplete((vote, _) -> {
-                    if (vote != null) noteOrigin(node, vote);
-                    hear(node, vote != null ? vote : new Poll.Vote(follower(node).origin, Opinion.NONE));
-                });
+                crossCheck.consult(node, question).whenComplete((vote, _) -> hear(node,
+                        vote != null ? vote : new Poll.Vote(follower(node).origin, Opinion.NONE)));
                 replica.hasten(node);
             }
         }
@@ -304,7 +292,7 @@ public final class ReplyVerifier {
 
         private void decide() {
             if (!open.contains(this)) return;
-            Verdict verdict = poll.judge(Objects.requireNonNull(own), copies::contains,
+            Verdict verdict = poll.judge(Objects.requireNonNull(own), proof.standsAlone(),
                     node -> order.indexOf(node) >= asked || !follower(node).slow);
             if (verdict != null) end(verdict);
             else if (heard == asked && asked < order.size()) {
@@ -316,24 +304,21 @@ public final class ReplyVerifier {
 
         private void end(Verdict verdict) {
             if (!open.remove(this)) return;
-            boolean borneOut = verdict == Verdict.CONFIRMED || verdict == Verdict.ALONE;
+            boolean borneOut = verdict == Verdict.CONFIRMED || verdict == Verdict.ALONE || verdict == Verdict.MIXED;
             // Only the first followers' times count, or the wait for one that is silent would feed itself.
             if (borneOut && poll.hasHeard(order.isEmpty() ? self : order.getFirst()))
                 usualNanos += (Math.min(loop.nanoTime() - answeredAt, PATIENCE_NANOS) - usualNanos) / 16;
-            if (verdict == Verdict.ONLY_COPIES && !lacksSecondSource)
-                LOG.warn("Shard {} refuses requests, since only copies of this replica answer", shard);
-            if (borneOut || verdict == Verdict.ONLY_COPIES)
-                lacksSecondSource = verdict == Verdict.ONLY_COPIES;
             // A dispute over digests has its own remedy.
             if ((verdict == Verdict.OUTVOTED || verdict == Verdict.CONTRADICTED) && !crossCheck.inDispute())
                 disagree(verdict == Verdict.OUTVOTED);
             if (verdict == Verdict.CONTRADICTED)
                 order.stream().filter(ReplyVerifier.this::isTwin).forEach(discredited::add);
             if (verdict == Verdict.CONFIRMED && !order.isEmpty()) proof.confirmedByAnother();
+            if (verdict == Verdict.MIXED) proof.besideAnotherRelease();
             if (verdict == Verdict.ALONE)
                 proof.vouch(sound -> then.accept(sound ? Verdict.CONFIRMED : Verdict.CONTRADICTED));
             else
-                then.accept(verdict);
+                then.accept(verdict == Verdict.MIXED ? Verdict.CONFIRMED : verdict);
         }
     }
 }

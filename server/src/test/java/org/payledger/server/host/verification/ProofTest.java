@@ -53,9 +53,31 @@ final class ProofTest {
     }
 
     @Test
-    void aLongCheckGoesOnOnceAnswersNoLongerWaitForIt() {
+    void noAnswerIsGivenUntilTheCheckHasEndedHoweverLongItTakes() {
         step = _ -> false;
+        assertThat(vouch()).isFalse();
+        simulation.scheduler().runFor(Duration.ofMinutes(1));
+        assertThat(proof.isAwaited()).isTrue();
+        assertThat(vouch()).isFalse();
+        step = _ -> true;
+        simulation.scheduler().runFor(Duration.ofSeconds(1));
         assertThat(vouch()).isTrue();
+    }
+
+    @Test
+    void aSecondSourceEndsTheWait() {
+        step = _ -> false;
+        assertThat(vouch()).isFalse();
+        proof.confirmedByAnother();
+        assertThat(proof.isAwaited()).isFalse();
+    }
+
+    @Test
+    void besideAnotherReleaseItChecksWithoutWaiting() {
+        step = _ -> false;
+        loop.execute(proof::besideAnotherRelease);
+        simulation.scheduler().runFor(Duration.ofMillis(100));
+        assertThat(proof.isAwaited()).isFalse();
         assertStillChecks();
     }
 
@@ -64,7 +86,7 @@ final class ProofTest {
         step = _ -> {
             throw new IllegalStateException("the view has gone");
         };
-        assertThat(vouch()).isTrue();
+        assertThat(vouch()).isFalse();
         assertStillChecks();
     }
 

@@ -42,7 +42,7 @@ final class ReplyVerifierTest {
                 default -> true;
             });
     private final ReplyVerifier polls = new ReplyVerifier(0, 0, loop, leader,
-            new CrossCheck(0, loop, new Followers(), leader), then -> then.accept(true));
+            new CrossCheck(0, loop, new Followers(), leader), then -> then.accept(false));
     private final List<Integer> asked = new ArrayList<>();
     private int silent = -1;
     private Opinion opinion = Opinion.ofEntry(1, 2, 3);
@@ -83,15 +83,24 @@ final class ReplyVerifierTest {
         assertThat(asked).containsExactly(1, 1, 2);
     }
 
+    @Test
+    void followersThatCannotReadLeaveTheAnswerToTheLeadersCheck() {
+        opinion = Opinion.UNABLE;
+        assertThat(poll()).isNotEqualTo(Poll.Verdict.CONFIRMED);
+    }
+
     /** Returns who was asked. */
     private List<Integer> confirm() {
         asked.clear();
-        Poll.Verdict verdict = simulation.await(loop, Duration.ofSeconds(1), () -> {
+        assertThat(poll()).isEqualTo(Poll.Verdict.CONFIRMED);
+        return List.copyOf(asked);
+    }
+
+    private Poll.Verdict poll() {
+        return simulation.await(loop, Duration.ofSeconds(1), () -> {
             var decided = new CompletableFuture<Poll.Verdict>();
             polls.about(1).compare(Opinion.ofEntry(1, 2, 3), decided::complete);
             return decided;
         });
-        assertThat(verdict).isEqualTo(Poll.Verdict.CONFIRMED);
-        return List.copyOf(asked);
     }
 }

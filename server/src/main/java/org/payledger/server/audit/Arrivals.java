@@ -1,0 +1,42 @@
+package org.payledger.server.audit;
+
+import org.payledger.codec.Codec;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.recovery.LostClaims;
+import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.store.Table;
+
+/** The slots that have come to a shard, or are coming. Their rows may be another shard's work, which its journal does not show. */
+final class Arrivals {
+    private static final Codec<Reply.MoveHistory.Step> STEPS = Codec.of(Reply.MoveHistory.Step.class);
+
+    private final long[] latest = new long[SlotMap.SLOTS];
+
+    Arrivals(StoreReader view) {
+        // A forced quorum may have had a move made again, with other rows.
+        boolean wasForced = LostClaims.wereSearchedFor(view);
+        view.scan(Table.REGISTERS, RowKeys.MOVES, (key, value) -> {
+            if (!RowKeys.startsWith(key, RowKeys.MOVES)) return false;
+            Reply.MoveHistory.Step step = STEPS.decode(value);
+            long time = switch (step.stage()) {
+                case SENT -> 0;
+                case RECEIVING -> Long.MAX_VALUE;
+                case RECEIVED -> wasForced ? Long.MAX_VALUE : step.move().started();
+            };
+            for (int slot = step.move().from(); slot < step.move().to(); slot++)
+                latest[slot] = Math.max(latest[slot], time);
+            return true;
+        });
+    }
+
+    boolean mayHaveComeSince(int slot, long time) {
+        return latest[slot] >= time;
+    }
+
+    /** Whether the shard may hold only some of a slot's rows. */
+    boolean mayBePartial(int slot) {
+        return latest[slot] == Long.MAX_VALUE;
+    }
+}
