@@ -115,6 +115,7 @@ its test. Those that are still open say so.
 | [Giving up data](giving-up-data.md) | When a node may force a quorum, discard damaged files or drop a voter |
 | [Freeing a copy](freeing-a-copy.md) | A new copy is compared with one replica of another origin, and not with its leader |
 | [Replicas' digests](replica-digests.md) | Stopping a replica that has diverged |
+| [A commit is recorded before it is applied](recording-commits.md) | A second fsync, so that no acknowledged entry is dropped unnoticed |
 | [A sole source checks its rows](a-sole-source.md) | What confirms an answer when all replicas are copies of one |
 | [Each promise and its check](promises-and-checks.md) | What checks each promise, and a bug that it has caught |
 | [One judge](one-judge.md) | One model for the fault test and both simulations, and the bugs that it catches |

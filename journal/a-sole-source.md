@@ -19,13 +19,31 @@ A wrong row then reached callers. Worse, the copies matched their source in the 
 The pass samples nothing. While it has found anything, each frame is rehearsed on a copy of the shard before it is logged or answered, as on a damaged replica. A scan that passes the place of a missing row is refused too.
 Nothing is stored: a new leader or a restarted one checks again. A copy that has only matched the others stays a copy until its own pass is clean.
 
+## Waiting for it
+
+Release 0.6.0 let answers wait for 1 s, or 20 s after a forced quorum, so a large shard served unchecked. They now wait for the whole check.
+
+- A follower that cannot read and one of another release used to abstain in the same words. They now differ, so a rolling upgrade never waits.
+- What is logged is applied for good, even if its answer is withheld. So a leader that is new, or awaits its check, first has an empty entry confirmed. That also tells it when a second source is back.
+- Before a leader first stands alone it waits for every follower's call to end, so a slow replica does not start a check.
+- After a forced quorum, a copy is offered the lead only once it has checked its own rows.
+
+## Keys
+
+| Option | Outcome |
+|---|---|
+| Look up each record's key | Not built. A record has only a prefix of its key, so each would be a scan of every file of claims |
+| A bit for each position that a result names | It would miss a row under the wrong key |
+| **A sum of positions and keys for each 1,024 records, from which one scan of the results subtracts** | Chosen. Pages that do not come to zero are compared exactly |
+| **Each use of a key must have its claim** | Chosen too, for keys that were refused or paid on another shard. A use tells only its period, so this covers the present period, which is half of the retained keys on average, and none where keys never expire |
+| Ask every other shard for the claims that its results imply | Not built. The shard would be down for a walk over the whole ledger's keys, and sole sources would wait for each other |
+
 ## What is left
 
 - **A row that goes wrong after the pass.** The journal still tells, but only when it is read from that row's first record on, which no answer can wait for. The scrub finds it, and its finding starts the pass again.
-- **A shard that is too large for the wait** serves while the pass runs. Otherwise a sound survivor would be down for hours, and every rolling upgrade would stop for as long.
-- **Keys.** A lost claim could be told from the records of all shards, as `verify` does. That needs every shard and 42 bytes of scratch disk for each key, and was not built into the pass. So this is a price, and not an impossibility.
-- **Credit limits, facts and the bodies of keys** are in no record, so nothing is left to compare them with.
-- **Writes that were logged before the leader knew that it was alone** have been applied. A survivor knows before its first.
+- **What another shard's journal holds:** the rest of those keys, a sub-account's rights, and the definition of an account that has moved here. Accounts from before 0.6.0 have no record of theirs.
+- **A payment's totals, the bodies of keys and the indexes.** The journal implies them, but only through the code that posts, so they are not checked. A payment's row that is older than its latest record is found.
+- **A damaged file** ends the wait, since the check could never end, and one bad block would stop the last replica for good.
 
 ## Cost
 

@@ -36,3 +36,9 @@ wrongly names as gone, if the survivor is the one that is away. That takes an or
 
 A forerunner of `tools/drills/hardship.sh second-paused` and `second-rebooted` ran once for each release, at 500 payments a second on four busy cores. After a pause of 5.5 s the shards served again in 0.7 s, and after a stop 5.1 s
 from the start of the process. Release 0.5.0 served in neither case until the dead node was started.
+
+## Benching sooner
+
+For 0.7.0 we tried benching a voter after one second if its machine refuses connections. That is safe for the data, and `aGroupServesThoughASecondRebootsJustAfterOneHasDied` then passes. But it only moves the wait. Every plain
+restart would bench its node, so a leader that died meanwhile would stop a shard that now goes on, and the log that the node lacks would no longer be kept. Five seconds, after which a node returns unsure anyway, leaves no time for a
+process that was started in time to open its port. So it stays at ten. The other waits cannot be shortened, by the counter-examples above.

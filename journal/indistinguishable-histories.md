@@ -28,7 +28,7 @@ the same in both. Serving loses a payment in the first history. Waiting means, i
 | The old leader halts when it returns, and keeps the entry | This is possible. It must record each commit before it answers |
 
 So `aLeaderThatDiedAsItAnsweredKeepsThatEntry` shows a choice. Its leader was only killed, and a write with no sync would have outlived that. It now
-loses power, where the record takes a second fsync before every answer. That would raise an alarm after the loss and prevent nothing, so it is not paid.
+loses power, where the record takes a second fsync before every answer. That would raise an alarm after the loss and prevent nothing, so 0.6.0 did not pay it. [Release 0.7.0 does](recording-commits.md).
 
 ## Nodes that are destroyed, or out of reach
 

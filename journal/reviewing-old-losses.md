@@ -20,7 +20,7 @@ Scripts of what the bug files had only reasoned about showed five faults, all af
 | One more special case where a claim lapses | The first had missed three neighbours, and cannot mend a look-up |
 | Make the whole old mending due again at the upgrade | Not built. The shard would refuse everything while it walks a month of results, in a cluster that was serving |
 | **Repeat that mending's walk over the results in the background, from cluster version 6** | Chosen. It is the same code, and needs no new rule in the log. From that version a move discards the target's stale claims, so what is tied stays tied |
-| Also hold back renewals until the walk ends | Not built. It would cover neither a key with no claim nor the time before finalizing, and a key that pays before the walk reaches it is listed |
+| Also hold back renewals until the walk ends | [Built in 0.7.0](bugs/old-claim-pays-before-its-review.md). It covers neither a key with no claim nor the time before finalizing. Such a key is listed if it pays again |
 | Let the walk give a bare home its definition | It cannot know the credit limit, and an operator may open the account first |
 | **A bare home pays only with evidence that its shards hold no opening** | Chosen. It is exact from version 6. Only shards that an older release forced are searched, and only up to that loss |
 

@@ -14,4 +14,4 @@ Keeping hashes in the manifest was dropped: all of them grow for ever, and a sam
 
 **Tests.** `TracelessRestoreTest.aForkWithinOneTermThatIsBehindACheckpointHaltsTheReplicaThatKnowsBetter` and `DurableStoreTest.aCheckpointsJournalCanBeReadWhereItLies`.
 
-**Cost.** Two reads for each copied checkpoint. A fork that added nothing to the journal is not noticed, nor one on a replica whose own last record is damaged.
+**Cost.** Two reads for each copied checkpoint. It missed a fork that added nothing to the journal, and one on a replica whose own last record was damaged, [until 0.7.0](acknowledged-entry-dropped-unnoticed.md).

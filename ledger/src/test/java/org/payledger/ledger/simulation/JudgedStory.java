@@ -24,6 +24,7 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Link;
+import org.payledger.ledger.protocol.Mended;
 import org.payledger.ledger.protocol.NewRow;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
@@ -366,7 +367,13 @@ final class JudgedStory extends LossStory {
 
     private boolean isSettled() {
         return world.shards.stream().map(SimulatedShard::shard)
-                .allMatch(shard -> shard.isSound() && shard.milestones().moves().leaving() == null);
+                .allMatch(shard -> shard.isSound() && shard.milestones().moves().leaving() == null)
+                && IntStream.range(0, shards).allMatch(this::isReviewed);
+    }
+
+    private boolean isReviewed(int shard) {
+        return world.shard(shard).milestones().older().oldLossMicros() == null
+                || ((Reply.Value) world.ask(shard, new Query.GetRegister(Mended.REVIEWED_REGISTER))).register().version() > 0;
     }
 
     /** Neither a part nor its home has received rights that the other has not given, and no part has spent more than it had. */

@@ -36,6 +36,7 @@ import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 import org.payledger.server.host.ShardHost;
 import org.payledger.simulator.Simulation;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.load.Population;
 
 /** One replica forgets that a transfer was reversed. These nodes have no audit, so only their digests and answers can tell. */
@@ -304,6 +305,16 @@ final class DivergenceTest {
         cluster.scheduler.runFor(Duration.ofSeconds(5));
         assertUnanswered(gateway -> gateway.find(transfer.id()));
         assertThat(balanceOfBob()).isEqualTo(500);
+    }
+
+    @Test
+    @KnownIssue(symptom = "the second reversal")
+    void aSoleSourceDoesNotActOnARowThatGoesWrongAfterItsCheck() {
+        force();
+        forget(leader);
+        CompletableFuture<Outcome<Recorded>> second = start(reversal("second"));
+        cluster.demand("an outcome", second::isDone);
+        assertThat(second.exceptionally(_ -> null).join() instanceof Outcome.Applied).as("the second reversal").isFalse();
     }
 
     @Test
