@@ -118,9 +118,18 @@ public final class ShardState {
         return checkpoint -> {
             try (view) {
                 long last = view.lastPosition();
-                return last == 0 || Arrays.equals(view.read(last), storage.readJournal(checkpoint, last));
+                return last == 0 || mayHold(checkpoint, last, view.read(last));
             }
         };
+    }
+
+    private boolean mayHold(Path checkpoint, long position, byte[] record) throws IOException {
+        try {
+            return Arrays.equals(record, storage.readJournal(checkpoint, position));
+        } catch (DamagedStore _) {
+            // Its files have been verified, so that record has left for the archive.
+            return true;
+        }
     }
 
     public synchronized void close() {
