@@ -19,4 +19,5 @@ A leader whose own disk stalls goes by a majority of followers that have applied
 
 ## Cost
 
-It is on the payments' path: a second fsync before each answer, and reads wait behind the entries before them. COST
+It is on the payments' path: a second fsync before each answer, and reads wait behind the entries before them. Three nodes and `payledger bench --rate 3000 --batch 100` shared three cores and a disk that others
+were loading. In two runs each, the median went from 6.9 and 7.1 ms to 19.2 and 14.8 ms, and p99 from 23 and 22 ms to 55 and 98 ms. A build ran beside the first of the later two. The CPU for a payment stayed at 500-590 µs.

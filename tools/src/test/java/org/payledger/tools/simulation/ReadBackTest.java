@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -105,6 +106,9 @@ final class ReadBackTest {
         for (int millis = 0; millis < 500; millis += 50) {
             try (var archive = new ArchiveScript(Plan.calm())) {
                 archive.deposit();
+                // An eviction that this change of the map overtakes is given up, whatever else happens.
+                archive.cluster.demand("the archive's identity",
+                        () -> Objects.requireNonNull(archive.cluster.map().archive()).identity() != null);
                 archive.bucket.evictAfter = Duration.ofSeconds(1);
                 archive.script.kill(0, 1, 2);
                 archive.script.start(0, 1, 2);
