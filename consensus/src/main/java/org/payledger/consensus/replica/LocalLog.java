@@ -1,5 +1,6 @@
 package org.payledger.consensus.replica;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -18,6 +19,7 @@ import org.payledger.consensus.core.Raft;
 import org.payledger.consensus.core.RaftLog;
 import org.payledger.consensus.replica.Opening.Plan;
 import org.payledger.runtime.Loop;
+import org.payledger.storage.DamagedStore;
 
 /** A replica's {@link AppliedLog}, from run to run. */
 final class LocalLog implements AppliedLog {
@@ -83,9 +85,10 @@ final class LocalLog implements AppliedLog {
             if (!(makingWayFor(mark) instanceof Plan.AsTheyAre)) return begin(mark, checkpoint);
             // Its files are replaced and not set aside, so the state must hold all that it has applied.
             StateMachine.Ending ending = machine.ending();
-            return loop.offload(Loop.Workers.URGENT, () -> ending.isIn(checkpoint)).thenCompose(continues -> continues
-                    ? begin(mark, checkpoint)
-                    : Jobs.refusal("the copy has another history than this replica"));
+            return loop.offload(Loop.Workers.URGENT, () -> mayBeIn(ending, checkpoint))
+                    .thenCompose(continues -> continues
+                            ? begin(mark, checkpoint)
+                            : Jobs.refusal("the copy has another history than this replica"));
         });
     }
 
@@ -121,6 +124,15 @@ final class LocalLog implements AppliedLog {
         }
         waiting.done.complete(false);
         return due;
+    }
+
+    /** An operator has asked for the copy, which may be a damaged survivor's only way back. */
+    private static boolean mayBeIn(StateMachine.Ending ending, Path checkpoint) throws IOException {
+        try {
+            return ending.isIn(checkpoint);
+        } catch (DamagedStore _) {
+            return true;
+        }
     }
 
     /** Hears how an opening of the files has ended. */

@@ -373,7 +373,8 @@ final class JudgedStory extends LossStory {
 
     private boolean isReviewed(int shard) {
         return world.shard(shard).milestones().older().oldLossMicros() == null
-                || ((Reply.Value) world.ask(shard, new Query.GetRegister(Mended.REVIEWED_REGISTER))).register().version() > 0;
+                || ((Reply.Value) world.ask(shard, new Query.GetRegister(Mended.REVIEWED_REGISTER))).register()
+                        .version() > 0;
     }
 
     /** Neither a part nor its home has received rights that the other has not given, and no part has spent more than it had. */

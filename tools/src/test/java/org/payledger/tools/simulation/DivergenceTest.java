@@ -314,7 +314,8 @@ final class DivergenceTest {
         forget(leader);
         CompletableFuture<Outcome<Recorded>> second = start(reversal("second"));
         cluster.demand("an outcome", second::isDone);
-        assertThat(second.exceptionally(_ -> null).join() instanceof Outcome.Applied).as("the second reversal").isFalse();
+        assertThat(second.exceptionally(_ -> null).join() instanceof Outcome.Applied).as("the second reversal")
+                .isFalse();
     }
 
     @Test
