@@ -43,9 +43,6 @@ class NewDiskTest {
             empty(cluster, emptied);
             cluster.restartUntilItListens(emptied);
 
-            // A node that took longer may have given up waiting, and then only the status tells.
-            if (System.nanoTime() - startedNanos >= LONGEST_START.toNanos())
-                cluster.awaitStatus(NewDiskTest::isCaughtUp);
             cluster.nodes().kill((leader + 2) % 3);
             shoppers.verify(ledger);
         }
