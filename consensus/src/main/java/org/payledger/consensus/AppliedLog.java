@@ -35,6 +35,15 @@ public interface AppliedLog {
     /** The mark's term is not used. It fails while the replica has files that are not open. */
     CompletableFuture<Relation> relationTo(LogMark mark);
 
+    /** The replica's lineage, which is the first until its files are open. Any thread may ask. */
+    Arbiter.History history();
+
+    /** Whether the replica runs in a lineage, and its log is known not to have an entry of it. */
+    CompletableFuture<Boolean> lacks(Arbiter.History history, long index, long hash);
+
+    /** If the replica is in a lineage, it stops leading, and does not stand again before its {@link Arbiter} agrees. */
+    void suspend(Arbiter.History history);
+
     /** Where it ends, if the replica's log goes on beyond a forced quorum. */
     CompletableFuture<Optional<LogMark>> endIfForced();
 

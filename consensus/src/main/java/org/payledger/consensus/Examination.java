@@ -12,8 +12,13 @@ public interface Examination {
     /**
      * @param kept how many entries of the tail to commit. It must include any that the group had committed
      * @param entries the first of the new lineage. They reach the disk in the one write that begins it
+     * @param lineageId the least that the new lineage's id may be
      */
-    record Obey(int kept, List<byte[]> entries) implements Ruling {}
+    record Obey(int kept, List<byte[]> entries, long lineageId) implements Ruling {
+        public Obey(int kept, List<byte[]> entries) {
+            this(kept, entries, 0);
+        }
+    }
 
     /** @param blamesCopy whether the reason lies in what this replica holds, so that a peer's order may fare better */
     record Decline(String reason, boolean blamesCopy) implements Ruling {}
@@ -22,6 +27,11 @@ public interface Examination {
 
     /** Goes on as far as it can. After a wait or a failure it is called again. */
     CompletableFuture<Ruling> resume();
+
+    /** Whether another group's order may be obeyed on the strength of this one. */
+    default boolean mayBeCountedOn() {
+        return false;
+    }
 
     /** Says that the order has ended, whether or not it was obeyed. */
     default void close() {}

@@ -17,7 +17,7 @@ import org.payledger.consensus.log.DiskFreshnessMarker;
  *        as soon as it has heard from the others
  * @param map the cluster as the operator last knew it, for {@link Roster#learn}. A replica that was down or cut off cannot know
  *        what it has missed, so without this it obeys only if its peers can be {@linkplain Roster#confirmPeers confirmed}
- * @param terms what else the operator has said, for {@link Roster#guard}
+ * @param terms what else the operator has said, for {@link Arbiter#guard}
  */
 public record ForceOrder(List<Integer> gone, boolean unused,
         @Since(value = 5, ignorable = true) @Nullable Long watchedMillis,

@@ -25,6 +25,10 @@ public record LogMark(int forcedQuorums, long lineageId, long lineageFrom, long 
                 entry.kind() == Entry.Kind.MEMBERS.ordinal() ? entry.data() : members);
     }
 
+    public Arbiter.History history() {
+        return new Arbiter.History(forcedQuorums, lineageId);
+    }
+
     public boolean sharesLineageWith(LogMark other) {
         return forcedQuorums == other.forcedQuorums && lineageId == other.lineageId;
     }

@@ -53,8 +53,7 @@ public interface Roster {
      */
     CompletableFuture<?> learn(String map);
 
-    /** Adds what the node demands of an order to the state machine's check of it. */
-    default Examination guard(int group, ForceOrder order, Examination examination) {
-        return examination;
+    default Arbiter arbiter() {
+        return Arbiter.NONE;
     }
 }

@@ -51,7 +51,8 @@ final class Candidate implements Role {
             return trust == Trust.SURE || !raft.needsSureVotes() ? trust : null;
         });
         // Only the pre-vote waits, since no vote that is not sure counts without one.
-        awaitsLookout = hasQuorum && roster == null && !raft.allowsUnsureVotes() && !hasSureVoter();
+        awaitsLookout = hasQuorum && roster == null && !raft.allowsUnsureVotes()
+                && (raft.isSuspended() || !hasSureVoter());
         if (!hasQuorum || awaitsLookout) return;
         if (roster == null) raft.stand(granted);
         else

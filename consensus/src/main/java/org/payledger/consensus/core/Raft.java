@@ -55,6 +55,7 @@ public final class Raft {
     private long soleVoterTrustedUntil;
     private long lastOverheardAt;
     private long unsureVotesAllowedUntil;
+    private long suspendedUntil;
 
     /** Starts as a follower, at time 0. */
     public Raft(Settings settings, HardState state, RaftLog log, boolean sure) {
@@ -162,6 +163,14 @@ public final class Raft {
     /** Says that no node in reach holds a later lineage, so that for a moment an election needs no voter that is sure. */
     public void allowUnsureVotes() {
         unsureVotesAllowedUntil = now + 2 * timing.solitude();
+        suspendedUntil = 0;
+    }
+
+    /** Stops leading. It stands again only after {@link #allowUnsureVotes}, or once it has followed a leader for a while. */
+    public void suspend() {
+        if (!isSuspended() && !(role instanceof Follower)) follow(NOBODY);
+        unsureVotesAllowedUntil = 0;
+        suspendedUntil = now + 10 * timing.solitude();
     }
 
     /** Sets the time. Nothing falls due until {@link #ready}, so that the messages that have arrived come first. */
@@ -176,6 +185,7 @@ public final class Raft {
 
     /** Called once in each heartbeat's time. */
     public void tick() {
+        if (isSuspended() && leader() == NOBODY) suspend();
         role.tick();
     }
 
@@ -218,7 +228,7 @@ public final class Raft {
             case Message.Vote vote when role instanceof Candidate candidate -> candidate.count(from, vote);
             case Message.Ack ack when role instanceof Leader leader -> leader.acknowledged(from, ack);
             case Message.Reject reject when role instanceof Leader leader -> leader.rejected(from, reject);
-            case Message.TimeoutNow _ when role instanceof Follower -> stand(Map.of());
+            case Message.TimeoutNow _ when role instanceof Follower && !isSuspended() -> stand(Map.of());
             case Message.Vote _,Message.Ack _,Message.Reject _,Message.TimeoutNow _ -> {
             }
         }
@@ -308,9 +318,12 @@ public final class Raft {
         return hasSoleVoter() && now >= soleVoterTrustedUntil;
     }
 
-    /** Only a group that is meant to have several voters can have been forced without them. */
+    boolean isSuspended() {
+        return now < suspendedUntil;
+    }
+
     boolean allowsUnsureVotes() {
-        return !settings.replicated() || now < unsureVotesAllowedUntil;
+        return now < unsureVotesAllowedUntil;
     }
 
     /** Whether the disk has the term, the vote and the mark of damage as they are now. */

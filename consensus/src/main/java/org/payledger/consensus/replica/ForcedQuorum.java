@@ -186,7 +186,8 @@ final class ForcedQuorum {
         boolean overruled = run != null && claim.lineage().overrules(run.lineage);
         // A sole voter's inquiry goes on to its lookout, which says what is wrong.
         if (run != null && claim.purpose() != Purpose.INQUIRE
-                && (claim.lineage().disputes(run.lineage) || run.lineage.disputes(claim.lineage()))) {
+                && (claim.lineage().disputes(run.lineage) || run.lineage.disputes(claim.lineage())
+                        || (overruled && run.holdsUnclaimedHistory()))) {
             if (run.raft.leader() != Raft.NOBODY) return Verdict.of(site, Answer.HAS_LEADER);
             if (run.raft.log().last().index() > 0) {
                 return Verdict.objecting(site,

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.AppliedLog;
+import org.payledger.consensus.Arbiter.History;
 import org.payledger.consensus.ConsensusException;
 import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
@@ -28,6 +29,7 @@ final class LocalLog implements AppliedLog {
     private final Loop loop;
     private final StateMachine<?> machine;
     private final Supplier<@Nullable Run<?>> runs;
+    private final Supplier<Lineage> lineage;
     private final Repair repair;
     private final ForcedQuorum order;
     private final Consumer<Plan> reopen;
@@ -36,11 +38,13 @@ final class LocalLog implements AppliedLog {
     private @Nullable Mending mending;
 
     /** @param reopen ends the present run, if there is one, and opens the files by a plan */
-    LocalLog(Loop loop, StateMachine<?> machine, Supplier<@Nullable Run<?>> runs, Repair repair, ForcedQuorum order,
+    LocalLog(Loop loop, StateMachine<?> machine, Supplier<@Nullable Run<?>> runs, Supplier<Lineage> lineage,
+            Repair repair, ForcedQuorum order,
             Consumer<Plan> reopen) {
         this.loop = loop;
         this.machine = machine;
         this.runs = runs;
+        this.lineage = lineage;
         this.repair = repair;
         this.order = order;
         this.reopen = reopen;
@@ -69,6 +73,27 @@ final class LocalLog implements AppliedLog {
             return repair.hasNoFiles()
                     ? CompletableFuture.completedFuture(Relation.LACKS)
                     : Jobs.refusal("the replica is halted, or has yet to open its files");
+        });
+    }
+
+    @Override
+    public History history() {
+        return Lookout.historyOf(lineage.get());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> lacks(History history, long index, long hash) {
+        return CompletableFuture.supplyAsync(() -> {
+            Run<?> run = runs.get();
+            return run != null && history.equals(history()) && !holds(run.raft.log(), index, hash);
+        }, loop);
+    }
+
+    @Override
+    public void suspend(History history) {
+        loop.execute(() -> {
+            Run<?> run = runs.get();
+            if (run != null && history.equals(history())) run.handle(run.raft::suspend);
         });
     }
 
@@ -161,8 +186,12 @@ final class LocalLog implements AppliedLog {
         if (theirs.disputes(run.lineage) || run.lineage.disputes(theirs)) return Relation.DIFFERS;
         if (run.lineage.overrules(theirs)) return Relation.OVERRULES;
         if (theirs.overrules(run.lineage) || mark.index() > log.last().index()) return Relation.LACKS;
-        if (mark.index() < log.base().index() || log.at(mark.index()).hash() == mark.hash()) return Relation.HOLDS;
+        if (holds(log, mark.index(), mark.hash())) return Relation.HOLDS;
         return mark.index() > log.commit() ? Relation.LACKS : Relation.DIFFERS;
+    }
+
+    private static boolean holds(RaftLog log, long index, long hash) {
+        return index < log.base().index() || (index <= log.last().index() && log.at(index).hash() == hash);
     }
 
     /** What must first happen to the replica's files, or null if it should not take the state. */

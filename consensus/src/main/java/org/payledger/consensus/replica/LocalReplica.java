@@ -74,7 +74,7 @@ final class LocalReplica<A> implements Replica<A> {
         clock = new ReplicaClock(loop, site.timing(), this::doubtMachine);
         order = new ForcedQuorum(site, clock);
         repair = new Repair(site, clock, this::open);
-        appliedLog = new LocalLog(loop, machine, this::run, repair, order, this::reopen);
+        appliedLog = new LocalLog(loop, machine, this::run, this::lineage, repair, order, this::reopen);
         board = new StatusBoard(site.group(), machine, repair.damage, order);
         peers = new PeerMessages(this, order, repair);
         jobs = new Jobs(loop, this::halted);

@@ -32,7 +32,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         /** The state machine has failed, and nobody could replace the files. */
         record Retry() implements Plan {}
 
-        record Force(Position lastKept, List<byte[]> entries) implements Plan {}
+        record Force(long lineageId, Position lastKept, List<byte[]> entries) implements Plan {}
 
         /** The replica has no files, and an order to begin its group from nothing. */
         record Begin(ForceOrder order) implements Plan {}
@@ -113,12 +113,11 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
             boolean sure = files.consult(site, generation, nonce, nowMicros, startedAtMicros);
             Manifest checkpoint = files.checkpoint();
 
-            if (plan instanceof Plan.Force(Position lastKept, List<byte[]> entries)) {
+            if (plan instanceof Plan.Force(long lineageId, Position lastKept, List<byte[]> entries)) {
                 LOG.warn("Group {} goes on with this node alone, by an operator's order. Anything after {} is lost",
                         site.group(), lastKept);
                 directory.setAside(files.log().read(lastKept.index() + 1, files.last().index()));
-                // Of two quorums that were forced apart, the later has probably served since the other was given up.
-                files.forceQuorum(Lineage.idAt(nowMicros, nonce), lastKept, entries);
+                files.forceQuorum(lineageId, lastKept, entries);
                 directory.orders().forgetIds();
                 // The order has made this log the whole truth.
                 site.witness().vouch(files.log(), generation, nowMicros);

@@ -3,6 +3,7 @@ package org.payledger.consensus.replica;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.Arbiter;
 import org.payledger.consensus.Examination;
 import org.payledger.consensus.Examination.Ruling;
 import org.payledger.consensus.ForceOrder;
@@ -19,6 +20,7 @@ final class OrderCheck {
     private final Tail tail;
     private final ForceOrder order;
     private final long id;
+    private final Arbiter.History next;
     private @Nullable CompletableFuture<Tail.Examined> begun;
     private @Nullable CompletableFuture<Ruling> ruling;
     private long pauseNanos;
@@ -31,6 +33,7 @@ final class OrderCheck {
         tail = run.tail;
         end = run.raft.log().last();
         id = Lineage.idAt(wallMicros, site.loop().random().nextLong());
+        next = new Arbiter.History(run.lineage.forcedQuorums() + 1, id).after(run.lineage.id());
     }
 
     boolean isBusy() {
@@ -53,7 +56,8 @@ final class OrderCheck {
     }
 
     Plan.Force planFor(Examination.Obey obey) {
-        return new Plan.Force(Objects.requireNonNull(begun).resultNow().ends().get(obey.kept()), obey.entries());
+        return new Plan.Force(Math.max(next.id(), obey.lineageId()),
+                Objects.requireNonNull(begun).resultNow().ends().get(obey.kept()), obey.entries());
     }
 
     void close() {
@@ -64,7 +68,7 @@ final class OrderCheck {
     private CompletableFuture<Ruling> resume() {
         if (begun == null || begun.isCompletedExceptionally()) {
             begun = tail.examine(site.directory(), id).thenApply(examined -> new Tail.Examined(
-                    site.roster().guard(site.group(), order, examined.examination()), examined.ends()));
+                    site.roster().arbiter().guard(site.group(), order, next, examined.examination()), examined.ends()));
         }
         return begun.thenCompose(examined -> finalizeIf(site.roster().awaitsFinalizing(), examined))
                 .thenCompose(examined -> examined.examination().resume())

@@ -100,6 +100,11 @@ final class Run<A> {
         });
     }
 
+    /** Whether it holds a forced history that no claim ranks. That gives way only to one which has a leader. */
+    boolean holdsUnclaimedHistory() {
+        return raft.log().last().index() > 0 && Lookout.isUnclaimed(site, lineage);
+    }
+
     boolean isStalled() {
         return applier.isStalled();
     }

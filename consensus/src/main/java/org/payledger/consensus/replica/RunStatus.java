@@ -59,6 +59,8 @@ final class RunStatus {
         String problem = phase == ReplicaStatus.Phase.REJOINING
                 ? whyRejoining()
                 : phase == ReplicaStatus.Phase.CATCHING_UP ? problemOfStanding(latest) : null;
+        if (raft.leader() == Raft.NOBODY && lookout.objection() != null && lookout.rivals().isEmpty())
+            problem = lookout.objection();
         // A voter is shown as benched from the moment that it may be, and until it certainly is not.
         Membership standing = latest.benched().size() > members.benched().size() ? latest : members;
         if (last != null && last.phase() == phase && last.appliedIndex() == applied && last.leader() == raft.leader()

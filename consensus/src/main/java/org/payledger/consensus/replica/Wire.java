@@ -34,12 +34,16 @@ final class Wire {
             return message instanceof Message.Append || message instanceof Message.Offer;
         }
 
+        boolean showsLeader() {
+            return isFromLeader() || Boolean.TRUE.equals(led);
+        }
+
         /**
          * The one rule for when a replica gives way. A lineage that only {@linkplain Lineage#disputes disputes} its own must show that it
          * has a leader, which that lineage's lookout prevents while this one is in reach.
          */
         boolean overrules(Lineage own) {
-            return lineage.disputes(own) ? isFromLeader() || Boolean.TRUE.equals(led) : lineage.overrules(own);
+            return lineage.disputes(own) ? showsLeader() : lineage.overrules(own);
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.payledger.consensus.Arbiter.History;
 import org.payledger.server.objects.ObjectStore;
 
 /**
@@ -27,15 +28,16 @@ public record Claims(Set<String> names) {
 
     public static Claims in(ClusterArchive archive) throws IOException {
         return new Claims(archive.store().list(archive.folder() + FOLDER).stream().map(ObjectStore.Listed::name)
-                .filter(name -> name.matches("(shard-[0-9]+-[0-9a-f]{16}|" + TAKEOVER + "[^.]+)(\\.withdrawn)?"))
+                .filter(name -> name
+                        .matches("(shard-[0-9]+-[0-9a-f]{16}-[0-9]{1,9}|" + TAKEOVER + "[^.]+)(\\.withdrawn)?"))
                 .collect(Collectors.toUnmodifiableSet()));
     }
 
-    public static String ofLineage(int shard, long lineageId) {
-        return prefixOf(shard) + HexFormat.of().toHexDigits(lineageId);
+    public static String nameOf(int shard, History history) {
+        return prefixOf(shard) + HexFormat.of().toHexDigits(history.id()) + "-" + history.forcedQuorums();
     }
 
-    static String ofTakeOver(String successor) {
+    public static String ofTakeOver(String successor) {
         return TAKEOVER + successor;
     }
 
@@ -49,7 +51,7 @@ public record Claims(Set<String> names) {
         archive.store().delete(objectOf(archive, name));
     }
 
-    static String objectOf(ClusterArchive archive, String name) {
+    public static String objectOf(ClusterArchive archive, String name) {
         return archive.folder() + FOLDER + name;
     }
 
@@ -57,14 +59,21 @@ public record Claims(Set<String> names) {
         return new Claims(Stream.concat(names.stream(), others.names.stream()).collect(Collectors.toUnmodifiableSet()));
     }
 
-    /** The ids of the lineages that have claimed a shard, the latest last. */
-    public List<Long> lineagesOf(int shard) {
-        return standing(prefixOf(shard)).map(HexFormat::fromHexDigitsToLong).toList();
+    /** The lineages that have claimed a shard, the latest last. */
+    public List<History> of(int shard) {
+        return standing(prefixOf(shard)).map(name -> new History(Integer.parseInt(name.substring(17)),
+                HexFormat.fromHexDigitsToLong(name, 0, 16))).toList();
     }
 
-    /** The id of the only lineage of a shard that may serve, or 0 if none has claimed it. */
-    public long latestOf(int shard) {
-        return lineagesOf(shard).stream().reduce(0L, Math::max);
+    /**
+     * Whether a lineage may serve. One that has yet to claim, as after an order that could not reach the archive, may only if it
+     * can descend from the latest that has. No date decides between rivals.
+     */
+    public boolean admit(int shard, History history) {
+        List<History> all = of(shard);
+        History latest = all.isEmpty() ? history : all.getLast();
+        return successor().isEmpty() && (latest.equals(history)
+                || (history.id() > latest.id() && history.forcedQuorums() > latest.forcedQuorums()));
     }
 
     /** The cluster that a restore has put in this one's place. */

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.payledger.consensus.Arbiter;
 import org.payledger.consensus.LogMark;
 
 /**
@@ -30,6 +31,10 @@ public record Stretch(int rank, int forcedQuorums, long lineageId, long firstInd
                 ? Optional.of(new Stretch(Integer.parseInt(name.group(1)), Integer.parseInt(name.group(2)),
                         Long.parseUnsignedLong(name.group(3), 16), Long.parseLong(name.group(4))))
                 : Optional.empty();
+    }
+
+    public Arbiter.History history() {
+        return new Arbiter.History(forcedQuorums, lineageId);
     }
 
     public boolean isInLineageOf(LogMark mark) {

@@ -26,6 +26,9 @@ final class OrderHearing implements Examination {
     private Map<Integer, Stance> speakers = Map.of();
     private volatile boolean closed;
 
+    /** Whether another order's hearing has been told of this one. */
+    volatile boolean isKnown;
+
     OrderHearing(ClusterContext node, Inquests inquests, Survivor survivor) {
         this.node = node;
         this.inquests = inquests;
@@ -46,6 +49,11 @@ final class OrderHearing implements Examination {
             if (!closed) inquests.enter(begun.candidacy().shard(), this);
             return hear(begun);
         }, node.loop());
+    }
+
+    @Override
+    public boolean mayBeCountedOn() {
+        return isKnown;
     }
 
     @Override

@@ -5,8 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.payledger.consensus.Examination;
-import org.payledger.consensus.ForceOrder;
+import org.payledger.consensus.Arbiter;
 import org.payledger.consensus.Roster;
 import org.payledger.runtime.Loop;
 import org.payledger.server.cluster.Chore;
@@ -78,8 +77,8 @@ record MapRoster(Maps maps, NodeDirectory directory, Supplier<ClusterContext> cl
     }
 
     @Override
-    public Examination guard(int group, ForceOrder order, Examination examination) {
-        return archiver.get().guard(group, order, examination);
+    public Arbiter arbiter() {
+        return archiver.get().arbiter();
     }
 
     private CompletableFuture<Void> whenSaved(long version) {

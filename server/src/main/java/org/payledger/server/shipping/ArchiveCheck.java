@@ -3,6 +3,7 @@ package org.payledger.server.shipping;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,7 +30,7 @@ import org.payledger.server.shipping.ArchiveTerms.Preference;
  * Compares a replica that is to be forced with the cluster's present archive. Whatever keeps it from being sure is a failure.
  * Any loop may call it.
  */
-record ArchiveCheck(Loop loop, Maps maps, Volumes volumes) {
+record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
     /** What a replica has to do about a state in the archive. */
     enum Need {
         NOTHING, FETCH, OPERATORS_CHOICE
@@ -40,6 +41,23 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes) {
 
     /** See {@link ArchiveSettings}. */
     record Present(ClusterArchive archive, long sinceMicros, @Nullable String former) {}
+
+    /**
+     * The archives that a cluster has used since some map, the present one last.
+     *
+     * @param settings those of the last, if they are known
+     * @param endsOff whether the last was turned off
+     */
+    record Trail(List<ClusterArchive> archives, @Nullable ArchiveSettings settings, boolean endsOff) {
+        /** Throws unless the last is the cluster's own. It blocks. */
+        void requireOwn() throws IOException {
+            ClusterArchive archive = archives.getLast();
+            Long identity = settings == null ? null : settings.identityAsNumber();
+            if (identity != null && archive.hasStamp(identity)) return;
+            long found = archive.origin().identity();
+            if (identity != null && found != identity) throw fault(archive, "is another archive than the cluster's");
+        }
+    }
 
     private static final String DO_WITHOUT = "`--archive none` does without the archive, and loses what only that holds";
     private static final String LATER_MAP = "Give a later one with --map, or restore the cluster";
@@ -75,21 +93,27 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes) {
         return loop.offload(Loop.Workers.URGENT, () -> follow(location, maps.current()));
     }
 
-    private Present follow(String first, ClusterMap map) throws IOException {
+    /** Follows the notes of moves that a map does not know of. It blocks. */
+    Trail trailFrom(String first, ClusterMap map) throws IOException {
         ArchiveSettings known = map.archive();
         if (known != null && !volumes.resolve(known.location()).equals(volumes.resolve(first))) known = null;
-        ClusterArchive archive = at(first);
-        for (var move = archive.moveAfter(known == null ? 0 : map.version()); move.isPresent();) {
-            known = move.get().successor();
-            if (known == null) throw fault(archive, "was turned off, and another archive may have been set since");
-            archive = at(known.location());
-            move = archive.moveAfter(move.get().mapVersion());
+        List<ClusterArchive> archives = new ArrayList<>(List.of(at(first)));
+        for (var move = archives.getLast().moveAfter(known == null ? 0 : map.version()); move.isPresent();) {
+            ArchiveSettings next = move.get().successor();
+            if (next == null) return new Trail(archives, known, true);
+            known = next;
+            archives.add(at(next.location()));
+            move = archives.getLast().moveAfter(move.get().mapVersion());
         }
-        Long identity = known == null ? null : known.identityAsNumber();
-        if (identity == null || !archive.hasStamp(identity)) {
-            long found = archive.origin().identity();
-            if (identity != null && found != identity) throw fault(archive, "is another archive than the cluster's");
-        }
+        return new Trail(archives, known, false);
+    }
+
+    private Present follow(String first, ClusterMap map) throws IOException {
+        Trail trail = trailFrom(first, map);
+        ClusterArchive archive = trail.archives.getLast();
+        ArchiveSettings known = trail.settings;
+        if (trail.endsOff) throw fault(archive, "was turned off, and another archive may have been set since");
+        trail.requireOwn();
         int lastShard = archive.lastShard();
         if (lastShard >= map.placements().size()) {
             throw fault(archive,

@@ -13,8 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.payledger.consensus.Examination;
-import org.payledger.consensus.ForceOrder;
+import org.payledger.consensus.Arbiter;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Unavailable;
@@ -65,6 +64,7 @@ public final class Archiver implements AutoCloseable {
     private final Copies copies;
     private final StateRepairs repairs;
     private final Peers peers;
+    private final Arbitration arbitration;
     private final Map<Integer, Shipper> shippers = new TreeMap<>();
     private final Map<Integer, Long> shipped = new ConcurrentHashMap<>();
     private final Evictions evictions;
@@ -99,10 +99,11 @@ public final class Archiver implements AutoCloseable {
         this.archiving = archiving;
         this.registry = registry;
         archivist = new Archivist(network.self(), loop, directory.archiveUploads());
-        check = new ArchiveCheck(loop, maps, volumes);
+        check = new ArchiveCheck(loop, maps, volumes, new Silence(loop, archiving.chunkEvery()));
         copies = new Copies(loop, directory, maps, hosts, check);
         repairs = new StateRepairs(loop, directory.repairs(), maps, hosts, check);
         peers = new Peers(loop, maps, hosts, network, volumes);
+        arbitration = new Arbitration(check, hosts, peers, new Waiver(directory), archiving.chunkEvery());
         evictions = new Evictions(loop, maps, register, hosts, network, calls, volumes, archiving,
                 directory.data().resolve("volume.draft"));
         evicting = new Chore(loop, "archive old history", archiving.chunkEvery().dividedBy(ROUNDS_PER_CHUNK),
@@ -155,9 +156,8 @@ public final class Archiver implements AutoCloseable {
         }, loop);
     }
 
-    /** Adds the archive's demand to the check of an order to force a quorum. Call it on the replica's loop. */
-    public Examination guard(int shard, ForceOrder order, Examination examination) {
-        return new OrderGuard(check, Objects.requireNonNull(hosts.get(shard)), ArchiveTerms.of(order), examination);
+    public Arbiter arbiter() {
+        return arbitration;
     }
 
     /**
@@ -202,6 +202,7 @@ public final class Archiver implements AutoCloseable {
             shown = new Shown(null, historyProblems(""), 0);
             return;
         }
+        arbitration.round(current);
         shippers.values()
                 .removeIf(shipper -> !shipper.host.leads() || !shipper.host.equals(hosts.get(shipper.host.number())));
         for (ShardHost host : hosts.all()) {
@@ -211,7 +212,7 @@ public final class Archiver implements AutoCloseable {
                                 new Checkpointing(host, loop, network, current, archiving.checkpointEvery()), peers,
                                 new LogCheck(host, loop, current, peers,
                                         directory.data().resolve("chunk-" + host.number() + ".draft")),
-                                this::show));
+                                arbitration, this::show));
             }
         }
         long share = Math.max(MIN_CHUNK_BYTES, CHUNK_MEMORY_BYTES / Math.max(1, shippers.size()));

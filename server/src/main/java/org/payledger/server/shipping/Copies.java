@@ -107,9 +107,14 @@ final class Copies {
                 ? Chore.DONE
                 : takeIfAble(location, host, terms, fetch, news);
         return named.thenCompose(_ -> check.presentFrom(location))
-                .thenCompose(present -> takeFromFormer(present, host, terms, fetch, news)
-                        .thenCompose(_ -> takeFrom(present.archive(), host, terms, fetch))
-                        .thenCompose(_ -> check.judge(host, present, terms)))
+                .thenCompose(present -> check.silence().await(present.archive(), host.number()).thenCompose(silent -> {
+                    if (!silent)
+                        return completedFuture(
+                                new ArchiveCheck.Finding(ArchiveCheck.Need.FETCH, Silence.refusal(host.number())));
+                    return takeFromFormer(present, host, terms, fetch, news)
+                            .thenCompose(_ -> takeFrom(present.archive(), host, terms, fetch))
+                            .thenCompose(_ -> check.judge(host, present, terms));
+                }))
                 .thenApply(finding -> {
                     news.add(finding.sentence() + ".");
                     return switch (finding.need()) {

@@ -5,22 +5,27 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Examination;
 import org.payledger.consensus.Examination.Ruling;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.host.ShardHost;
 
-/** Lets an order to force a quorum go on only if the replica has all that the archive holds, whoever gave the order. */
+/** Lets an order to force a quorum go on only if the replica has all that the archive holds, and has claimed its shard there. */
 final class OrderGuard implements Examination {
     private final ArchiveCheck check;
     private final ShardHost host;
     private final ArchiveTerms terms;
+    private final OrderClaim claim;
     private final Examination guarded;
+    private @Nullable Ruling last;
     /** The map by which the replica was last found whole. */
     private @Nullable ClusterMap cleared;
 
-    OrderGuard(ArchiveCheck check, ShardHost host, ArchiveTerms terms, Examination guarded) {
+    OrderGuard(ArchiveCheck check, ShardHost host, ArchiveTerms terms, OrderClaim claim, Examination guarded) {
+        this.claim = claim;
         this.check = check;
         this.host = host;
         this.terms = terms;
@@ -31,32 +36,58 @@ final class OrderGuard implements Examination {
     @Override
     public CompletableFuture<Ruling> resume() {
         ClusterMap map = check.maps().current();
-        String location = unreadBy(map);
-        if (location == null) {
-            // The examination may learn of a later map.
-            return guarded.resume().thenComposeAsync(
-                    ruling -> ruling instanceof Obey && unreadBy(check.maps().current()) != null
-                            ? resume()
-                            : completedFuture(ruling),
-                    host.loop());
+        if (isCleared(map)) {
+            return guarded.resume().thenComposeAsync(ruling -> {
+                // The examination may have learned of a later map.
+                if (ruling instanceof Obey && !isCleared(check.maps().current())) return resume();
+                last = ruling;
+                return completedFuture(
+                        ruling instanceof Obey obey
+                                ? new Obey(obey.kept(), obey.entries(), claim.lineageId())
+                                : ruling);
+            }, host.loop());
         }
-        return check.insist(() -> check.presentFrom(location).thenCompose(archive -> check.judge(host, archive, terms)))
-                .thenApply(
-                        found -> Optional.of(found.sentence()).filter(_ -> found.need() != ArchiveCheck.Need.NOTHING))
-                .exceptionally(failure -> Optional.of(ArchiveCheck.refusal(host.number(), failure)))
-                .thenComposeAsync(objection -> {
-                    if (objection.isPresent()) return completedFuture(new Decline(objection.get(), false));
-                    cleared = map;
-                    return resume();
-                }, host.loop());
+        return objectionBy(map).thenComposeAsync(objection -> {
+            if (objection.isPresent()) return completedFuture(new Decline(objection.get(), false));
+            cleared = map;
+            return resume();
+        }, host.loop());
     }
 
+    /** No other shard counts on an order that its own examination has declined. */
     @Override
     public void close() {
         guarded.close();
+        claim.end(last instanceof Obey || (!(last instanceof Decline) && guarded.mayBeCountedOn()));
     }
 
-    private @Nullable String unreadBy(ClusterMap map) {
-        return cleared != null && Objects.equals(cleared.archive(), map.archive()) ? null : terms.locationBy(map);
+    private boolean isCleared(ClusterMap map) {
+        return (map.archive() == null && terms.locationBy(map) == null)
+                || (cleared != null && Objects.equals(cleared.archive(), map.archive()));
+    }
+
+    private CompletableFuture<Optional<String>> objectionBy(ClusterMap map) {
+        String location = terms.locationBy(map);
+        if (location == null) return claim.makeIfAble(check.at(Objects.requireNonNull(map.archive()).location()));
+        return check.insist(() -> check.presentFrom(location).thenCompose(this::objectionOf))
+                .exceptionally(failure -> Optional.of(ArchiveCheck.refusal(host.number(), failure)));
+    }
+
+    /** It claims only for an order that looks sound, since a claim stops any other side. What counts is the log after that. */
+    private CompletableFuture<Optional<String>> objectionOf(ArchiveCheck.Present present) {
+        return check.silence().await(present.archive(), host.number())
+                .thenApply(silent -> Optional.of(Silence.refusal(host.number())).filter(_ -> !silent))
+                .thenCompose(orElse(() -> lackIn(present))).thenCompose(orElse(() -> claim.make(present.archive())))
+                .thenCompose(orElse(() -> lackIn(present)));
+    }
+
+    private static Function<Optional<String>, CompletableFuture<Optional<String>>> orElse(
+            Supplier<CompletableFuture<Optional<String>>> next) {
+        return objection -> objection.isPresent() ? completedFuture(objection) : next.get();
+    }
+
+    private CompletableFuture<Optional<String>> lackIn(ArchiveCheck.Present present) {
+        return check.judge(host, present, terms).thenApply(
+                found -> Optional.of(found.sentence()).filter(_ -> found.need() != ArchiveCheck.Need.NOTHING));
     }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Fixed;
 import org.payledger.codec.Tag;
+import org.payledger.consensus.Arbiter.History;
 import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
 import org.payledger.ledger.gateway.Gateway;
@@ -42,6 +43,14 @@ final class Peers {
     @Tag(195)
     record Read(int shard, long after, @Fixed long afterHash, LogMark upTo, int bytes) implements Question {}
 
+    /** Keeps a follower from taking the place of a leader that the archive has stopped. */
+    @Tag(196)
+    record Suspend(int shard, History history) implements Question {}
+
+    /** Passes an operator's {@link Waiver} on. */
+    @Tag(197)
+    record Waive() implements Question {}
+
     /** @param identity null if the node finds no archive there */
     record Seen(@Nullable Long identity) {}
 
@@ -59,6 +68,7 @@ final class Peers {
     private final Hosts hosts;
     private final Network network;
     private final Volumes volumes;
+    private Runnable waived = () -> {};
 
     Peers(Loop loop, Maps maps, Hosts hosts, Network network, Volumes volumes) {
         this.loop = loop;
@@ -107,6 +117,19 @@ final class Peers {
         });
     }
 
+    void suspendFollowers(ShardHost leader, History history) {
+        for (int node : leader.replica().status().members())
+            ask(node, Lane.CONTROL, new Suspend(leader.number(), history), LOOK_MILLIS);
+    }
+
+    void onWaiver(Runnable listener) {
+        waived = listener;
+    }
+
+    void spreadWaiver() {
+        maps.current().present().forEach(member -> ask(member.id(), Lane.CONTROL, new Waive(), LOOK_MILLIS));
+    }
+
     private CompletableFuture<byte[]> ask(int node, Lane lane, Question question, long timeoutMillis) {
         return maps.clusterVersion() < Gateway.VERSION_7
                 ? CompletableFuture.failedFuture(new Unavailable("the upgrade has not been finalized", false))
@@ -116,6 +139,15 @@ final class Peers {
     private CompletableFuture<byte[]> answer(Question question) {
         return switch (question) {
             case Look look -> loop.offload(Loop.Workers.URGENT, () -> Codec.of(Seen.class).encode(see(look.location)));
+            case Suspend suspend -> {
+                ShardHost host = hosts.get(suspend.shard);
+                if (host != null) host.replica().appliedLog().suspend(suspend.history);
+                yield completedFuture(new byte[0]);
+            }
+            case Waive _ -> {
+                waived.run();
+                yield completedFuture(new byte[0]);
+            }
             case Read read -> {
                 ShardHost host = hosts.get(read.shard);
                 if (host == null) throw new Unavailable("it has no replica of the shard", false);

@@ -15,10 +15,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
+import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.Checkpoint;
 import org.payledger.server.archive.Chunk;
+import org.payledger.server.archive.Claims;
 import org.payledger.server.archive.Coverage;
 import org.payledger.server.archive.Extent;
 import org.payledger.server.archive.ShardArchive;
@@ -38,7 +40,7 @@ final class Shipper {
     /** Where the next chunk goes. Its standing is that at the end of the last. */
     private record Tail(Stretch stretch, long last, long lastHash, Standing standing) {}
 
-    private record Survey(long identity, List<Extent> extents, List<String> revoked) {}
+    private record Survey(long identity, List<Extent> extents, List<String> revoked, Claims claims) {}
 
     /** @param head null if the archive is no longer the one that was surveyed */
     private record Written(Chunk.@Nullable Head head, Checkpoint.@Nullable Name emptyCheckpoint) {}
@@ -54,6 +56,7 @@ final class Shipper {
     final ShardHost host;
     private final Peers peers;
     private final LogCheck check;
+    private final Arbitration arbitration;
     private final Loop loop;
     private final Maps maps;
     private final Destination destination;
@@ -78,7 +81,8 @@ final class Shipper {
 
     /** @param changed is run when there is something new to report */
     Shipper(ShardHost host, Loop loop, Maps maps, Destination destination, Duration chunkEvery,
-            Checkpointing checkpointing, Peers peers, LogCheck check, Runnable changed) {
+            Checkpointing checkpointing, Peers peers, LogCheck check, Arbitration arbitration, Runnable changed) {
+        this.arbitration = arbitration;
         this.check = check;
         this.peers = peers;
         this.changed = changed;
@@ -154,8 +158,9 @@ final class Shipper {
                 LOG.warn("Could not ship the log of shard {}: {}", host.number(), reason);
             failure = reason;
             changed.run();
-            if (failed != null || !host.leads()) return;
             Tail end = tail;
+            if (end != null && end.last > 0) arbitration.compare(host, end.stretch.history(), end.last, end.lastHash);
+            if (failed != null || !host.leads()) return;
             if (more) ship(chunkBytes);
             else if (end != null) {
                 tellReplicas(end, latest);
@@ -168,7 +173,10 @@ final class Shipper {
         boolean isKnown = identity != null && !ranking.isOutranked() && loop.nanoTime() - surveyedNanos < SURVEY_NANOS;
         if (isKnown && tail != null) return CompletableFuture.completedFuture(tail);
         return destination.write(found -> new Survey(found, archive.survey(),
-                host.number() == 0 ? destination.archive.revoked() : List.of())).thenApply(survey -> {
+                host.number() == 0 ? destination.archive.revoked() : List.of(), Claims.in(destination.archive)))
+                .thenApply(survey -> {
+                    if (!survey.claims.admit(host.number(), latest.log().history()))
+                        throw new Unavailable("another history has claimed the shard", false);
                     survey.extents.stream().map(Extent::damage).filter(Objects::nonNull)
                             .forEach(damage -> LOG.error("The archive's log ends early, since {}", damage));
                     identity = survey.identity;
@@ -176,7 +184,8 @@ final class Shipper {
                     revoked.addAll(survey.revoked);
                     show(survey.extents);
                     surveyedNanos = loop.nanoTime();
-                    int rank = ranking.rankOf(latest.log(), survey.extents, surveyedNanos);
+                    int rank = ranking.rankOf(latest.log(), survey.extents,
+                            survey.claims.of(host.number()).contains(latest.log().history()), surveyedNanos);
                     Tail kept = tail;
                     tail = kept != null && kept.stretch.isInLineageOf(latest.log()) && kept.stretch.rank() == rank
                             ? kept

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.consensus.Arbiter.History;
 import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
 import org.payledger.ledger.model.LedgerRules;
@@ -71,11 +72,11 @@ final class TakeOverTest {
 
     @Test
     void aWithdrawnClaimStaysSoIfItsWriteArrivesLate() throws IOException {
-        Claims.withdraw(old, Claims.ofLineage(0, 5));
-        Claims.make(old, Claims.ofLineage(0, 5));
-        Claims.make(old, Claims.ofLineage(0, 3));
+        Claims.withdraw(old, Claims.nameOf(0, new History(1, 5)));
+        Claims.make(old, Claims.nameOf(0, new History(1, 5)));
+        Claims.make(old, Claims.nameOf(0, new History(1, 3)));
 
-        assertThat(Claims.in(old).latestOf(0)).isEqualTo(3);
+        assertThat(Claims.in(old).of(0)).containsExactly(new History(1, 3));
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,7 @@ import org.payledger.server.config.NodeConfig;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.shipping.ArchiveRoutes;
 import org.payledger.server.shipping.ArchiveTerms;
+import org.payledger.server.shipping.Waiver;
 import org.payledger.storage.files.FileFailures;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
@@ -220,6 +222,25 @@ public final class ClusterCommand {
                 archive == null || archive.equals(ArchiveTerms.NONE) ? archive : ArchiveOptions.locationOf(archive),
                 preference);
         ForcedQuorumOrders.give(new NodeDirectory(dir), shards, gone == null ? List.of() : gone, map, terms, this::say);
+    }
+
+    @Command(name = "skip-archive", description = {
+            "Let shards start after a full stop, though the archive cannot be read.",
+            "Run it on a node that waits for the archive. It counts on every node, for a minute. If a quorum was forced, a cluster restored or disks put back meanwhile, money can be spent twice."})
+    void skipArchive(
+            @Option(names = "--dir", paramLabel = "D", required = true, description = "The node's directory.") Path dir)
+            throws IOException, InterruptedException {
+        var directory = new NodeDirectory(dir);
+        int node = directory.readConfig().node();
+        var waiver = new Waiver(directory);
+        waiver.give(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+        for (int poll = 0; poll < 2 * POLLS_PER_LINE && waiver.isWaiting(); poll++)
+            Thread.sleep(POLL_MILLIS);
+        if (waiver.withdraw()) {
+            throw new CommandFailure("node " + node + " is not running, or none of its replicas waits for the archive."
+                    + " Run this on a node whose log or status says that it waits");
+        }
+        say("For a minute, shards start without the archive.");
     }
 
     private void join(ClusterOptions cluster, List<Site> sites, @Nullable Path certificates, @Nullable Integer replaces)

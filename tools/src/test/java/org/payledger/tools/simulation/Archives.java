@@ -25,6 +25,7 @@ import org.payledger.server.archive.Restoration;
 import org.payledger.server.archive.RestorePlanner;
 import org.payledger.server.archive.Span;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.shipping.Waiver;
 import org.payledger.tools.chaos.history.History;
 
 /**
@@ -91,6 +92,18 @@ final class Archives {
                 .map(RestorePlanner::spans).filter(spans -> !spans.isEmpty() && spans.getLast().untilMicros() >= now)
                 .isPresent() || !damaged.isEmpty());
         if (damaged.isEmpty()) checkStatus();
+    }
+
+    /** As {@code skip-archive} does, on one node that asks for it. Returns false if none does. */
+    static boolean skipWhereAwaited(Cluster cluster) throws IOException {
+        for (NodeProcess node : cluster.running()) {
+            if (node.hosts().stream()
+                    .noneMatch(host -> String.valueOf(host.replica().status().problem()).contains("skip-archive")))
+                continue;
+            new Waiver(NodeProcess.directoryOn(node.machine.disk())).give(node.process.loops().first().wallMicros());
+            return true;
+        }
+        return false;
     }
 
     /** Where requests need the archive, the calm in which each must be answered includes it. */

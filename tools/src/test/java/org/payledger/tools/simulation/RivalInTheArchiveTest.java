@@ -11,7 +11,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.server.shipping.CopyRequest.Stage;
-import org.payledger.testkit.KnownIssue;
 
 /** Node 0 is forced and ships its log. It is given up for node 2, whose clock is behind, so that node 0's order looks the later. */
 final class RivalInTheArchiveTest {
@@ -57,16 +56,22 @@ final class RivalInTheArchiveTest {
         assertBalanceAfterAnOrder(2, balance);
     }
 
-    /** The survivor cannot tell that from having been the earlier one, whose copy must give way. */
     @Test
-    @KnownIssue(symptom = "the balance after the next order] expected: 3L but was: 2L")
     void aSurvivorKeepsItsCopyThoughAnotherNodeIsForcedWithARivalsThatLooksLater() throws IOException {
         serveUnshipped();
         script.start(1);
         script.runFor(2);
         ask(1, false);
         script.start(2);
-        assertBalanceAfterAnOrder(1, 3);
+        script.orderWithMap(1, 0);
+        script.assertDeclined(1, 0, "Stop whichever nodes the latest order took for gone");
+
+        script.kill(1);
+        script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.REPLICA);
+        assertBalanceAfterAnOrder(2, 3);
+        script.start(0, 1);
+        script.awaitWell();
+        assertThat(archive.balanceAfterADeposit()).isEqualTo(4);
     }
 
     private void serveUnshipped() {

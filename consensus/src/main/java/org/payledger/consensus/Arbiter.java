@@ -1,0 +1,49 @@
+package org.payledger.consensus;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A record outside the nodes, which says which of a group's histories may serve. Any loop may call it. */
+public interface Arbiter {
+    /** Leaves all to the nodes. */
+    Arbiter NONE = new Arbiter() {
+    };
+
+    /** Names one lineage of a group. */
+    record History(int forcedQuorums, long id) {
+        /** A second, as ids count time. */
+        private static final long STEP = 1_000_000L << 10;
+
+        /** This history, with an id that is later than another, whatever the clocks have said. */
+        public History after(long earlierId) {
+            return new History(forcedQuorums, Math.max(id, earlierId + STEP + (id & 1023)));
+        }
+    }
+
+    /** What is known of a lineage's claim to its group. */
+    enum Claim {
+        /** No claims are kept, so counts and dates decide. */
+        NOT_KEPT,
+        /** None has been seen, so nothing says whether another lineage came before it or after. */
+        UNSEEN,
+        SUPERSEDED, LATEST
+    }
+
+    default Claim claimOf(int group, long lineageId) {
+        return Claim.NOT_KEPT;
+    }
+
+    /** Why this node's replica must not be elected, as part of a sentence for an operator. It does not fail. */
+    default CompletableFuture<Optional<String>> objectionToElecting(int group, History history) {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    /**
+     * Adds its own demands to the state machine's check of an order.
+     *
+     * @param next the lineage that the order would begin, unless the ruling gives it a later id
+     */
+    default Examination guard(int group, ForceOrder order, History next, Examination examination) {
+        return examination;
+    }
+}

@@ -1,0 +1,240 @@
+package org.payledger.server.shipping;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.payledger.consensus.Arbiter;
+import org.payledger.consensus.Examination;
+import org.payledger.consensus.ForceOrder;
+import org.payledger.consensus.ReplicaStatus;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.runtime.Loop;
+import org.payledger.server.archive.ArchiveSettings;
+import org.payledger.server.archive.Chunk;
+import org.payledger.server.archive.Claims;
+import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.archive.Extent;
+import org.payledger.server.cluster.Chore;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Maps;
+import org.payledger.server.host.Hosts;
+import org.payledger.server.host.ShardHost;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds this node's replicas to the archive's {@link Claims}. A shard that runs is stopped only by what has been read, and never by
+ * a failure to read. An election with no sure voter waits until it has read them. It belongs to the cluster's loop.
+ */
+final class Arbitration implements Arbiter {
+    private record Reading(List<Extent> extents, Claims claims) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(Arbitration.class);
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private final Loop loop;
+    private final Maps maps;
+    private final Hosts hosts;
+    private final ArchiveCheck check;
+    private final Peers peers;
+    private final Waiver waiver;
+    private final Duration chunkEvery;
+    private final Map<Integer, CompletableFuture<Reading>> readings = new HashMap<>();
+
+    /** The claims that this node's replicas have held, which count even if the archive loses them or is moved. */
+    private final Set<String> held = new HashSet<>();
+    private volatile Claims known = Claims.NONE;
+    private boolean polling;
+    private long pollNanos;
+    private long waivedUntilNanos;
+
+    Arbitration(ArchiveCheck check, Hosts hosts, Peers peers, Waiver waiver, Duration chunkEvery) {
+        this.check = check;
+        this.hosts = hosts;
+        this.peers = peers;
+        this.waiver = waiver;
+        this.chunkEvery = chunkEvery;
+        loop = check.loop();
+        maps = check.maps();
+        pollNanos = loop.nanoTime();
+        waivedUntilNanos = pollNanos;
+        peers.onWaiver(() -> waivedUntilNanos = loop.nanoTime() + Waiver.LIFE.toNanos());
+    }
+
+    static String takenOver(ClusterArchive archive, String successor) {
+        return "a restore has put the cluster " + successor + " in this one's place, so stop these nodes. Only if that"
+                + " cluster has never served and never will, delete "
+                + archive.store().describe(Claims.objectOf(archive, Claims.ofTakeOver(successor)));
+    }
+
+    @Override
+    public Claim claimOf(int group, long lineageId) {
+        if (maps.current().archive() == null || !areClaimsMade()) return Claim.NOT_KEPT;
+        List<History> all = known.of(group);
+        if (all.stream().noneMatch(each -> each.id() == lineageId)) return Claim.UNSEEN;
+        return all.getLast().id() == lineageId ? Claim.LATEST : Claim.SUPERSEDED;
+    }
+
+    @Override
+    public Examination guard(int group, ForceOrder order, History next, Examination examination) {
+        return new OrderGuard(check, Objects.requireNonNull(hosts.get(group)), ArchiveTerms.of(order),
+                new OrderClaim(loop, group, next, chunkEvery), examination);
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> objectionToElecting(int group, History history) {
+        ClusterMap map = maps.current();
+        ArchiveSettings settings = map.archive();
+        if (settings == null) return completedFuture(Optional.empty());
+        return Chore.DONE.thenComposeAsync(_ -> read(group, settings, map), loop).thenCompose(reading -> {
+            learn(reading.claims);
+            Optional<String> objection = objectionOfClaims(group, history, settings);
+            return objection.isPresent() ? completedFuture(objection) : objectionOfLog(group, history, reading.extents);
+        }).exceptionallyComposeAsync(failure -> mayDoWithout(settings)
+                .thenApply(may -> objectionOfClaims(group, history, settings).or(() -> may
+                        ? Optional.empty()
+                        : Optional.of("it waits for the archive, which alone can show that the shard has not gone on"
+                                + " elsewhere: " + Destination.reasonOf(failure) + ". Put that right. If no quorum was"
+                                + " forced, no cluster restored and no disk put back since it last served, you can run"
+                                + " `payledger cluster skip-archive` on this node"))),
+                loop);
+    }
+
+    /** Reads the claims as often as a leader uploads, unless each of this node's replicas follows a leader that does so. */
+    void round(Destination destination) {
+        List<ShardHost> leaderless = hosts.all().stream()
+                .filter(host -> host.replica().status().leader() == ReplicaStatus.NO_LEADER).toList();
+        if (polling || loop.nanoTime() - pollNanos < 0
+                || (leaderless.isEmpty() && hosts.all().stream().noneMatch(ShardHost::leads)))
+            return;
+        polling = true;
+        // This falls between two rounds.
+        pollNanos = loop.nanoTime() + chunkEvery.toNanos() * 7 / 8;
+        leaderless.forEach(host -> check.silence().watch(check.at(destination.settings.location()), host.number()));
+        ClusterMap map = maps.current();
+        loop.offload(Loop.Workers.URGENT, () -> claimsAlong(check.trailFrom(destination.settings.location(), map)))
+                .whenComplete((claims, _) -> {
+                    polling = false;
+                    if (claims == null) return;
+                    learn(claims);
+                    hosts.all().forEach(host -> enforce(host, claims, destination));
+                });
+    }
+
+    /**
+     * Stops a leader that lacks the end of its own archived log. One that has been deposed sees the same, so a quorum must first
+     * confirm that it leads.
+     */
+    void compare(ShardHost host, History history, long index, long hash) {
+        if (!areClaimsMade()) return;
+        var log = host.replica().appliedLog();
+        Runnable confirmed = () -> log.lacks(history, index, hash).thenAcceptAsync(still -> {
+            if (still) suspend(host, history, "the archive holds entries that it lacks");
+        }, loop);
+        log.lacks(history, index, hash).thenAccept(lacks -> {
+            if (lacks) host.replica().read(confirmed, () -> {});
+        });
+    }
+
+    private void enforce(ShardHost host, Claims stored, Destination destination) {
+        int shard = host.number();
+        History history = host.replica().appliedLog().history();
+        if (!known.admit(shard, history)) {
+            suspend(host, history, "another history has claimed it");
+        } else if (stored.of(shard).contains(history)) {
+            held.add(Claims.nameOf(shard, history));
+        } else if (history.forcedQuorums() > 0 && host.leads() && areClaimsMade()) {
+            destination.write(_ -> {
+                Claims.make(destination.archive, Claims.nameOf(shard, history));
+                return true;
+            });
+        }
+    }
+
+    private void suspend(ShardHost host, History history, String why) {
+        if (host.leads()) {
+            LOG.error("Shard {} stops serving, since {}", host.number(), why);
+            peers.suspendFollowers(host, history);
+        }
+        host.replica().appliedLog().suspend(history);
+    }
+
+    private void learn(Claims stored) {
+        known = stored.and(new Claims(held));
+    }
+
+    private boolean areClaimsMade() {
+        return maps.clusterVersion() >= Gateway.VERSION_7;
+    }
+
+    private Optional<String> objectionOfClaims(int shard, History history, ArchiveSettings settings) {
+        if (known.admit(shard, history)) return Optional.empty();
+        return Optional.of("the archive shows that " + known.successor()
+                .map(cluster -> takenOver(check.at(settings.location()), cluster))
+                .orElse("a forced quorum has claimed the shard for another copy. Let this node reach that survivor."
+                        + " If it is gone, or was given up for this copy, or its order came to nothing, run"
+                        + " `payledger cluster force-quorum` again"));
+    }
+
+    private CompletableFuture<Optional<String>> objectionOfLog(int shard, History history, List<Extent> extents) {
+        ShardHost host = hosts.get(shard);
+        Optional<Chunk.Head> end = extents.stream().filter(extent -> extent.stretch().history().equals(history))
+                .map(Extent::last).filter(Objects::nonNull).max(Comparator.comparingLong(Chunk.Head::last));
+        if (host == null || end.isEmpty()) return completedFuture(Optional.empty());
+        return host.replica().appliedLog().lacks(history, end.get().last(), end.get().lastHash())
+                .thenApply(lacks -> Optional.of("the archive holds entries that no replica has, so the shard's disks"
+                        + " have gone back in time. Bring the later disks back, or run `payledger cluster force-quorum`"
+                        + " on this node, which fetches those entries").filter(_ -> lacks));
+    }
+
+    /** A reading that hangs is not begun again, and its result still counts when it comes. */
+    private CompletableFuture<Reading> read(int shard, ArchiveSettings settings, ClusterMap map) {
+        CompletableFuture<Reading> reading = readings.get(shard);
+        if (reading == null || reading.isDone()) {
+            reading = loop.offload(Loop.Workers.URGENT, () -> {
+                ArchiveCheck.Trail trail = check.trailFrom(settings.location(), map);
+                if (settings.identity() != null) trail.requireOwn();
+                List<Extent> extents = new ArrayList<>();
+                for (ClusterArchive archive : trail.archives())
+                    extents.addAll(archive.shard(shard).survey());
+                return new Reading(extents, claimsAlong(trail));
+            });
+            readings.put(shard, reading);
+        }
+        CompletableFuture<Reading> limited = reading.copy();
+        loop.schedule(PATIENCE_NANOS,
+                () -> limited.completeExceptionally(new IOException(settings.location() + " does not answer")));
+        return limited;
+    }
+
+    private static Claims claimsAlong(ArchiveCheck.Trail trail) throws IOException {
+        Claims all = Claims.NONE;
+        for (ClusterArchive archive : trail.archives())
+            all = all.and(Claims.in(archive));
+        return all;
+    }
+
+    /** An archive with no identity has yet to be begun, or its cluster is at a version that makes no claims. */
+    private CompletableFuture<Boolean> mayDoWithout(ArchiveSettings settings) {
+        if (settings.identity() == null || loop.nanoTime() - waivedUntilNanos < 0) return completedFuture(true);
+        long wallMicros = loop.wallMicros();
+        return loop.offload(Loop.Workers.URGENT, () -> waiver.take(wallMicros)).handle((taken, _) -> {
+            if (taken == null || !taken) return false;
+            LOG.warn("An operator lets the shards start without the archive");
+            peers.spreadWaiver();
+            return true;
+        });
+    }
+}

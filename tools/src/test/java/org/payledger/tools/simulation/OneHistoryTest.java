@@ -1,0 +1,285 @@
+package org.payledger.tools.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.consensus.Arbiter;
+import org.payledger.consensus.LogEntry;
+import org.payledger.server.archive.Chunk;
+import org.payledger.server.archive.Claims;
+import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.archive.ShardArchive;
+import org.payledger.server.archive.TakeOver;
+import org.payledger.server.objects.Location;
+import org.payledger.server.shipping.ArchiveTerms;
+import org.payledger.server.shipping.CopyRequest;
+
+/** The archive decides which history of a shard may serve. Node 2 is the survivor, and no payment is sent unless a test says so. */
+final class OneHistoryTest {
+    private static final String CLAIMED = "a forced quorum has claimed the shard for another copy";
+    private static final String MOVED = "s3://moved";
+
+    @AutoClose
+    private final ArchiveScript archive = new ArchiveScript(Plan.calm());
+    private final Script script = archive.script;
+    private final Cluster cluster = archive.cluster;
+    private final ClusterArchive stored = new ClusterArchive(archive.store, cluster.map().cluster());
+
+    OneHistoryTest() {
+        archive.depositAndShip();
+        script.runFor(2);
+        script.awaitWell();
+    }
+
+    @Test
+    void anOrderIsDeclinedWhileTheOldSideUploadsAndNeverStopsIt() throws IOException {
+        cutTheSurvivorOff();
+
+        CopyRequest.Answer answer = archive.ask(2, 0);
+        assertThat(answer.stage()).isEqualTo(CopyRequest.Stage.FAILED);
+        assertThat(answer.news().getLast()).contains("still gets uploads");
+        orderBesideTheOthers(ArchiveTerms.BY_THE_MAP);
+        assertLedThroughout(30);
+        assertThat(script.problem(2, 0)).contains("still gets uploads");
+
+        script.kill(0, 1);
+        assertThat(archive.ask(2, 0).stage()).isEqualTo(CopyRequest.Stage.DONE);
+        script.forceWithMap(2, 0);
+    }
+
+    @Test
+    void anIdleOldLeaderStopsBeforeASurvivorThatDoesWithoutTheArchiveServes() {
+        cutTheSurvivorOff();
+
+        orderBesideTheOthers(ArchiveTerms.WITHOUT);
+
+        assertThat(cluster.await(() -> cluster.leadersOf(0).size() > 1, Duration.ofSeconds(40))).isFalse();
+        assertThat(cluster.leadersOf(0)).containsExactly(2);
+        assertThat(problems()).contains(CLAIMED);
+    }
+
+    @Test
+    void aClaimIsWithdrawnIfTheOldSideStirsAfterIt() throws IOException {
+        cutTheSurvivorOff();
+        archive.bucket.failing.putAll(Map.of(0, 1.0, 1, 1.0));
+        archive.ask(2, 0);
+        orderBesideTheOthers(ArchiveTerms.BY_THE_MAP);
+        cluster.demand("the claim", () -> !archive.store.namesWith("/claims/").isEmpty());
+        // The old leader's next upload is under way when the claim is made.
+        var claim = new TreeMap<>(archive.store.objects);
+        archive.store.namesWith("/claims/").forEach(archive.store.objects::remove);
+        archive.bucket.failing.clear();
+        script.runFor(2);
+        archive.store.objects.putAll(claim);
+
+        script.assertDeclined(2, 0, "still gets uploads");
+
+        assertThat(Claims.in(stored).of(0)).isEmpty();
+        assertLedThroughout(20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returningNodesElectNobodyWhileTheSurvivorIsOutOfReach(boolean archiveMoves) throws IOException {
+        script.kill(2);
+        script.add(0, 3, 2);
+        script.awaitWell();
+        script.kill(0, 1, 3);
+        script.start(2);
+        archive.ask(2, 0);
+        script.forceWithMap(2, 0);
+        if (archiveMoves) {
+            var successor = new SimulatedStore(() -> 0);
+            archive.bucket.apart.put(MOVED, _ -> successor);
+            script.runFor(5);
+            archive.setArchive(2, MOVED);
+            archive.store.namesWith("/claims/").forEach(archive.store.objects::remove);
+            script.runFor(10);
+        }
+        archive.deposit();
+
+        cluster.isolate(2);
+        script.start(0, 1, 3);
+
+        assertThat(cluster.await(() -> cluster.leadersOf(0).size() > 1, Duration.ofSeconds(30))).isFalse();
+        assertThat(problems()).contains(CLAIMED);
+        cluster.simulation.network().heal();
+        script.awaitWell();
+        assertThat(script.balance("ann")).isEqualTo(2);
+    }
+
+    @Test
+    void aSurvivorClaimsOnceItReachesTheArchiveAndAgainIfTheClaimIsLost() throws IOException {
+        forceWithoutTheArchive();
+
+        archive.bucket.failing.clear();
+        assertLedThroughout(10);
+        List<Arbiter.History> claims = Claims.in(stored).of(0);
+        archive.store.namesWith("/claims/").forEach(archive.store.objects::remove);
+        assertLedThroughout(10);
+
+        assertThat(Claims.in(stored).of(0)).hasSize(1).isEqualTo(claims);
+    }
+
+    @Test
+    void noDateDecidesBetweenASurvivorWithNoClaimAndARivalWithOne() throws IOException {
+        script.kill(1, 2);
+        script.forceWithMap(0, 0);
+        archive.depositAndShip();
+        script.kill(0);
+        cluster.invariants.forgetStates(0, 1);
+        script.start(2);
+        forceWithoutTheArchive();
+        archive.deposit();
+        archive.deposit();
+
+        archive.bucket.failing.clear();
+        script.runFor(10);
+        assertThat(cluster.leadersOf(0)).isEmpty();
+        assertThat(problems()).contains(CLAIMED);
+
+        script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.REPLICA);
+        script.forceWithMap(2, 0);
+        assertThat(archive.balanceAfterADeposit()).isEqualTo(4);
+    }
+
+    @Test
+    void aClaimWhoseOrderWasVoidedIsMadeGoodByAnother() throws IOException {
+        script.kill(0, 1);
+        archive.ask(2, 0);
+        script.orderWithMap(2, 0);
+        cluster.demand("the claim", () -> !archive.store.namesWith("/claims/").isEmpty());
+        losePower();
+        assertThat(problems()).contains(CLAIMED);
+
+        cluster.ids().forEach(id -> cluster.order(id, 0, List.of(), script.recorded));
+
+        script.awaitWell();
+        assertThat(archive.balanceAfterADeposit()).isEqualTo(2);
+    }
+
+    @Test
+    void aShardRecoversFromALossOfPowerBesideAnEarlierSurvivorThatWasForcedMoreOften() {
+        script.kill(1, 2);
+        script.forceWithMap(0, 0);
+        cluster.machine(0).losePower();
+        script.start(0);
+        script.forceWithMap(0, 0);
+        script.runFor(10);
+        script.kill(0);
+        cluster.invariants.forgetStates(0, 1);
+        cluster.machine(2).shiftClock(Duration.ofMinutes(-5));
+        script.start(2);
+        script.terms = ArchiveTerms.WITHOUT;
+        script.forceWithMap(2, 0);
+        script.start(1);
+        archive.deposit();
+        script.runFor(30);
+        cluster.invariants.forgetStates(0, 1);
+
+        losePower();
+
+        assertThat(cluster.leadersOf(0)).hasSize(1).doesNotContain(0);
+        assertThat(script.balance("ann")).isEqualTo(2);
+    }
+
+    @Test
+    void anOutageOfTheArchiveStopsNoShardWhoseNodesRestartInTurn() {
+        cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
+
+        for (int turn = 0; turn < 3; turn++) {
+            int leader = cluster.leadersOf(0).getFirst();
+            cluster.machine(leader).losePower();
+            archive.deposit();
+            script.start(leader);
+            script.awaitWell();
+        }
+
+        assertThat(script.balance("ann")).isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void afterAFullStopAShardWaitsForTheArchiveUntilTheOperatorSkipsIt(boolean isBare) throws IOException {
+        if (isBare) cluster.ids().forEach(archive.bucket.elsewhere::add);
+        else
+            cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
+
+        for (int stop = 0; stop < 2; stop++) {
+            losePower();
+            assertThat(cluster.leadersOf(0)).isEmpty();
+            assertThat(Archives.skipWhereAwaited(cluster)).isTrue();
+            assertThat(script.balance("ann")).isOne();
+        }
+    }
+
+    @Test
+    void aRunningLeaderStopsIfItsArchiveHoldsAnEntryThatItLacks() throws IOException {
+        ShardArchive shard = stored.shard(0);
+        Chunk.Head end = shard.ends().getLast();
+        shard.append(shard.survey().getLast().stretch(), end.last() + 1, List.of(new LogEntry(9, 9, 0, new byte[0])),
+                end.end());
+
+        script.runFor(6);
+
+        assertThat(cluster.await(() -> !cluster.leadersOf(0).isEmpty(), Duration.ofSeconds(40))).isFalse();
+        assertThat(problems()).contains("have gone back in time");
+    }
+
+    @Test
+    void aClusterThatWasTakenOverDuringAnOutageStopsOnceItReachesTheArchive() throws IOException {
+        cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
+        var takeOver = TakeOver.from(new TakeOver.Place(new Location(Bucket.SETTINGS.location()), stored.cluster()),
+                _ -> archive.store);
+        takeOver.claim("new", null, () -> script.runFor(6));
+
+        archive.bucket.failing.clear();
+        script.runFor(5);
+
+        assertThat(cluster.await(() -> !cluster.leadersOf(0).isEmpty(), Duration.ofSeconds(30))).isFalse();
+        assertThat(problems()).contains("delete simulated:" + archive.store.namesWith("/claims/").getFirst());
+        archive.store.namesWith("/claims/").forEach(archive.store.objects::remove);
+        assertThat(archive.balanceAfterADeposit()).isEqualTo(2);
+    }
+
+    private void cutTheSurvivorOff() {
+        cluster.isolate(2);
+        script.runFor(8);
+    }
+
+    private void orderBesideTheOthers(ArchiveTerms terms) {
+        cluster.order(2, 0, List.of(0, 1), script.recorded, terms);
+    }
+
+    private void forceWithoutTheArchive() {
+        script.kill(0, 1);
+        archive.bucket.failing.put(2, 1.0);
+        script.terms = ArchiveTerms.WITHOUT;
+        script.forceWithMap(2, 0);
+    }
+
+    private void losePower() {
+        cluster.ids().forEach(id -> cluster.machine(id).losePower());
+        cluster.ids().forEach(cluster::start);
+        script.runFor(30);
+    }
+
+    private void assertLedThroughout(int seconds) {
+        List<Integer> leaders = cluster.leadersOf(0);
+        assertThat(leaders).hasSize(1);
+        assertThat(cluster.await(() -> !cluster.leadersOf(0).equals(leaders), Duration.ofSeconds(seconds)))
+                .as("a change of leaders: %s", cluster).isFalse();
+    }
+
+    private String problems() {
+        return cluster.toString();
+    }
+}
