@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Position;
@@ -16,13 +17,15 @@ import org.payledger.server.archive.Chunk;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.Extent;
 import org.payledger.server.archive.Stretch;
+import org.payledger.server.cluster.Maps;
 import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.server.shipping.CopyRequest;
+import org.payledger.simulator.Machine;
 import org.payledger.tools.simulation.Durability.StoredLog;
 
 /** Before an order, has one of a shard's replicas take whatever more the archive holds, as {@code force-quorum} does. */
 final class ArchivedCopies {
-    private record Asked(NodeProcess node, CopyRequest request) {}
+    private record Asked(NodeProcess node, CopyRequest request, long atNanos) {}
 
     private final Cluster cluster;
     private final RandomGenerator random;
@@ -30,6 +33,9 @@ final class ArchivedCopies {
     private final Map<Integer, ArchiveTerms> terms = new HashMap<>();
     /** The answers that a command has read, or that have excused an order. */
     private final Map<Holder, CopyRequest.Answer> heard = new HashMap<>();
+
+    /** When each shard last had a leader. */
+    IntToLongFunction ledNanos = _ -> 0;
 
     ArchivedCopies(Cluster cluster, RandomGenerator random) {
         this.cluster = cluster;
@@ -50,7 +56,7 @@ final class ArchivedCopies {
                 var request = new CopyRequest(NodeProcess.directoryOn(node.machine.disk()), shard);
                 terms.put(shard, ArchiveTerms.BY_THE_MAP);
                 request.make(cluster.map(), termsFor(shard));
-                asked.put(shard, new Asked(node, request));
+                asked.put(shard, new Asked(node, request, cluster.scheduler.nowNanos()));
                 return false;
             }
             if (open.node.isUp()) {
@@ -65,7 +71,11 @@ final class ArchivedCopies {
                     return false;
                 }
                 if (wasTaken(answer)) cluster.diary.reached.add(Rare.COPY_FROM_THE_ARCHIVE);
-                if (answer.stage() != CopyRequest.Stage.DONE) terms.remove(shard);
+                if (answer.stage() != CopyRequest.Stage.DONE) {
+                    Aftermath.require(excusesFetch(copy, answer, open.atNanos),
+                            "a fetch fails only for a true reason: " + copy + ": " + answer + "\n" + cluster);
+                    terms.remove(shard);
+                }
                 heard.put(copy, answer);
             }
             asked.remove(shard);
@@ -90,9 +100,50 @@ final class ArchivedCopies {
     }
 
     /** Whether a fault of the archive, or something that the copy lacks, bears a refusal's words out. */
-    boolean explains(Holder copy, String refusal) {
-        return refusal.matches(".*simulated:[^:]*: timed out.*") || !isHeldBy(copy)
-                || (cluster.bucket.isDamaged && refusal.matches(".*simulated:[^:]* is (damaged|missing).*"));
+    boolean explains(Holder copy, String refusal, long givenNanos) {
+        if (refusal.contains("still gets uploads")) return hasHadAnUpload(copy.shard(), givenNanos);
+        return namesAFault(refusal) || !isHeldBy(copy);
+    }
+
+    private boolean namesAFault(String words) {
+        return words.matches(".*simulated:[^:]*: timed out.*")
+                || (cluster.bucket.isDamaged && words.matches(".*simulated:[^:]* is (damaged|missing).*"));
+    }
+
+    /** That a copy lacks something is no excuse, since the fetch is there to bring it. */
+    private boolean excusesFetch(Holder copy, CopyRequest.Answer answer, long askedNanos) {
+        String words = answer.news().toString();
+        Optional<Extent> furthest = furthest(copy.shard());
+        if (words.contains("still gets uploads")) return hasHadAnUpload(copy.shard(), askedNanos);
+        if (words.contains("the shard has a leader")) return ledNanos.applyAsLong(copy.shard()) > askedNanos;
+        if (words.matches(".*(has no log of the shard|origin is missing).*") && furthest.isEmpty()) return true;
+        if (answer.stage() == CopyRequest.Stage.UNDECIDED) {
+            return furthest.filter(
+                    extent -> extent.stretch().lineageId() != cluster.lineages.logOf(copy).lineage().id()).isPresent();
+        }
+        return namesAFault(words) || (words.contains("lacks some of that")
+                && (furthest.filter(extent -> extent.checkpoints().isEmpty()).isPresent()
+                        || hasHadAnUpload(copy.shard(), askedNanos)));
+    }
+
+    private boolean hasHadAnUpload(int shard, long sinceNanos) {
+        long sinceMillis = Machine.START.plusNanos(sinceNanos).toEpochMilli();
+        return cluster.bucket.store.objects.entrySet().stream().anyMatch(object -> object.getKey()
+                .contains("/shard-" + shard + "/") && object.getValue().modifiedMillis() >= sinceMillis);
+    }
+
+    /** Whether the present lineage has claimed the shard after a copy's, in a sound archive that the copy's node knows of. */
+    boolean bars(Holder copy) {
+        try {
+            ArchiveSettings settings = Maps.load(cluster.directoryOf(copy)).current().archive();
+            if (settings == null || settings.identity() == null || cluster.bucket.isDamaged) return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        Lineage own = cluster.lineages.logOf(copy).lineage();
+        return cluster.lineages.latestOf(copy.shard())
+                .filter(present -> cluster.lineages.isClaimed(copy.shard(), present)).isPresent()
+                && (own.forcedQuorums() == 0 || cluster.lineages.isClaimed(copy.shard(), own));
     }
 
     /** The last entry of a lineage that the archive has, or 0 if another lineage has taken the archive over. */

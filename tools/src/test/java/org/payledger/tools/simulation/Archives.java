@@ -25,7 +25,6 @@ import org.payledger.server.archive.Restoration;
 import org.payledger.server.archive.RestorePlanner;
 import org.payledger.server.archive.Span;
 import org.payledger.server.cluster.ClusterMap;
-import org.payledger.server.shipping.Waiver;
 import org.payledger.tools.chaos.history.History;
 
 /**
@@ -49,8 +48,8 @@ final class Archives {
     private final Set<String> damaged = new TreeSet<>();
     /** For each deleted chunk, a name that is later than all its entries: the next chunk's, if there was one. */
     private final Map<String, String> deleted = new TreeMap<>();
-    private final List<Runnable> repairs = new ArrayList<>();
     private boolean isSet;
+    private boolean wasRestorable;
     private boolean isCalm;
     private boolean hasRelented;
 
@@ -94,18 +93,6 @@ final class Archives {
         if (damaged.isEmpty()) checkStatus();
     }
 
-    /** As {@code skip-archive} does, on one node that asks for it. Returns false if none does. */
-    static boolean skipWhereAwaited(Cluster cluster) throws IOException {
-        for (NodeProcess node : cluster.running()) {
-            if (node.hosts().stream()
-                    .noneMatch(host -> String.valueOf(host.replica().status().problem()).contains("skip-archive")))
-                continue;
-            new Waiver(NodeProcess.directoryOn(node.machine.disk())).give(node.process.loops().first().wallMicros());
-            return true;
-        }
-        return false;
-    }
-
     /** Where requests need the archive, the calm in which each must be answered includes it. */
     void calm() {
         if (eras == null) return;
@@ -144,19 +131,39 @@ final class Archives {
         }
     }
 
-    /** Gives the cluster up as it is, and restores the latest time that the archive holds, if there is one. */
+    /**
+     * Gives the cluster up as it is, and restores the latest time that the archive holds. After a refusal it takes the time that
+     * this names, or else the last before. The money goes unchecked only if the archive never caught up, or damage spoils all of it.
+     */
     void restoreNewest(Backups backups, History history, Consumer<String> log) {
-        // Otherwise a damaged object could keep the money from being checked at all.
-        repairs.reversed().forEach(Runnable::run);
         RestorePlanner planner = plannerIfRestorable();
+        Aftermath.require(planner != null || !wasRestorable || !damaged.isEmpty(),
+                "a sound archive that has caught up stays restorable");
         if (planner == null) return;
-        try {
-            restoreAsOf(planner, planner.newest().point().timeMicros(), false, backups, history, log);
-            cluster.diary.reached.add(Rare.RESTORED_IN_PLACE_OF_AN_ORDER);
-        } catch (IOException | UncheckedIOException e) {
-            Aftermath.require(namesDamage(String.valueOf(e.getMessage())),
-                    "a restore fails only on a damaged object, which it names: " + e);
+        for (long limit = Long.MAX_VALUE; latestIn(planner, limit).isPresent();) {
+            long time = latestIn(planner, limit).orElseThrow();
+            try {
+                restoreAsOf(planner, limit == Long.MAX_VALUE ? planner.newest().point().timeMicros() : time,
+                        false, backups, history, log);
+                cluster.diary.reached.add(Rare.RESTORED_IN_PLACE_OF_AN_ORDER);
+                return;
+            } catch (IOException | UncheckedIOException e) {
+                String message = String.valueOf(e.getMessage());
+                Aftermath.require(
+                        namesDamage(message) || (limit < Long.MAX_VALUE && e instanceof RestorePlanner.NotRestorable),
+                        "a restore fails only on a damaged object, which it names: " + e);
+                Matcher named = Pattern.compile("can restore the time (\\S+),").matcher(message);
+                limit = named.find()
+                        ? Math.min(ArchiveScript.micros(Instant.parse(named.group(1))), time - 1)
+                        : moments.stream().mapToLong(Moment::timeMicros).filter(each -> each < time).max()
+                                .orElse(-1);
+            }
         }
+    }
+
+    private static OptionalLong latestIn(RestorePlanner planner, long limitMicros) {
+        return planner.spans().stream().filter(span -> span.fromMicros() <= limitMicros)
+                .mapToLong(span -> Math.min(limitMicros, span.untilMicros())).max();
     }
 
     private void restoreAsOf(RestorePlanner planner, long timeMicros, boolean isOfFinalHistory, Backups backups,
@@ -168,9 +175,9 @@ final class Archives {
                 new Backups.Source(restoration, bucket.store, beganNanos, isOfFinalHistory),
                 history, log);
         if (earlier.isEmpty()) return;
-        long named = earlier.getAsLong();
-        OptionalLong held = planner.spans().stream().filter(span -> span.fromMicros() <= named)
-                .mapToLong(span -> Math.min(named, span.untilMicros())).max();
+        OptionalLong held = latestIn(planner, earlier.getAsLong());
+        Aftermath.require(held.isPresent() || !damaged.isEmpty(),
+                "the archive holds the time that a stranded restore names");
         if (held.isPresent()) restoreAsOf(planner, held.getAsLong(), false, backups, history, log);
     }
 
@@ -203,6 +210,7 @@ final class Archives {
     private void tick() {
         if (hasRelented) return;
         noteMoment();
+        wasRestorable = wasRestorable || plannerIfRestorable() != null;
         if (eras != null) eras.tick();
         if (hasFaults && !isCalm && random.nextInt(6) == 0) strike();
         if (damages && random.nextInt(8) == 0) damage();
@@ -234,12 +242,6 @@ final class Archives {
         cluster.diary.note("FAULT: " + name + " is damaged");
         damaged.add(name);
         bucket.isDamaged = true;
-        SimulatedStore.Stored victim = Objects.requireNonNull(bucket.store.objects.get(name));
-        byte[] sound = victim.bytes().clone();
-        repairs.add(() -> {
-            System.arraycopy(sound, 0, victim.bytes(), 0, sound.length);
-            bucket.store.objects.putIfAbsent(name, victim);
-        });
         if (random.nextBoolean()) {
             bucket.store.objects.remove(name);
             String folder = name.substring(0, name.lastIndexOf('/') + 1);

@@ -40,6 +40,7 @@ final class Bucket {
     @Nullable
     Duration evictAfter;
 
+    private final Map<Integer, Long> failedNanos = new TreeMap<>();
     private final Scheduler scheduler;
     private final SplittableRandom random = new SplittableRandom(0);
 
@@ -65,8 +66,15 @@ final class Bucket {
         }
     }
 
+    /** Whether a node may have failed in its last reading of the claims. */
+    boolean hasFailedLately(int node) {
+        return failedNanos.getOrDefault(node, Long.MIN_VALUE) > scheduler.nowNanos()
+                - chunkEvery.plusSeconds(1).toNanos();
+    }
+
     private SimulatedStore.Luck luckOf(int node) {
         double share = failing.getOrDefault(node, 0.0);
+        if (share > 0) failedNanos.put(node, scheduler.nowNanos());
         if (share == 1) return SimulatedStore.Luck.REFUSED;
         return share == 0 || random.nextDouble() >= share
                 ? SimulatedStore.Luck.ANSWERED

@@ -3,11 +3,13 @@ package org.payledger.tools.simulation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -218,11 +220,24 @@ final class Lineages {
         return branchOf(copy, logOf(copy).lineage()).equals(latest.get(copy.shard()));
     }
 
-    /** Whether the count of forced quorums favours one copy, and the date the other. */
+    /** Whether the count of forced quorums favours one copy, and the date the other. So is a pair whose lesser has no claim. */
     boolean areAtOdds(Holder one, Holder other) {
         Lineage own = logOf(one).lineage();
         Lineage theirs = logOf(other).lineage();
-        return own.disputes(theirs) || theirs.disputes(own);
+        Holder lesser = own.overrules(theirs) ? other : one;
+        return own.disputes(theirs) || theirs.disputes(own) || (!own.equals(theirs) && lacksAClaim(lesser));
+    }
+
+    boolean isClaimed(int shard, Lineage lineage) {
+        return !cluster.bucket.store
+                .namesWith("/claims/shard-" + shard + "-" + HexFormat.of().toHexDigits(lineage.id())).isEmpty();
+    }
+
+    private boolean lacksAClaim(Holder copy) {
+        StoredLog log = logOf(copy);
+        return cluster.process(copy.node()).map().archive() != null && log.last().index() > 0
+                && log.lineage().forcedQuorums() > 0
+                && (!isClaimed(copy.shard(), log.lineage()) || cluster.bucket.hasFailedLately(copy.node()));
     }
 
     boolean wasForced(int node) {
@@ -240,19 +255,10 @@ final class Lineages {
         return Set.copyOf(parted);
     }
 
-    /**
-     * Whether an earlier survivor's lineage has overruled, on every node, a copy that was forced or that an obeyed order counted on. No
-     * order for that shard can then be obeyed.
-     */
-    boolean hasOverruledWhatAnOrderCountedOn() {
-        return branches.keySet().stream().filter(name -> Objects.equals(branches.get(name), latest.get(name.shard)))
-                .anyMatch(present -> {
-                    List<Holder> left = cluster.ids().stream().map(id -> new Holder(id, present.shard))
-                            .filter(copy -> logOf(copy).last().index() > 0).toList();
-                    return !left.isEmpty()
-                            && left.stream().allMatch(copy -> logOf(copy).lineage().overrules(present.lineage)
-                                    && lacks(copy, Fate.LACKS_A_FORCING));
-                });
+    Optional<Lineage> latestOf(int shard) {
+        return branches.keySet().stream()
+                .filter(name -> name.shard == shard && Objects.equals(branches.get(name), latest.get(shard)))
+                .map(Name::lineage).findAny();
     }
 
     int forcings() {

@@ -17,6 +17,11 @@ final class Losses {
     /** Whether every machine is lost after one of the losses, so that only the archive is left. */
     static final boolean END_IN_A_RESTORE = Boolean.getBoolean("simulation.restore");
 
+    /** Ends a run of which only the archive is left. */
+    static final class EverythingLost extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
     private final Cluster cluster;
     private final Traffic traffic;
     private final Operator operator;
@@ -111,7 +116,7 @@ final class Losses {
         cluster.ids().forEach(id -> cluster.machine(id).losePower());
         // Long enough for every request that was under way to be on record.
         runFor(30_000);
-        throw new Cluster.Stall("every machine is lost");
+        throw new EverythingLost();
     }
 
     private void beginAChange(boolean canGrow) {

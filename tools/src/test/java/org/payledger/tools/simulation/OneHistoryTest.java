@@ -21,6 +21,7 @@ import org.payledger.server.archive.TakeOver;
 import org.payledger.server.objects.Location;
 import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.server.shipping.CopyRequest;
+import org.payledger.server.shipping.Waiver;
 
 /** The archive decides which history of a shard may serve. Node 2 is the survivor, and no payment is sent unless a test says so. */
 final class OneHistoryTest {
@@ -216,7 +217,10 @@ final class OneHistoryTest {
         for (int stop = 0; stop < 2; stop++) {
             losePower();
             assertThat(cluster.leadersOf(0)).isEmpty();
-            assertThat(Archives.skipWhereAwaited(cluster)).isTrue();
+            NodeProcess waiting = cluster.running().stream()
+                    .filter(node -> script.problem(node.id, 0).contains("skip-archive")).findFirst().orElseThrow();
+            new Waiver(NodeProcess.directoryOn(waiting.machine.disk()))
+                    .give(waiting.process.loops().first().wallMicros());
             assertThat(script.balance("ann")).isOne();
         }
     }

@@ -64,6 +64,7 @@ final class Orders {
     Orders(Cluster cluster, ArchivedCopies archived) {
         this.cluster = cluster;
         this.archived = archived;
+        archived.ledNanos = shard -> ledNanos[shard];
         truth = cluster.lineages;
         truth.endEarlierOrders().forEach(copy -> earlier.put(copy, now()));
     }
@@ -179,7 +180,7 @@ final class Orders {
             case PAUSED -> Math.max(pausedNanos, leaptNanos(copy.node())) > order.givenNanos - LEADER_MEMORY_NANOS;
             case TOOK_THE_ARCHIVES_COPY -> archived.endIfServedLate(copy);
             case NEEDS_THE_ARCHIVE ->
-                !order.terms.equals(ArchiveTerms.WITHOUT) && (archived.explains(copy, why)
+                !order.terms.equals(ArchiveTerms.WITHOUT) && (archived.explains(copy, why, order.givenNanos)
                         || (why.contains("has a leader") && ledNanos[copy.shard()] > order.givenNanos));
             case VOID -> truth.forcedShards().contains(copy.shard());
             case OBEYED -> false;

@@ -43,7 +43,7 @@ final class Rescue {
     private boolean isPartitioned;
     private boolean finished;
     private boolean isAway;
-    private boolean isRestoreDue;
+
     /** An old copy and an old map together may know nothing of a growth, and then no order can be judged. */
     private boolean mapMayBeOld = true;
 
@@ -62,7 +62,6 @@ final class Rescue {
         cluster.demand("the forced quorums", () -> {
             List<Integer> leaderless = orders.shards().filter(this::needsALeader).boxed().toList();
             if (leaderless.isEmpty() || interrupted.getAsBoolean()) return true;
-            if (isRestoreDue) throw new Cluster.Stall("every copy of some shard lacks a forced quorum");
             if (cluster.lacksASecondSource()) findMoreCopies();
             leaderless.forEach(this::tend);
             return false;
@@ -108,7 +107,7 @@ final class Rescue {
 
     /**
      * The runbook lets no lost node run again with its old data. Here all may, but those that would serve beside a survivor that
-     * is out of their reach, which is one of the manual's limits.
+     * is out of their reach and has no claim in their archive, which is one of the manual's limits.
      */
     void bringBack(int id, boolean empty) {
         if (cluster.machine(id).process() != null) return;
@@ -156,7 +155,7 @@ final class Rescue {
     }
 
     private boolean isBeyondWarning(Holder copy) {
-        return networkIsCut || isPartitioned || !cluster.lineages.canBeWarned(copy);
+        return (networkIsCut || isPartitioned || !cluster.lineages.canBeWarned(copy)) && !archived.bars(copy);
     }
 
     /** A new shard that has no replica yet gets its founders once shard 0 serves. */
@@ -166,10 +165,7 @@ final class Rescue {
     }
 
     private void ended(Holder copy, Fate fate) {
-        if (fate == Fate.LACKS_A_FORCING) {
-            // By the second refusal of one copy, the operator has been round them all.
-            isRestoreDue |= !outdated.add(copy) && cluster.lineages.hasOverruledWhatAnOrderCountedOn();
-        }
+        if (fate == Fate.LACKS_A_FORCING) outdated.add(copy);
         if (fate.lasts()) declined.add(copy);
         else if (fate != Fate.OBEYED && fate != Fate.VOID) retryLater(copy.shard());
         if (fate == Fate.NODE_IS_SILENT) heal();

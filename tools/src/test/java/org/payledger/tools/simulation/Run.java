@@ -75,9 +75,6 @@ final class Run {
         try {
             if (!endureUnlessARestoreIsDue()) {
                 archives.restoreNewest(backups, traffic.history(List.of()), log);
-                Aftermath.require(cluster.isGivenUp || cluster.diary.reached.contains(Rare.STRANDED)
-                        || cluster.diary.reached.contains(Rare.RESTORED_IN_PLACE_OF_AN_ORDER),
-                        "the money has been checked");
                 return result(history);
             }
             if (cluster.lostWrites) {
@@ -133,13 +130,12 @@ final class Run {
         try {
             endure();
             return true;
+        } catch (Losses.EverythingLost _) {
+            return false;
         } catch (Cluster.Stall stall) {
-            if (cluster.isGivenUp) return false;
             var stranding = new Stranding(cluster, traffic);
-            if (stranding.isListed()) stranding.check();
-            else if (!cluster.diary.reached.contains(Rare.COPY_FROM_THE_ARCHIVE)
-                    || !cluster.lineages.hasOverruledWhatAnOrderCountedOn())
-                throw stall;
+            if (!stranding.isListed()) throw stall;
+            stranding.check();
             cluster.invariants.compareAll();
             return false;
         }
