@@ -25,6 +25,7 @@ its test. Those that are still open say so.
 | [Evicting old history](eviction.md) | A replicated floor, below which gateways bring from the archive what a shard lacks |
 | [The uses of expired keys leave the nodes](packed-uses.md) | Lists in the volumes, and filters of 14 bits a use on the nodes |
 | [Forcing and the archive](forcing-and-the-archive.md) | The node holds an order back until its replica has all of the present archive |
+| [One history](one-history.md) | Claims in the archive, as names, decide which history may serve |
 | [The archive's identity](archive-identity.md) | The map names one archive, and no node ships to another |
 | [Which history a restore takes](choosing-a-history.md) | It asks, and a backup records its cluster |
 | [Captured money](captured-money.md) | Only a captured total confirms a card payment |

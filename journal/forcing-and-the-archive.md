@@ -18,6 +18,6 @@ The command's request only fetches, and tells the operator early.
 
 **What remains.** A `cluster-map.json` that missed the first setting of an archive looks current, if the survivor missed it too. So does one that missed a move, if no node could leave the note, or 0.6.0 made the move.
 
-**For claims.** An order's claim in the archive belongs where `OrderGuard` reads it, between finding the present archive and comparing the logs. The notes already name a given-up archive's successor.
+**Claims.** `OrderGuard` also makes the order's [claim](one-history.md).
 
 **Cost.** An order reads the archive's listings and one head once more. While the archive cannot be read, a shard with no quorum waits for the operator's `--archive none`.

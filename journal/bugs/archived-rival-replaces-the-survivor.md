@@ -17,3 +17,6 @@ and the manual lists it there. It needs a wrong clock, and a node that an order 
 **Not chosen.** The store's own dates would expose the rival's clock, but not the survivor's. Never taking a rival's copy would lose the weeks of the second story.
 
 **Tests.** `RivalInTheArchiveTest`, whose last case is what stays, and `ArchiveCopiesTest`.
+
+**Closed in 0.7.0** by [claims](../one-history.md). An order that reaches the archive gets a later id than every rival's. A survivor with no claim gives way only to a lineage that has a leader, and objects to the order on the third node.
+`RivalInTheArchiveTest.aSurvivorKeepsItsCopyThoughAnotherNodeIsForcedWithARivalsThatLooksLater` shows it.

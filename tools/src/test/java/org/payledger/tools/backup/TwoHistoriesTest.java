@@ -45,10 +45,10 @@ class TwoHistoriesTest {
     }
 
     @Test
-    @KnownIssue(symptom = PAID_TWICE)
     void disksThatWentBackPayNothingWhileTheArchiveIsAhead() throws Exception {
         try (LocalCluster nodes = ledgers.startNew("only").nodes()) {
             SmallLedgers.open(new TestCluster(nodes), "ann");
+            SmallLedgers.await(new TestCluster(nodes), "restorable_until");
         }
         NodeDirectory node = new ClusterDirectory(ledgers.root().resolve("only")).node(0);
         Path data = node.data();
@@ -63,9 +63,41 @@ class TwoHistoriesTest {
         Files.move(earlier, data);
         // The machine reboots.
         Disk.deleteTree(node.witness(node.readConfig()));
-        try (TestCluster cluster = ledgers.start("only")) {
-            assertThat(List.of(first, paysOut(cluster, "second"))).as("the payouts").contains(false);
+        try (var cluster = new TestCluster(new LocalCluster(ledgers.root().resolve("only")))) {
+            startUntilItSays(cluster, "have gone back in time");
+            TestCluster.Run order = TestCluster.command("cluster", "force-quorum", "--dir", node.root().toString(),
+                    "--accept-data-loss", "0");
+            assertThat(order.status()).as("%s", order).isZero();
+            cluster.turnRootOn(TestCluster.keyIn(order.out()));
+
+            assertThat(first).isTrue();
+            assertThat(cluster.client().build().account("ann").orElseThrow().balance()).isZero();
         }
+    }
+
+    @Test
+    void aNodeWhoseArchiveIsGoneStartsOnceTheOperatorSkipsIt() throws Exception {
+        String node = new ClusterDirectory(ledgers.root().resolve("only")).node(0).root().toString();
+        try (LocalCluster nodes = ledgers.startNew("only").nodes()) {
+            var cluster = new TestCluster(nodes);
+            SmallLedgers.open(cluster, "ann");
+            cluster.awaitStatus(
+                    _ -> cluster.client().build().get("/v1/cluster").path("archive").hasNonNull("identity"));
+            SmallLedgers.await(cluster, "restorable_until");
+        }
+        Disk.deleteTree(ledgers.archive());
+        assertThat(TestCluster.command("cluster", "skip-archive", "--dir", node).err()).contains("is not running");
+
+        try (var cluster = new TestCluster(new LocalCluster(ledgers.root().resolve("only")))) {
+            startUntilItSays(cluster, "skip-archive");
+            assertThat(TestCluster.command("cluster", "skip-archive", "--dir", node).status()).isZero();
+            assertThat(paysOut(cluster, "first")).isTrue();
+        }
+    }
+
+    private static void startUntilItSays(TestCluster cluster, String words) throws IOException, InterruptedException {
+        cluster.nodes().start(0);
+        cluster.awaitStatus(status -> status.path("problems").toString().contains(words));
     }
 
     private Path copyOf(Path directory) throws IOException {

@@ -1,0 +1,31 @@
+# One history of a ledger
+
+**The problem.** Three scripts each spent the same money twice: after a forced quorum, after a restore, and after all disks went back. Each time both sides reached an archive that showed the conflict.
+[The proofs](indistinguishable-histories.md) that nodes cannot tell these cases apart leave the archive out.
+
+**The rule.** The archive holds claims, and only the latest may serve.
+
+- An order watches the shard's log for 6 s, claims, waits 5 s, and reads again. It is declined, and withdraws its claim, if the log grew or another claim appeared. A restore that takes over does the same for the whole cluster.
+- A node reads the claims every 4 s while it leads a shard or lacks a leader, whether or not it has anything to upload. A leader that has been replaced steps down, and tells its followers not to stand.
+- An election with no sure voter reads the claims and the end of its own lineage's log, and waits if it cannot.
+- A failure to read never stops a shard that runs, so there is no lease, and no payment waits.
+
+The design had been reviewed only by reading. These parts of it changed as it was built:
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What a claim is | A name that holds the lineage's id, which is raised above every id in the archive. The writer lists again after the wait | The next number, in a write that succeeds once. Two archives can each have a claim 3 after a move, a flipped bit in its contents would block every election, and replicas would need a second ranking beside their ids |
+| Sealing the old log | No seal | 0.6.0 would read a seal as damage. It would also keep a newly elected old leader's payments out of the archive, and their upload is what declines the order |
+| When to claim | After a period of silence | Claiming first lets a mistaken order stop a live shard, for good if its node then dies. The watch overlaps the order's own 5 s, since a replica with no leader keeps looking |
+| Withdrawing | A second name, and then a deletion | A deletion alone is undone by a write that arrives late |
+| An order that ends unobeyed | Its claim stays if its node died, or another shard's order has seen it | Always withdrawing lets the lost nodes serve beside a shard that was checked against the survivor, which [strands](checking-an-order.md#copies-that-are-parted) that one |
+| An order with `--archive none` | It claims if it can within 2 s. Otherwise its leader claims later, but only if it may descend from the latest claim | Going by the dates of two rivals is how [a survivor was lost](bugs/archived-rival-replaces-the-survivor.md). Taking over once the rival is silent would replace it during a mere restart |
+| Moving the archive | Each forced leader claims again in the new one, and readers follow the notes | Copying the claims needs the former archive, which may be down. So claims replace neither the notes nor the map's `former`: they say who may serve, and not where the log is |
+| Overruling the wait | `skip-archive`, for a minute | `force-quorum --archive none` needs no new command, but rebuilds every replica and turns the API keys off after a plain loss of power |
+
+**Wrong guesses.** The watch first compared a shard's log across two archives, and took a move for an upload. The file of `skip-archive` came back after a second loss of power, since its deletion was not synced.
+
+**Cost.** After a full stop, a shard is down for as long as its archive is, or until `skip-archive`. An order takes 5 s longer. If a survivor dies between its claim and its first entry, the shard needs another order even if all nodes return.
+A survivor with no claim stops when it meets a rival's, until it is ordered again. Each leading node makes two listings every 4 s. Nothing is on a payment's path.
+
+**What remains.** A side that never stopped and cannot reach the archive, an operator's overruling, nodes of 0.6.0, and clusters with no archive. Only a lease would stop the first, and an outage of the archive would then stop every shard.
