@@ -23,7 +23,7 @@ The design had been reviewed only by reading. These parts of it changed as it wa
 | Moving the archive | Each forced leader claims again in the new one, and readers follow the notes | Copying the claims needs the former archive, which may be down. So claims replace neither the notes nor the map's `former`: they say who may serve, and not where the log is |
 | Overruling the wait | `skip-archive`, for a minute | `force-quorum --archive none` needs no new command, but rebuilds every replica and turns the API keys off after a plain loss of power |
 
-**Wrong guesses.** The watch first compared a shard's log across two archives, and took a move for an upload. The file of `skip-archive` came back after a second loss of power, since its deletion was not synced.
+**Wrong guesses.** The watch first compared a shard's log across two archives, and took a move for an upload. On real processes, its two callers hid each upload from each other, so an order beside a live shard was neither declined nor obeyed. The file of `skip-archive` came back after a second loss of power, since its deletion was not synced.
 
 **Cost.** After a full stop, a shard is down for as long as its archive is, or until `skip-archive`. An order takes 5 s longer. If a survivor dies between its claim and its first entry, the shard needs another order even if all nodes return.
 A survivor with no claim stops when it meets a rival's, until it is ordered again. Each leading node makes two listings every 4 s. Nothing is on a payment's path.

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.Chunk;
 import org.payledger.server.archive.ClusterArchive;
@@ -19,7 +20,7 @@ import org.payledger.server.cluster.Chore;
 final class Silence {
     private record Seen(List<Chunk.Head> ends, long sinceNanos) {}
 
-    /** The first may be from before the loss, and the second a dead leader's write that has arrived late. */
+    /** The first look counts as one, and the second may be a dead leader's write that has arrived late. */
     private static final int CHANGES_BORNE = 2;
 
     private final Loop loop;
@@ -45,17 +46,16 @@ final class Silence {
 
     /** Completes with true once nothing has been added for a period, or with false. Any loop may call it. */
     CompletableFuture<Boolean> await(ClusterArchive archive, int shard) {
-        return Chore.DONE.thenComposeAsync(_ -> await(archive, shard, CHANGES_BORNE), loop);
+        return Chore.DONE.thenComposeAsync(_ -> await(archive, shard, null, CHANGES_BORNE), loop);
     }
 
-    private CompletableFuture<Boolean> await(ClusterArchive archive, int shard, int changesLeft) {
-        Seen before = seen.get(archive.shard(shard));
+    private CompletableFuture<Boolean> await(ClusterArchive archive, int shard, @Nullable Seen before, int changesLeft) {
         long askedNanos = loop.nanoTime();
         return look(archive, shard).thenCompose(now -> {
             long leftNanos = now.sinceNanos + periodNanos - askedNanos;
             int left = now.equals(before) ? changesLeft : changesLeft - 1;
             if (leftNanos <= 0 || left < 0) return completedFuture(leftNanos <= 0);
-            return loop.after(Math.min(leftNanos, periodNanos / 3)).thenCompose(_ -> await(archive, shard, left));
+            return loop.after(Math.min(leftNanos, periodNanos / 3)).thenCompose(_ -> await(archive, shard, now, left));
         });
     }
 
