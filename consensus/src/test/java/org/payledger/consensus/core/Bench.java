@@ -183,6 +183,7 @@ final class Bench {
 
     private void flush(int node) {
         Raft raft = raft(node);
+        raft.allowUnsureVotes();
         Ready ready = raft.ready();
         ready.messages().forEach(send -> pending.add(new Letter(node, send.to(), send.message())));
         if (ready.write() != null) writes.put(node, ready.write());

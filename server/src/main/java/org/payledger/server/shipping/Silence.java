@@ -49,7 +49,8 @@ final class Silence {
         return Chore.DONE.thenComposeAsync(_ -> await(archive, shard, null, CHANGES_BORNE), loop);
     }
 
-    private CompletableFuture<Boolean> await(ClusterArchive archive, int shard, @Nullable Seen before, int changesLeft) {
+    private CompletableFuture<Boolean> await(ClusterArchive archive, int shard, @Nullable Seen before,
+            int changesLeft) {
         long askedNanos = loop.nanoTime();
         return look(archive, shard).thenCompose(now -> {
             long leftNanos = now.sinceNanos + periodNanos - askedNanos;

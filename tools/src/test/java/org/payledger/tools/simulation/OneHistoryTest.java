@@ -241,7 +241,8 @@ final class OneHistoryTest {
     @Test
     void aClusterThatWasTakenOverDuringAnOutageStopsOnceItReachesTheArchive() throws IOException {
         cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
-        var takeOver = TakeOver.from(new TakeOver.Place(new Location(Bucket.SETTINGS.location()), stored.cluster()),
+        var takeOver = TakeOver.from(
+                List.of(new TakeOver.Place(new Location(Bucket.SETTINGS.location()), stored.cluster())),
                 _ -> archive.store);
         takeOver.claim("new", null, () -> script.runFor(6));
 
