@@ -1,8 +1,6 @@
 package org.payledger.server.archive;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,15 +20,6 @@ public final class TakeOver implements AutoCloseable {
     /** Lets so much time pass that every leader which reaches its archive has uploaded, and has read the claims. */
     @FunctionalInterface
     public interface Pause {
-        Pause REAL = () -> {
-            try {
-                Thread.sleep(Duration.ofSeconds(6));
-            } catch (InterruptedException _) {
-                Thread.currentThread().interrupt();
-                throw new InterruptedIOException();
-            }
-        };
-
         void waitOutUploads() throws IOException;
     }
 

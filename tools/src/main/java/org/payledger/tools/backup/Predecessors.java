@@ -1,6 +1,7 @@
 package org.payledger.tools.backup;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.payledger.server.archive.TakeOver.Place;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.objects.Location;
 import org.payledger.server.objects.ObjectStore;
+import org.payledger.server.shipping.Archiving;
 import org.payledger.tools.cli.CommandFailure;
 
 /** Stops every cluster that a restored one takes over from, or refuses the restore. */
@@ -43,7 +45,7 @@ final class Predecessors implements AutoCloseable {
         if (takeOver.places().isEmpty()) return;
         say.accept("Making sure that the old cluster has stopped...");
         try {
-            takeOver.claim(cluster, archive, TakeOver.Pause.REAL);
+            takeOver.claim(cluster, archive, Predecessors::waitOutUploads);
         } catch (TakeOver.Declined e) {
             throw new CommandFailure(CommandFailure.describe(e) + ". For a drill, give --copy instead");
         } catch (IOException e) {
@@ -125,5 +127,14 @@ final class Predecessors implements AutoCloseable {
     private static CommandFailure unclaimed(String why) {
         return new CommandFailure(why + ". So nothing would stop the old cluster from paying beside the new one. If its"
                 + " nodes can never start again, give --old-cluster-is-gone");
+    }
+
+    private static void waitOutUploads() throws IOException {
+        try {
+            Thread.sleep(Archiving.DEFAULT.chunkEvery().multipliedBy(3).dividedBy(2));
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
     }
 }
