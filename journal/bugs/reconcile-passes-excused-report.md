@@ -24,5 +24,3 @@ some charges are captured after the edge.
 **What did not work.** At first a neighbour with no row bore out any row that was early. The 158th history had a refund
 that failed in the next period, whose report lacked the failure. That period saw a refund made and undone with no rows,
 and both passed.
-
-**What is left.** Charges that have no ids are still summed, since nothing tells them apart. Their total is checked.

@@ -39,7 +39,13 @@ final class Edge {
     /** The part's rows in the report on the other side, or null if the run lacks that. */
     private final @Nullable List<Row> beyond;
 
-    private Edge(Period period, Story story, boolean isStart, long lateness) {
+    /** Whether that report reaches past all that can have been booked of the part on its side. */
+    private final boolean hasRest;
+
+    /** Whether it is seen to reach as far back as a dispute that was opened just before the period may have been booked. */
+    private final boolean hasLateDisputes;
+
+    private Edge(Period period, Story story, boolean isStart, long lateness, String currency) {
         this.period = period;
         this.story = story;
         this.isStart = isStart;
@@ -48,17 +54,21 @@ final class Edge {
         heard = Math.max(story.before(Step::first, time), madeBefore ? 1 : 0);
         latest = Math.max(heard, story.before(Step::first, time + lateness));
         Side side = isStart ? Side.PREVIOUS : Side.NEXT;
+        hasRest = period.reach().passes(side, currency,
+                isStart ? story.began() - period.lateness() : story.ended() + period.lateness());
+        hasLateDisputes = hasRest || !isStart || period.reach().passes(side, currency, time - 2 * period.lateness());
         beyond = period.reports().contains(side)
                 ? story.neighbours.stream().filter(row -> row.place().side() == side).toList()
                 : null;
     }
 
-    static Edge start(Period period, Story story, boolean mayHaveBegun) {
-        return new Edge(period, story, true, mayHaveBegun ? period.lateness() : 0);
+    static Edge start(Period period, Story story, History history) {
+        return new Edge(period, story, true, history.mayBeginBefore(period.from()) ? period.lateness() : 0,
+                history.made.currency());
     }
 
-    static Edge end(Period period, Story story) {
-        return new Edge(period, story, false, period.lateness());
+    static Edge end(Period period, Story story, History history) {
+        return new Edge(period, story, false, period.lateness(), history.made.currency());
     }
 
     /** The standing by the ledger's own times. */
@@ -81,7 +91,8 @@ final class Edge {
         }
         addOvertaken(all);
         List<Row> rows = beyond;
-        if (rows == null) return all;
+        // The neighbour's own run may have taken such a row for another charge's.
+        if (rows == null || rows.stream().anyMatch(story::mayBeOfSeveral)) return all;
         return all.stream().map(one -> one.verdict.grade() == Grade.EXCUSED && isBorneOut(one, all, rows)
                 ? new Standing(one.steps, one.least, one.most, Verdict.AGREES)
                 : one).toList();
@@ -89,13 +100,13 @@ final class Edge {
 
     /** Whether the neighbour's rows fit this standing, and could not be read by another with no more than an excuse. */
     private boolean isBorneOut(Standing excused, List<Standing> all, List<Row> rows) {
-        int nearest = isStart ? announced() : latest;
-        if (rows.isEmpty() && (excused.steps != nearest || excused.least != story.netAfter(nearest))) return false;
+        if (story.part == Part.DISPUTE && excused.steps < heard && !hasLateDisputes) return false;
+        int furthest = isStart ? 0 : story.steps.size();
+        int nearest = hasRest ? furthest : isStart ? announced() : latest;
+        if (!hasRest && rows.isEmpty() && (excused.steps != nearest || excused.least != story.netAfter(nearest)))
+            return false;
         long net = rows.stream().mapToLong(Row::amount).sum();
-        // Nothing says how far the neighbour reaches.
-        Set<Long> fitting = (isStart
-                ? IntStream.rangeClosed(0, nearest)
-                : IntStream.rangeClosed(nearest, story.steps.size()))
+        Set<Long> fitting = IntStream.rangeClosed(Math.min(nearest, furthest), Math.max(nearest, furthest))
                 .mapToObj(far -> story.netAfter(far) + (isStart ? net : -net)).collect(Collectors.toSet());
         return fitting.contains(excused.least) && all.stream().noneMatch(other -> other.least != excused.least
                 && other.verdict.grade() != Grade.UNDECIDED && fitting.contains(other.least));

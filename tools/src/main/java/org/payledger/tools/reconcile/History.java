@@ -3,6 +3,7 @@ package org.payledger.tools.reconcile;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -62,8 +63,6 @@ final class History {
                 .filter(source -> areNamed() && !source.isEmpty() && !charges.containsKey(source))
                 .collect(Collectors.toSet());
         rows.forEach(row -> storyOf(row, carriers).add(row));
-        charges.forEach((id, one) -> Stream.concat(charge.rows.stream(), charge.neighbours.stream())
-                .filter(row -> row.source().equals(id)).forEach(one::add));
         pairByAmount();
     }
 
@@ -82,13 +81,9 @@ final class History {
                 .map(fact -> fact.about(ids.getOrDefault(fact.subject(), fact.subject())));
     }
 
-    /** The stories that must each match if this one is to. A charge's are its attempts', if each row and fact names its own. */
-    Collection<Story> apart(Story story) {
-        return story == charge && areNamed()
-                && Stream.concat(charge.rows.stream(), charge.neighbours.stream())
-                        .allMatch(row -> charges.containsKey(row.source()))
-                                ? charges.values()
-                                : List.of(story);
+    /** The stories of the charges that a story sums up, by their ids. It is empty unless the ledger was told each id. */
+    Map<String, Story> chargesIn(Story story) {
+        return story == charge && areNamed() ? charges : Map.of();
     }
 
     Collection<Story> stories() {
@@ -238,13 +233,6 @@ final class History {
             if (request != null && !request.reported) pair(request, requests, new HashSet<>());
         });
         requests.forEach((refund, request) -> carryOut(refund, request, carriers));
-        // One refund may be recorded under both its ids. If the ledger took it twice, the total differs.
-        labelled.forEach((id, refunds) -> {
-            Story request = stories.get(new Name(Part.REFUND, id));
-            if (request == null || request.reported) return;
-            refunds.stream().filter(one -> one.requested && !requests.containsKey(one) && one.amount == request.amount)
-                    .findFirst().ifPresent(refund -> carryOut(refund, request, carriers));
-        });
         return carriers;
     }
 
@@ -256,8 +244,14 @@ final class History {
 
     /** Finds a refund for a request, if need be by finding another for the request that has it. */
     private boolean pair(Story request, Map<Story, Story> requests, Set<Story> tried) {
-        for (Story refund : labelled.getOrDefault(request.subject, Set.of())) {
-            if (refund == request || refund.requested || !tried.add(refund)) continue;
+        // One refund may be recorded under both its ids. If the ledger took it twice, the total differs.
+        List<Story> bearers = labelled.getOrDefault(request.subject, Set.of()).stream()
+                .filter(refund -> refund != request && (!refund.requested || refund.amount == request.amount))
+                .sorted(Comparator.comparing((Story refund) -> refund.amount != request.amount)
+                        .thenComparing(refund -> refund.requested))
+                .toList();
+        for (Story refund : bearers) {
+            if (!tried.add(refund)) continue;
             Story rival = requests.get(refund);
             if (rival != null && !pair(rival, requests, tried)) continue;
             requests.put(refund, request);

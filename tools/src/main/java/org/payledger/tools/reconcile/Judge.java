@@ -5,6 +5,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.reconcile.Clue.Category;
 import org.payledger.tools.reconcile.Clue.Learned;
@@ -101,10 +103,9 @@ record Judge(Period period) {
     }
 
     private Verdict verdict(History history, Story story, long expected) {
-        Verdict verdict = Verdict.AGREES;
-        for (Story one : history.apart(story)) {
-            verdict = verdict.and(bestReading(one, history.mayBeginBefore(period.from())));
-        }
+        Function<Story, Verdict> judge = one -> bestReading(one, history);
+        Map<String, Story> charges = history.chargesIn(story);
+        Verdict verdict = charges.isEmpty() ? judge.apply(story) : new Allotment(charges, judge).of(story);
         if (verdict.grade() != Grade.AGREES && isConvertedInPieces(story) && expected > 0) {
             // Each row gives the whole charge's amount, so only a charge that lies within the period is proved.
             return expected == story.net()
@@ -120,9 +121,9 @@ record Judge(Period period) {
                 : verdict;
     }
 
-    private Verdict bestReading(Story story, boolean mayHaveBegun) {
-        Edge start = Edge.start(period, story, mayHaveBegun);
-        Edge end = Edge.end(period, story);
+    private Verdict bestReading(Story story, History history) {
+        Edge start = Edge.start(period, story, history);
+        Edge end = Edge.end(period, story, history);
         Verdict best = new Reading(period, story, start.asHeard(), end.asHeard()).verdict();
         if (best.grade() == Grade.AGREES) return best;
         List<Standing> ends = end.standings();

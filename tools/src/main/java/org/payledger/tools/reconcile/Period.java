@@ -11,7 +11,7 @@ import org.payledger.tools.reconcile.Clue.Side;
  * @param lateness how long news may take to reach the ledger
  * @param reports those that the run has
  */
-record Period(long from, long to, long lateness, Set<Side> reports) {
+record Period(long from, long to, long lateness, Set<Side> reports, Reach reach) {
     static final long NO_END = Long.MAX_VALUE / 2;
 
     private static final long SECOND = 1_000_000;
@@ -19,7 +19,7 @@ record Period(long from, long to, long lateness, Set<Side> reports) {
     private static final long PROMPTLY = 60 * SECOND;
 
     Period(long from, long to, long lateness) {
-        this(from, to, lateness, Set.of(Side.OWN));
+        this(from, to, lateness, Set.of(Side.OWN), new Reach());
     }
 
     boolean holds(long time) {

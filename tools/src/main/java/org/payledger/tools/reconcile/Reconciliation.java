@@ -98,7 +98,8 @@ final class Reconciliation {
         wholeLedger = from == null && to == null;
         this.sources = sources;
         judge = new Judge(new Period(Clue.micros(this.from), end.equals(to) ? Clue.micros(end) : Period.NO_END,
-                scope.lateness.toNanos() / 1_000, sources.stream().map(Source::side).collect(Collectors.toSet())));
+                scope.lateness.toNanos() / 1_000, sources.stream().map(Source::side).collect(Collectors.toSet()),
+                new Reach()));
     }
 
     long rows() {
@@ -152,6 +153,7 @@ final class Reconciliation {
         var byKey = new Workers(KEY_LOOK_UPS);
         for (Report.Line line = report.next(); line != null; line = report.next()) {
             Row row = line.row().on(side);
+            judge.period().reach().add(row);
             String key = line.key();
             if (row.payment().startsWith(Ids.HOLD)) {
                 byKey.run(() -> attribution

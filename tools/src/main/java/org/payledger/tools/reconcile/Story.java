@@ -101,6 +101,18 @@ final class Story {
         return count;
     }
 
+    /** The first time that is known of it. */
+    long began() {
+        long heard = steps.stream().mapToLong(Step::first).min().orElse(0);
+        return opening == null || opening.charged() == 0 ? heard : Math.min(heard, opening.charged());
+    }
+
+    /** When the ledger knew that all its steps were booked, which may be {@link Period#NO_END}. */
+    long ended() {
+        return Math.min(Period.NO_END,
+                steps.stream().mapToLong(step -> Math.max(step.last, step.due)).max().orElse(NEVER));
+    }
+
     /** How much of a refund or dispute came back from one step up to another. */
     long returnedBetween(int start, int end) {
         return IntStream.range(start, end).mapToLong(step -> Math.max(0, change(step))).sum();
@@ -143,6 +155,11 @@ final class Story {
     boolean isNamedByItsRows() {
         return attempts.size() == 1 && !attempts.getFirst().id.isEmpty()
                 && rows.stream().allMatch(row -> row.source().equals(attempts.getFirst().id));
+    }
+
+    /** Whether it has several attempts, and a row names none of them. */
+    boolean mayBeOfSeveral(Row row) {
+        return attempts.size() > 1 && attempts.stream().noneMatch(one -> one.id.equals(row.source()));
     }
 
     /** What a charge's partial captures left over, which the processor books and then releases. */

@@ -22,6 +22,7 @@ import static org.payledger.tools.reconcile.Clues.row;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -199,5 +200,17 @@ class JudgeRefundsTest {
         assertThat(judge(OLD, collected(2), learned(News.REFUND_REQUESTED, "A", 300, 300, 120), labelled,
                 learned(News.REFUND_REQUESTED, "1", 300, takenAgain, 140), row(Category.REFUND, "1", -300, "USD")))
                 .isEqualTo(takenAgain == 0 ? "" : "total differs");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {200, 300})
+    void aRefundUnderBothItsIdsKeepsItsLabelThoughAnotherOnceBoreIt(long other) {
+        Stream<Clue> notices = Stream.of("2A", "1A", "2B").map(ids -> new Learned("p", "", true, News.REFUND_SUCCEEDED,
+                ids.substring(0, 1), ids.substring(1), ids.startsWith("1") ? 300 : other, 0, "", 0, 0, 0, List.of(),
+                130));
+        assertThat(judge(notices.toList(), OLD, collected(2), learned(News.REFUND_REQUESTED, "A", 300, 300, 120),
+                learned(News.REFUND_REQUESTED, "B", other, other, 121),
+                learned(News.REFUND_REQUESTED, "1", 300, 0, 140),
+                row(Category.REFUND, "1", -300, "USD"), row(Category.REFUND, "2", -other, "USD"))).isEmpty();
     }
 }

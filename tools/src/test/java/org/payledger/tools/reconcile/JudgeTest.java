@@ -24,6 +24,7 @@ import static org.payledger.tools.reconcile.Clues.refunded;
 import static org.payledger.tools.reconcile.Clues.row;
 import static org.payledger.tools.reconcile.Clues.rowOf;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -358,5 +359,18 @@ class JudgeTest {
                 learned(News.REFUND_SUCCEEDED, "re.recounted", 300, 300, 140));
         assertThat(judge(heard, row(Category.REFUND, "re", -300, "USD"))).isEmpty();
         assertThat(judge(heard)).isEqualTo("refund missing in report");
+    }
+
+    @Test
+    void errorsInTheRowsOfTwoChargesDoNotCancelThoughTheyHaveNoIds() {
+        List<Clue> twice = List.of(NEW, newsOf("a", News.PAYMENT_SUCCEEDED, 1000, 0, 140),
+                newsOf("b", News.PAYMENT_SUCCEEDED, 700, -700, 150));
+        assertThat(judge(twice, charge(700), charge(1000))).isEmpty();
+        assertThat(judge(twice, charge(400), charge(700), charge(600))).isEmpty();
+        assertThat(judge(twice, charge(800), charge(900))).isEqualTo("charge differs");
+        assertThat(judge(twice, rowOf("a", 700), charge(1000))).isEqualTo("charge differs");
+        assertThat(judge(twice, charge(1700))).isEqualTo("charge differs");
+        assertThat(judge(twice, Collections.nCopies(17, charge(100)).toArray(Clue[]::new)))
+                .isEqualTo("charge undecided");
     }
 }

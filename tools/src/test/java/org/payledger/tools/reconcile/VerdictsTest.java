@@ -125,7 +125,23 @@ class VerdictsTest {
         }
 
         private Period period(int number, Set<Side> reports) {
-            return new Period(edges[number] * SECOND, edges[number + 1] * SECOND, LATENESS * SECOND, reports);
+            return new Period(edges[number] * SECOND, edges[number + 1] * SECOND, LATENESS * SECOND, reports,
+                    new Reach());
+        }
+
+        /** Each period has the adjacent ones as its neighbours, and other payments' rows show how far those reach. */
+        Stream<Difference> withAdjacentReports(List<Row> report) {
+            return IntStream.range(0, 3).boxed().flatMap(number -> {
+                Period period = period(number, Set.of(Side.values()));
+                long from = Math.min(number <= 1 ? -100 : edges[number - 1], edges[number] - LATENESS) * SECOND - 1;
+                long to = Math.max(edges[Math.min(3, number + 2)], edges[number + 1] + LATENESS) * SECOND - 1;
+                for (int others = 0; others < 2; others++) {
+                    period.reach().add(row(Category.CHARGE, "", 1, from).on(Side.PREVIOUS));
+                    period.reach().add(row(Category.CHARGE, "", 1, to).on(Side.NEXT));
+                }
+                return judge(period,
+                        report.stream().filter(row -> row.booked() >= from && row.booked() <= to).toList());
+            });
         }
 
         Stream<Difference> together(List<Row> report) {
@@ -164,6 +180,12 @@ class VerdictsTest {
                 new Place(0, 2));
     }
 
+    private static List<Row> withoutChargeIds(List<Row> report) {
+        return report.stream().map(
+                one -> one.category().part == Part.CHARGE ? row(one.category(), "", one.amount(), one.booked()) : one)
+                .toList();
+    }
+
     private static Stream<Books> histories() {
         return IntStream.range(0, 20_000).mapToObj(Books::new);
     }
@@ -173,6 +195,15 @@ class VerdictsTest {
         histories().forEach(
                 books -> assertThat(books.apart(books.rows)).as("%s", books)
                         .noneMatch(one -> one.finding().isMismatch()));
+    }
+
+    @Test
+    void aRightReportWhoseChargesHaveNoIdsNeverDiffers() {
+        histories().forEach(books -> {
+            List<Row> report = withoutChargeIds(books.rows);
+            assertThat(books.apart(report)).as("%s", books).noneMatch(one -> one.finding().isMismatch());
+            assertThat(books.together(report)).as("%s", books).isEmpty();
+        });
     }
 
     @Test
@@ -191,6 +222,10 @@ class VerdictsTest {
         histories().limit(2000).forEach(books -> books.damaged().forEach(report -> {
             assertThat(books.apart(report)).as("%s as %s", books, report).isNotEmpty();
             assertThat(books.withNeighbours(report)).as("%s as %s", books, report).isNotEmpty();
+            // A shorter period cannot be a neighbour.
+            if (books.edges[2] - books.edges[1] < LATENESS) return;
+            assertThat(books.withAdjacentReports(report)).as("%s as %s", books, report).isNotEmpty();
+            assertThat(books.withAdjacentReports(withoutChargeIds(report))).as("%s as %s", books, report).isNotEmpty();
         }));
     }
 
@@ -202,5 +237,22 @@ class VerdictsTest {
                 .toList();
         long left = excused.stream().filter(books -> books.withNeighbours(books.rows).findAny().isPresent()).count();
         assertThat(left).isLessThan(excused.size() / 2);
+    }
+
+    @Test
+    void neighboursThatAreSeenToCoverAPaymentBearOutMore() {
+        assertThat(
+                histories().limit(2000).filter(books -> books.withAdjacentReports(books.rows).map(Difference::finding)
+                        .distinct().toList().equals(List.of(Difference.Finding.EXCUSED))).count())
+                .isLessThan(75);
+    }
+
+    /** Its dispute is booked at 33, heard of at 42, and won at 70. */
+    @Test
+    void aShortReportBeforeDoesNotShowThatADisputeWasNeverBooked() {
+        var books = new Books(2014);
+        books.edges[1] = books.edges[2] - LATENESS;
+        assertThat(books.rows.removeLast().category()).isEqualTo(Category.DISPUTE_REVERSAL);
+        assertThat(books.withAdjacentReports(books.rows)).isNotEmpty();
     }
 }
