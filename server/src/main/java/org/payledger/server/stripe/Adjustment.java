@@ -80,11 +80,11 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
         String request = PaymentName.label(refund, OWN_REFUND);
         Nature nature = Nature.of(refund.path("balance_transaction"));
         String reason = refund.path("reason").stringValue("");
+        boolean mayBeLabelledLate = event.editsLabels() || (event.mayBeFetched() && !transaction.isEmpty());
         if (reason.equals("expired_uncaptured_charge")) {
             nature = Nature.RELEASE;
-        } else if (nature == Nature.UNKNOWN
-                && (!reason.isEmpty()
-                        || (!event.editsLabels() && (!request.isEmpty() || PaymentName.in(refund) != null)))) {
+        } else if (nature == Nature.UNKNOWN && (!reason.isEmpty()
+                || (!mayBeLabelledLate && (!request.isEmpty() || PaymentName.in(refund) != null)))) {
             // Only a caller makes a refund with a reason or metadata, though one may label a release later.
             nature = Nature.GENUINE;
         }
