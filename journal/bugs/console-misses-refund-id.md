@@ -1,13 +1,14 @@
-# The console finds no payment by a refund's id (open)
+# The console found no payment by a refund's id
 
 **Found by** an independent tester, a model.
 
 **How it showed.** A search for a refund's id had no match.
 
-**Cause.** The ledger indexes references and charges, and keeps a refund's id only among its payment's rows.
+**Cause.** The ledger indexed references and charges, and kept a refund's id only among its payment's rows.
 
-**Fix.** None yet. It needs a row in the index for each refund, a walk over the old ones, and a parameter in the API.
+**Fix.** From cluster version 7 each id and label of a refund is indexed, and the walk over old records adds the earlier
+ones. The console asks `GET /v1/payments?refund=`, which gets 503 until that walk has ended.
 
-**Test.** `ConsoleTest.findsAPaymentByItsRefundsId`, which is expected to fail.
+**Test.** `ConsoleTest.findsAPaymentByItsRefundsId`, and `OldRefundsTest.aSearchByAnyIdOfARefundWaitsForTheWalk`.
 
-**Cost.** None.
+**Cost.** A row with a key of 25 bytes for each such id, which is never evicted.

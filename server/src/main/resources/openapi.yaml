@@ -165,14 +165,15 @@ paths:
         default: {$ref: '#/components/responses/Problem'}
     get:
       operationId: findPayments
-      summary: Find payments by their key, account, reference or charge
-      description: Give exactly one of `key`, `merchant`, `customer`, `reference` and `charge`. The last two take only `cursor` and `limit`. A key that was refused returns that refusal, marked as recorded.
+      summary: Find payments by their key, account, reference, charge or refund
+      description: Give exactly one of `key`, `merchant`, `customer`, `reference`, `charge` and `refund`. The last three take only `cursor` and `limit`. A key that was refused returns that refusal, marked as recorded.
       parameters:
         - {name: key, in: query, schema: {$ref: '#/components/schemas/Key'}}
         - {name: merchant, in: query, schema: {type: string}}
         - {name: customer, in: query, schema: {type: string}}
         - {name: reference, in: query, schema: {$ref: '#/components/schemas/Reference'}}
         - {name: charge, in: query, description: Finds the payments that show this charge now., schema: {$ref: '#/components/schemas/Key'}}
+        - {name: refund, in: query, description: Finds the payments that show a refund with this id now., schema: {$ref: '#/components/schemas/Key'}}
         - $ref: '#/components/parameters/from'
         - $ref: '#/components/parameters/to'
         - $ref: '#/components/parameters/order'

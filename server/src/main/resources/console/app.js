@@ -4,7 +4,7 @@ import { accountPage } from './account.js';
 import { get, meetNode, path, session } from './api.js';
 import { exceptionsPage } from './exceptions.js';
 import { overviewPage } from './overview.js';
-import { holdPage, paymentPage, searchMatch, transactionPage } from './payment.js';
+import { holdPage, paymentPage, refundMatch, searchMatch, transactionPage } from './payment.js';
 import { arrive, enter, leave } from './place.js';
 import { trialBalancePage } from './trial-balance.js';
 import { alertBox, el, failure, muted } from './ui.js';
@@ -32,6 +32,7 @@ async function findPage(query) {
   if (page) return page;
   const ways = {
     'a reference or charge': searchMatch(query),
+    'a refund': refundMatch(query),
     'a key': keyMatch(query),
     'an account': accountPage(query).then(page => ({ id: query, page })),
   };
@@ -40,7 +41,7 @@ async function findPage(query) {
     ...await match.catch(unlessAbsent).catch(error => ({ page: failure(error, ' So there may be more matches.') })),
   })));
   const found = tried.filter(({ id, page }, i) => page && !(id && tried.slice(0, i).some(earlier => earlier.id === id)));
-  if (found.length === 0) throw new Error(`No account, transaction, key, reference or charge matches “${query}”.`);
+  if (found.length === 0) throw new Error(`No account, transaction, key, reference, charge or refund matches “${query}”.`);
   return found.map(({ way, page }) => [found.length > 1 && muted(`As ${way}:`), page]);
 }
 

@@ -55,17 +55,32 @@ export async function paymentPage(id) {
   ];
 }
 
+async function rows(list, field, text) {
+  const page = await get(list, { [field]: text, limit: MOST_FOUND }).catch(error => {
+    if (error.status !== 400) throw error;
+  });
+  return page?.data ?? [];
+}
+
+const asTransaction = ({ id, created }) => ({ id, type: 'payment', time: created });
+
 /** What has a text as its reference or its charge, or null if nothing does. */
 export async function searchMatch(text) {
-  const rows = async (list, field) => (await get(list, { [field]: text, limit: MOST_FOUND }).catch(error => {
-    if (error.status !== 400) throw error;
-  }))?.data ?? [];
-  const [referring, charged] = await Promise.all([rows('/v1/transactions', 'reference'), rows('/v1/payments', 'charge')]);
-  const found = [...referring, ...charged.filter(({ id }) => !referring.some(row => row.id === id))
-    .map(({ id, created }) => ({ id, type: 'payment', time: created }))];
+  const [referring, charged] = await Promise.all([
+    rows('/v1/transactions', 'reference', text), rows('/v1/payments', 'charge', text)]);
+  return match('Reference or charge', text,
+    [...referring, ...charged.filter(({ id }) => !referring.some(row => row.id === id)).map(asTransaction)]);
+}
+
+/** The payments that have a refund with an id, or null if none does. */
+export async function refundMatch(id) {
+  return match('Refund', id, (await rows('/v1/payments', 'refund', id)).map(asTransaction));
+}
+
+async function match(title, text, found) {
   if (found.length === 1 && found[0].type === 'payment') return { id: found[0].id, page: await paymentPage(found[0].id) };
   return found.length === 0 ? null : { page: [
-    heading('Reference or charge', text),
+    heading(title, text),
     card('Transactions', muted(found.length >= MOST_FOUND ? `Only the first ${MOST_FOUND} are shown.` : 'Oldest first'),
       table(['Time (UTC)', 'Type', 'Id'], found.map(row => [time(row.time), words(row.type), idLink(row.id)]))),
   ] };

@@ -2,5 +2,5 @@ package org.payledger.ledger.model;
 
 /** What transactions can be found by. They are stored by ordinal. */
 public enum SearchBy {
-    REFERENCE, CHARGE
+    REFERENCE, CHARGE, REFUND
 }

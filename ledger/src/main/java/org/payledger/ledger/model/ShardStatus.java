@@ -12,10 +12,10 @@ import org.payledger.codec.Since;
  * @param shardsKnown one more than the highest shard that it has exchanged slots with, or than the first shards
  * @param recordsToBackfill how many from before cluster version 5 it has yet to go through, or null if it is done
  * @param version the cluster version of its latest entry, or null before 5
- * @param hasHoldEndsToIndex true or null
+ * @param hasRecordsToIndex true or null
  * @param awaitsResending true while lost requests may still be sent again, and otherwise null
  */
 public record ShardStatus(long clock, long lastPosition, List<Total> totals, List<Long> openCases,
         long parkedKeys, int shardsKnown, @Since(5) @Nullable Long recordsToBackfill,
-        @Since(5) @Nullable Integer version, @Since(7) @Nullable Boolean hasHoldEndsToIndex,
+        @Since(5) @Nullable Integer version, @Since(7) @Nullable Boolean hasRecordsToIndex,
         @Since(7) @Nullable Boolean awaitsResending) {}

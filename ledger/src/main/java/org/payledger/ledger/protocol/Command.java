@@ -13,6 +13,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.model.Turnover;
 
@@ -307,11 +308,16 @@ public sealed interface Command {
     /** Indexes what {@link Query.UnindexedRecords} has shown up to a position. */
     @Tag(240)
     @Since(7)
-    record IndexHoldEnds(List<End> ends, long upTo) implements Command, Relayed {
+    record IndexOldRecords(List<Row> rows, long upTo) implements Command, Relayed {
         public static final int MOST = 400;
 
-        public record End(String reference, long time, long position) {}
+        public record Row(SearchBy by, String text, long time, long position) {}
     }
+
+    /** Lists those of a payment's refunds that cluster version 6 may have taken twice. */
+    @Tag(241)
+    @Since(7)
+    record ReviewRefunds(TransactionId payment) implements Command {}
 
     /** Keeps a page of {@link Reply.Summed}, unless its last record has been lost. */
     @Tag(230)

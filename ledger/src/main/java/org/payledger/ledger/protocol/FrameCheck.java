@@ -145,7 +145,8 @@ public final class FrameCheck {
             case Command.Restate restate -> key(restate.key());
             case Command.Adopt adopt -> parcel(adopt.claim());
             case Command.KeepTurnover keep -> turnover(keep.turnover());
-            case Command.IndexHoldEnds index -> index.ends().forEach(end -> time(end.time()));
+            case Command.ReviewRefunds review -> require(review.payment().position() > 0, "a position");
+            case Command.IndexOldRecords index -> index.rows().forEach(row -> time(row.time()));
             case Command.Freeze freeze -> turnover(freeze.turnover());
             case Command.Thaw thaw -> thaw.rows().forEach(row -> require(row.key().length > 0, "a row's key"));
             case Command.ThawWatched _,Command.PackUses _,Command.Evict _,Command.Relocate _ -> {

@@ -143,7 +143,8 @@ final class Commands {
                 yield new Reply.Status(state.status());
             }
             case Command.ForgetKeys(long before) -> state.horizons.forgetBefore(before);
-            case Command.IndexHoldEnds index -> state.oldHoldEnds.index(index);
+            case Command.IndexOldRecords index -> state.oldRecords.index(index);
+            case Command.ReviewRefunds(TransactionId payment) -> state.payments.reviewOldRefunds(payment);
             case Command.KeepTurnover keep -> state.turnovers.keep(keep);
             case Command.Freeze freeze -> state.eviction.freeze(freeze);
             case Command.ThawWatched _ -> state.eviction.thawWatched();

@@ -15,7 +15,7 @@ import org.payledger.ledger.shard.accounts.SubAccounts;
 import org.payledger.ledger.shard.accounts.Turnovers;
 import org.payledger.ledger.shard.cases.Cases;
 import org.payledger.ledger.shard.journal.Journal;
-import org.payledger.ledger.shard.journal.OldHoldEnds;
+import org.payledger.ledger.shard.journal.OldRecords;
 import org.payledger.ledger.shard.keys.BackfillWait;
 import org.payledger.ledger.shard.keys.KeyBook;
 import org.payledger.ledger.shard.keys.KeyUses;
@@ -58,7 +58,7 @@ final class Components {
     final Journal journal;
     final Recount recount;
     final Turnovers turnovers;
-    final OldHoldEnds oldHoldEnds;
+    final OldRecords oldRecords;
     final AccountBook book;
     final Postings postings;
     final SubAccounts spans;
@@ -101,7 +101,7 @@ final class Components {
         journal = new Journal(number, store, rows, header);
         recount = new Recount(rows, header);
         book = new AccountBook(store, header, ownedSlots);
-        oldHoldEnds = new OldHoldEnds(store, journal);
+        oldRecords = new OldRecords(store, journal);
         turnovers = new Turnovers(store, journal, book);
         jumps = new ClockJumps(header, number < genesis.shards());
         cases = new Cases(number, genesis, store, rules, header);
@@ -144,7 +144,7 @@ final class Components {
         return new ShardStatus(header.clock, journal.lastPosition(), header.totals.list(),
                 header.openCases(),
                 header.parkedKeys, ownedSlots.shardsKnown(), backfill.recordsLeft(),
-                header.statedVersion(), oldHoldEnds.isUnderWay() ? true : null,
+                header.statedVersion(), oldRecords.isUnderWay() ? true : null,
                 resending.isUnderWay() ? true : null);
     }
 }

@@ -15,6 +15,7 @@ import org.payledger.ledger.shard.recovery.RivalResults;
 import org.payledger.ledger.shard.state.Effort;
 import org.payledger.ledger.shard.state.Evicted;
 import org.payledger.ledger.shard.state.GuardedStore;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** Hands each query to the component that answers it. */
 final class Queries {
@@ -93,10 +94,11 @@ final class Queries {
             case Query.Entries entries -> state.accounts.entries(entries);
             case Query.EarlierEntries entries -> state.accounts.earlierEntries(entries);
             case Query.Records(long position, long time, int limit) -> state.journal.after(position, time, limit);
-            case Query.Indexed indexed -> indexed.by() == SearchBy.CHARGE && !state.turnovers.hasIndexedOldCharges()
-                    ? Reply.LATER
-                    : state.oldHoldEnds.search(indexed);
-            case Query.UnindexedRecords _ -> state.oldHoldEnds.page();
+            case Query.Indexed indexed -> (indexed.by() == SearchBy.CHARGE && !state.turnovers.hasIndexedOldCharges())
+                    || (indexed.by() == SearchBy.REFUND && !state.header.follows(RuleVersion.V0_7))
+                            ? Reply.LATER
+                            : state.oldRecords.search(indexed);
+            case Query.UnindexedRecords _ -> state.oldRecords.page();
             case Query.Summing summing -> state.turnovers.sum(summing);
             case Query.Evictable evictable -> state.eviction.next(evictable, state.packer.isDue());
             case Query.ListedUse use -> state.uses.packed.find(use);

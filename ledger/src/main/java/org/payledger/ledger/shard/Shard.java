@@ -102,7 +102,7 @@ public final class Shard {
         state.horizons.enter(version);
         boolean reachesVersion6 = version.atLeast(RuleVersion.V0_6) && !state.header.follows(RuleVersion.V0_6);
         if (version.atLeast(RuleVersion.V0_7) && !state.header.follows(RuleVersion.V0_7))
-            state.oldHoldEnds.noteUpgrade();
+            state.oldRecords.noteUpgrade();
         state.header.enter(version);
         if (reachesVersion6) state.turnovers.noteUpgrade();
         state.lost.milestones.beginEntry(leaderClockMicros, stopwatch);

@@ -14,6 +14,7 @@ import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Case;
+import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Recorded;
@@ -107,6 +108,21 @@ final class EntryWorkTest {
         each(30, i -> ledger.gateway.submit("order" + i, LedgerScript.payment("ann", "shop", 1001, 0)));
         assertThat(ledger.mostFrameBytes).isLessThan(3 * MEGABYTE);
         assertThat(ledger.balance("shop")).isEqualTo(30);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keysWhoseManyFactsAreOverdueTakeSeveralEntries(boolean paid) {
+        each(30_000, i -> ledger.gateway.notifyByKey("order" + i / 1000, Story.notice("refund amount=1 id=r" + i),
+                PrerequisiteFetcher.ALWAYS));
+        ledger.pass(2 * LedgerScript.DAY);
+        ledger.mostFrameBytes = 0;
+        if (paid) each(30, i -> ledger.gateway.submit("order" + i, LedgerScript.payment("ann", "shop", 1001, 0)));
+        else
+            each(30, i -> ledger.gateway.notifyByKey("order" + i, Fact.SUCCEEDED));
+        assertThat(ledger.mostFrameBytes).isLessThan(2 * MEGABYTE);
+        assertThat(openCases()).isEqualTo(30_000);
+        assertThat(ledger.balance("shop")).isEqualTo(paid ? 30_030 : 0);
     }
 
     @Test

@@ -23,7 +23,6 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.simulation.World;
-import org.payledger.testkit.KnownIssue;
 
 /** A move of slots, or a gateway's death, changes nothing that a caller can see of parked facts and exceptions. */
 final class MovedNoticesTest extends LedgerScript {
@@ -48,7 +47,6 @@ final class MovedNoticesTest extends LedgerScript {
     }
 
     @Test
-    @KnownIssue(symptom = "the exceptions.*UNMATCHED")
     void aFactThatWasGivenUpIsNoLongerListedOnceItIsApplied() {
         world.await(gateway.notifyByKey(key, REFUND));
         sweepAfter(2 * DAY);
@@ -56,6 +54,30 @@ final class MovedNoticesTest extends LedgerScript {
         world.await(gateway.notifyByKey(key, REFUND));
         sweepAfter(0);
         assertThat(openCases()).as("the exceptions").isEmpty();
+    }
+
+    @Test
+    void onlyTheFactsThatTheKeysPaymentHasAreWithdrawn() {
+        Fact other = new Fact(Fact.Type.REFUND_SUCCEEDED, "other", 40);
+        Fact lost = new Fact(Fact.Type.DISPUTE_LOST, "d", 5);
+        List.of(Fact.SUCCEEDED, REFUND, other, lost).forEach(fact -> world.await(gateway.notifyByKey(key, fact)));
+        sweepAfter(2 * DAY);
+        Recorded payment = value(submit(key, payment(ann, shop, 100, 0)));
+        List.of(Fact.SUCCEEDED, new Fact(Fact.Type.REFUND_FAILED, "r", 40), new Fact(Fact.Type.DISPUTE_OPENED, "d", 5))
+                .forEach(fact -> world.await(gateway.notify(payment.id(), fact)));
+        sweepAfter(0);
+        assertThat(world.await(gateway.cases(true, null, 10)).data()).extracting(listed -> listed.raised().detail())
+                .containsExactlyInAnyOrder(other.describe(), lost.describe());
+    }
+
+    @Test
+    void aFailureThatMayBeOfAnExpiredKeysPaymentStaysListedThoughTheNextOneFails() {
+        submit(key, payment(ann, shop, 100, 0));
+        sweepAfter(40 * DAY);
+        world.await(gateway.notifyByKey(key, Fact.FAILED));
+        world.await(gateway.notify(value(submit(key, payment(ann, shop, 100, 0))).id(), Fact.FAILED));
+        sweepAfter(0);
+        assertThat(openCases()).contains(Case.Kind.UNMATCHED);
     }
 
     @Test

@@ -96,6 +96,10 @@ final class OneShard extends LonePort {
         open().forEach(listed -> await(gateway.closeCase(listed.id(), "seen")));
     }
 
+    void pass(long micros) {
+        clock += micros;
+    }
+
     /** Lets time pass, then runs the janitor often enough to go round. */
     void sweepAfter(long micros) {
         clock += micros;

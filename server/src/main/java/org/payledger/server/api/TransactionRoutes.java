@@ -109,19 +109,21 @@ final class TransactionRoutes {
     }
 
     private static CompletableFuture<Response> payments(Request request) {
-        Query query = request.query("key", "merchant", "customer", "reference", "charge", "from", "to", "order",
-                "cursor",
-                "limit");
+        Query query = request.query("key", "merchant", "customer", "reference", "charge", "refund", "from", "to",
+                "order", "cursor", "limit");
         String key = query.get("key");
         String merchant = query.get("merchant");
         String customer = query.get("customer");
-        if (Stream.of("key", "merchant", "customer", "reference", "charge").filter(name -> query.get(name) != null)
+        if (Stream.of("key", "merchant", "customer", "reference", "charge", "refund")
+                .filter(name -> query.get(name) != null)
                 .count() != 1) {
             throw Problem
-                    .invalid("the query needs exactly one of 'key', 'merchant', 'customer', 'reference' and 'charge'");
+                    .invalid(
+                            "the query needs exactly one of 'key', 'merchant', 'customer', 'reference', 'charge' and 'refund'");
         }
         if (query.get("reference") != null) return search(request, "reference", SearchBy.REFERENCE);
         if (query.get("charge") != null) return search(request, "charge", SearchBy.CHARGE);
+        if (query.get("refund") != null) return search(request, "refund", SearchBy.REFUND);
         if (key != null) {
             request.expectRecords(1);
             return IdempotencyKey.of(key, "'key'").ifUsable(request.gateway(), () -> byKey(request, key));

@@ -26,9 +26,9 @@ public final class Finalization {
             return List.of("Wait while the shards go through " + left + " more records from before version 5."
                     + " Until then, a notification that names a key gets 503, and no slots move.");
         }
-        if (shards.stream().anyMatch(shard -> shard.hasHoldEndsToIndex() != null)) {
-            return List.of("Wait while the shards index the voids and expiries from before version 7."
-                    + " Until then, a search for transactions by the reference of such a hold may get 503.");
+        if (shards.stream().anyMatch(shard -> shard.hasRecordsToIndex() != null)) {
+            return List.of("Wait while the shards index the refunds, voids and expiries from before version 7."
+                    + " Until then, a search by refund, or by the reference of such a hold, may get 503.");
         }
         int next = map.clusterVersion() + 1;
         long ready = reports.stream().filter(report -> report.supports().includes(next)).count();

@@ -15,7 +15,6 @@ import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.SaleIds;
-import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
@@ -51,7 +50,8 @@ final class Naming {
         if (first == null) return true;
         if (file.payment.isEmpty()) {
             file.payment = resolve(first, file.state.created());
-            if (file.payment.isEmpty() && first.byKey() && mayHaveOutlivedItsKey()) file.payment = boundPayment();
+            if (file.payment.isEmpty() && first.byKey() && mayHaveOutlivedItsKey())
+                file.payment = paymentThatHeard(first);
         } else if (name != null) {
             file.payment = present(file.payment);
         }
@@ -207,7 +207,7 @@ final class Naming {
             moveTo(name, payment);
             return agrees;
         }
-        if (payment.isEmpty()) return contradict(first, name, "");
+        if (payment.isEmpty() && !file.isMistyped()) return contradict(first, name, "");
         if (!file.payment.isEmpty()) {
             Tracked named = sale(file.payment).isPresent() ? null : sale(payment).orElse(null);
             if (named == null) return contradict(first, name, "");
@@ -235,7 +235,7 @@ final class Naming {
     /** Earlier events still bear a name that meant no payment, and may come at any time. */
     private boolean isCorrected(PaymentName name, String payment) {
         boolean mistyped = !name.byKey() && payment.isEmpty();
-        if (file.payment.isEmpty()) return file.isMistyped() ? mistyped : isEndedHold(payment);
+        if (file.payment.isEmpty()) return mistyped || (!file.isMistyped() && isEndedHold(payment));
         return mistyped || sale(payment).map(Naming::hasEnded).orElse(file.moves.former().contains(name))
                 || isRefusedKey(name);
     }
@@ -309,17 +309,20 @@ final class Naming {
         return now - file.state.created() > ledger.gateway().rules().retentionMicros();
     }
 
-    /** The id of the payment that this charge has collected, or else empty. */
-    private String boundPayment() {
+    /** The id of the payment that has taken this charge's notices, or else empty. */
+    private String paymentThatHeard(PaymentName key) {
         String cursor = null;
         do {
             String from = cursor;
             Page<Tracked> page = ledger
-                    .call(gateway -> gateway.searches().payments(SearchBy.CHARGE, file.id, from, PAGE_ROWS)).join()
+                    .call(gateway -> gateway.searches().paymentsToldOf(file.id, from, PAGE_ROWS)).join()
                     .page();
             for (Tracked payment : page.data()) {
                 Charge bound = payment.view().charge();
-                if (bound != null && !bound.hasOwnFormat()) return ids.format(payment.recorded());
+                boolean isIts = (bound != null && hasThisCharge(payment))
+                        ? !bound.hasOwnFormat()
+                        : SaleIds.of(ids, payment.recorded()).hasKey(key.text());
+                if (isIts) return ids.format(payment.recorded());
             }
             cursor = page.nextCursor();
         } while (cursor != null);

@@ -15,7 +15,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.shard.state.RuleVersion;
-import org.payledger.testkit.KnownIssue;
 
 /** Only money that Stripe is known to have captured is confirmed, and what it released is taken off once. */
 class StripeCapturesTest extends StripeScript {
@@ -190,13 +189,26 @@ class StripeCapturesTest extends StripeScript {
         expectCard("succeeded", isRelease ? 6000 : 2000);
     }
 
-    @Test
-    @KnownIssue(symptom = "refused or listed")
-    void aReleaseThatIsRecordedBeforeTheUpgradeIsFinalizedIsRefusedOrListed() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReleaseCannotBeRecordedBeforeTheUpgradeIsFinalizedButARefundOfItsAmountCan(boolean ownId) throws IOException {
         Sale sale = cardSale(false, RuleVersion.V0_6).authorize().captureWithOldSdk(6000);
         rig.push();
-        assertThat(record("rest", 4000, sale.lastRefund.getId()) == 422 || !rig.exceptions().isEmpty())
-                .as("refused or listed").isTrue();
+        assertThat(record("rest", 4000, sale.lastRefund.getId())).isEqualTo(503);
+        assertThat(record("back", 4000, "")).isEqualTo(503);
+        expectCard("succeeded", 6000);
+        String refund = ownId ? "own" : sale.refund(4000).getId();
+        rig.push();
+        assertThat(record("back", 4000, refund)).isEqualTo(201);
+        expectCard("succeeded", 2000);
+    }
+
+    @Test
+    void aRetryOfARequestThatMayBeTheReleaseIsAnsweredBeforeTheUpgradeIsFinalized() throws IOException {
+        cardSale(false, RuleVersion.V0_6).authorize().captureWithOldSdk(6000);
+        assertThat(record("rest", 4000, "")).isEqualTo(201);
+        rig.push();
+        assertThat(record("rest", 4000, "")).isEqualTo(201);
     }
 
     @Test
@@ -226,6 +238,18 @@ class StripeCapturesTest extends StripeScript {
         rig.account.emit("refund.updated", sale.lastRefund);
         rig.push();
         expectCard("succeeded", 6000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"payledger_key", "payledger_refund"})
+    void aReleaseThatIsLabelledBeforeItsThinEventComesStaysARelease(String field) throws IOException {
+        Sale sale = cardSale(true).authorize().captureWithOldSdk(6000);
+        sale.lastRefund.setMetadata(Map.of(field, CARD));
+        rig.thin("charge.captured", sale.charge.getId());
+        rig.thin("refund.created", sale.lastRefund.getId());
+        expectCard("succeeded", 6000);
+        rig.thin("refund.created", sale.refund(4000, "succeeded", Map.of("payledger_refund", "own")).getId());
+        expectCard("succeeded", 2000);
     }
 
     /** Sends the new events, of which those of one type name an API request. */

@@ -2,28 +2,13 @@ package org.payledger.tools.everyday;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.security.auth.module.UnixSystem;
 import java.net.URI;
-import java.time.Duration;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.stream.StreamSupport;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.parallel.ResourceLock;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebElement;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.interactions.Actions;
-import org.payledger.client.LedgerClient;
 import org.payledger.client.model.Account;
 import org.payledger.client.model.ExceptionCase;
 import org.payledger.client.model.NewAccount;
@@ -33,59 +18,12 @@ import org.payledger.client.model.NewTransfer;
 import org.payledger.client.model.Notification;
 import org.payledger.client.model.Payment;
 import org.payledger.client.model.Split;
-import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.cluster.TestCluster;
 
-/** The console in headless Chromium, served by a real node. */
-@ExtendWith(SharedCluster.class)
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-@ResourceLock("the shared cluster")
-class ConsoleTest {
-    private static final String MARKUP = "<img src=x onerror=alert(1)><b>bold</b>";
-
-    private final TestCluster cluster;
-    private final LedgerClient client;
-    private final ChromeDriver browser;
-
+/** The console's searches, payments, exceptions and overview. */
+class ConsoleTest extends ConsoleScript {
     ConsoleTest(TestCluster cluster) {
-        this.cluster = cluster;
-        client = cluster.client().build();
-        var options = new ChromeOptions()
-                .setBinary(Programs.find("chromium", "chromium-browser", "google-chrome").toFile())
-                .addArguments("--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",
-                        "--disable-background-networking", "--disable-component-update", "--window-size=1360,1200");
-        // Chromium's sandbox does not start as root.
-        if (new UnixSystem().getUid() == 0) options.addArguments("--no-sandbox");
-        browser = new ChromeDriver(
-                new ChromeDriverService.Builder().usingDriverExecutable(Programs.find("chromedriver").toFile()).build(),
-                options);
-        browser.manage().timeouts().implicitlyWait(Duration.ofSeconds(30));
-    }
-
-    @AfterAll
-    void quit() {
-        browser.quit();
-    }
-
-    @BeforeEach
-    void open() {
-        browser.get("about:blank");
-        browser.get(cluster.nodes().urls().getFirst() + "/#key=" + cluster.nodes().apiKey());
-        await("//h2[.='Shards and replicas']");
-    }
-
-    private WebElement await(String xpath) {
-        return browser.findElement(By.xpath(xpath));
-    }
-
-    private String text() {
-        return await("//main").getText();
-    }
-
-    private void search(String query) {
-        WebElement box = await("//input[@name='query']");
-        box.clear();
-        box.sendKeys(query + "\n");
+        super(cluster);
     }
 
     @Test
@@ -217,7 +155,6 @@ class ConsoleTest {
     }
 
     @Test
-    @KnownIssue(symptom = "what is found.*No account")
     void findsAPaymentByItsRefundsId() {
         String id = pay("web-refunded", 100);
         client.refund("web-refunded-1", new NewRefund(id, 5, "re_web", Map.of())).join().orThrow();
@@ -251,102 +188,6 @@ class ConsoleTest {
         assertThat(text()).contains(paid.id());
         search(shop);
         await("//h2[.='Sub-accounts']");
-    }
-
-    @Test
-    void pagesAStatementWhoseBalanceIsBeyondADouble() {
-        client.createAccount(NewAccount.merchant("web-rich", "JPY")).join().orThrow();
-        IntStream.range(0, 51).mapToObj(i -> client.transfer("web-rich-" + i,
-                new NewTransfer("funding:JPY", "web-rich", (1L << 53) - 1, "JPY"))).toList()
-                .forEach(outcome -> outcome.join().orThrow());
-        search("web-rich");
-        await("//button[.='Show more']").click();
-        assertThat(await("//tr[51]/td[5]").getText()).isEqualTo("9,007,199,254,740,991 JPY");
-        assertThat(await("//tbody/tr[1]").getText()).endsWith("459,367,161,991,790,541 JPY");
-        assertThat(await("//h2[.='Balance']/../strong").getText()).isEqualTo("459,367,161,991,790,541 JPY");
-    }
-
-    /** Opens a merchant with entries of 0.01, 0.02 and so on. */
-    private void openWithEntries(String shop, int entries) {
-        client.createAccount(NewAccount.merchant(shop, "ZAR")).join().orThrow();
-        for (int i = 1; i <= entries; i++)
-            client.transfer(shop + i, new NewTransfer("funding:ZAR", shop, i, "ZAR")).join().orThrow();
-    }
-
-    private void showDates(LocalDate from, LocalDate to) {
-        WebElement form = await("//form[@class='range']");
-        browser.executeScript("arguments[0].from.value = arguments[1]; arguments[0].to.value = arguments[2]", form,
-                from.toString(), to.toString());
-        await("//button[.='Show']").click();
-    }
-
-    private String pay(String name, long amount) {
-        client.createAccount(NewAccount.customer(name + "-buyer", "NZD", amount)).join().orThrow();
-        client.createAccount(NewAccount.merchant(name + "-shop", "NZD")).join().orThrow();
-        return client.pay(name, new NewPayment(name + "-buyer", name + "-shop", amount, 0, "NZD")).join().orThrow()
-                .id();
-    }
-
-    @Test
-    void givesAStatementForAnyDatesNewestFirstAndKeepsThemOnAReload() {
-        openWithEntries("web-dated", 3);
-        List<LocalDate> days = StreamSupport
-                .stream(client.statement("web-dated", null, null).entries().spliterator(), false)
-                .map(line -> LocalDate.ofInstant(line.time(), ZoneOffset.UTC)).toList();
-        search("web-dated");
-        showDates(days.getFirst(), days.getLast());
-        browser.navigate().refresh();
-        assertThat(await("//tbody/tr[1]").getText()).endsWith("+0.03 ZAR 0.06 ZAR");
-        assertThat(await("//tbody/tr[3]").getText()).endsWith("+0.01 ZAR 0.01 ZAR");
-        assertThat(await("//input[@name='to']").getDomProperty("value")).isEqualTo(days.getLast().toString());
-
-        showDates(days.getFirst().minusDays(9), days.getFirst().minusDays(1));
-        await("//p[.='No entries.']");
-        assertThat(text()).contains("closes at 0.00 ZAR");
-        showDates(days.getLast().plusDays(2), days.getLast().plusDays(2));
-        await("//p[.='from is in the future']");
-
-        await("//option[.='Oldest first']").click();
-        showDates(days.getFirst(), days.getLast());
-        assertThat(await("//tbody/tr[td[.='transfer']]").getText()).endsWith("+0.01 ZAR 0.01 ZAR");
-    }
-
-    @Test
-    void keepsItsPlaceInALongStatementOnBackAndOnAReloadThoughEntriesHaveCome() {
-        openWithEntries("web-long", 110);
-        search("web-long");
-        await("//button[.='Show more']").click();
-        WebElement link = await("//tr[90]//a");
-        browser.executeScript("arguments[0].scrollIntoView({block: 'center'})", link);
-        String id = link.getText();
-        Object scrolled = browser.executeScript("return scrollY");
-        assertThat(scrolled).isNotEqualTo(0L);
-        link.click();
-        await("//h2[.='Entries']");
-        client.transfer("web-long-late", new NewTransfer("funding:ZAR", "web-long", 1, "ZAR")).join().orThrow();
-
-        for (Runnable comeBack : List.<Runnable>of(browser.navigate()::back, browser.navigate()::refresh)) {
-            comeBack.run();
-            assertThat(await("//tr[90]//a").getText()).isEqualTo(id);
-            assertThat(browser.executeScript("return scrollY")).isEqualTo(scrolled);
-            assertThat(await("//input[@name='query']").getDomProperty("value")).isEqualTo("web-long");
-        }
-    }
-
-    @Test
-    void keepsTheFirstPageOfAStatementOnceARowWasOpenedAndSaysThatItIsEarlier() {
-        openWithEntries("web-busy", 3);
-        search("web-busy");
-        await("//tbody/tr[2]//a").click();
-        await("//h2[.='Entries']");
-        client.transfer("web-busy-late", new NewTransfer("funding:ZAR", "web-busy", 9, "ZAR")).join().orThrow();
-        for (Runnable comeBack : List.<Runnable>of(browser.navigate()::back, browser.navigate()::refresh)) {
-            comeBack.run();
-            assertThat(await("//section[.//h2='Statement']//tbody/tr[1]").getText()).endsWith("+0.03 ZAR 0.06 ZAR");
-        }
-        await("//p[contains(., 'as you left it')]");
-        await("//button[.='Show']").click();
-        await("//tbody/tr[1][contains(., '0.15')]");
     }
 
     @Test
@@ -450,21 +291,6 @@ class ConsoleTest {
         unblock.click();
         await("//button[.='Block debits']");
         assertThat(cluster.run("show", "--json", "web-block-shop")).contains("active");
-    }
-
-    @Test
-    void showsATrialBalanceThatClosesForAnyDates() {
-        client.createAccount(NewAccount.customer("web-books", "MOP", 1234)).join().orThrow();
-        await("//nav/a[.='Books']").click();
-        assertThat(await("//section[.//h2='MOP']//tbody/tr[last()]").getText())
-                .isEqualTo("Total 0.00 MOP 12.34 MOP 12.34 MOP 0.00 MOP");
-        showDates(LocalDate.of(2001, 1, 1), LocalDate.of(2001, 1, 31));
-        await("//p[.='No entries.']");
-        showDates(LocalDate.of(2001, 2, 1), LocalDate.of(2001, 1, 1));
-        await("//p[.='from is later than to']");
-        showDates(LocalDate.of(2001, 1, 1), LocalDate.now(ZoneOffset.UTC).plusDays(1));
-        await("//h2[.='MOP']");
-        assertThat(text()).contains("has not ended");
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Since;
 import org.payledger.ledger.gateway.calls.Calls;
@@ -15,7 +16,6 @@ import org.payledger.ledger.gateway.calls.Merge;
 import org.payledger.ledger.gateway.calls.Page;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.Cause;
-import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.Tracked;
@@ -57,22 +57,37 @@ public final class Searches {
                 .thenCompose(from -> page(from, limit, row -> reference.equals(row.cause().reference())));
     }
 
-    /** Payments as they are now. By charge, those that show it now. */
+    /** Payments as they are now. By charge or refund, those that show it now. */
     public CompletableFuture<PaymentList> payments(SearchBy by, String text, @Nullable String cursor, int limit) {
-        boolean byCharge = by == SearchBy.CHARGE;
+        if (by == SearchBy.REFUND && !isAtVersion7.getAsBoolean())
+            throw new Unavailable("refunds are indexed only once an operator has run `payledger cluster finalize`",
+                    false);
+        return payments(by, text, cursor, limit, payment -> shows(payment, by, text));
+    }
+
+    /** The payments that a charge has collected or had waited for, and seldom one more by chance. */
+    public CompletableFuture<PaymentList> paymentsToldOf(String charge, @Nullable String cursor, int limit) {
+        return payments(SearchBy.CHARGE, charge, cursor, limit, _ -> true);
+    }
+
+    private CompletableFuture<PaymentList> payments(SearchBy by, String text, @Nullable String cursor, int limit,
+            Predicate<Tracked> wanted) {
         return start(by, text, true, cursor).thenCompose(from -> page(from, limit,
                 row -> row.cause() instanceof Cause.Payment
-                        && (byCharge || text.equals(row.cause().reference())))
+                        && (by != SearchBy.REFERENCE || text.equals(row.cause().reference())))
                 .thenCompose(page -> new PaymentPages(calls).track(page, from::after))
                 .thenApply(page -> new PaymentList(from.asOf, new Page<>(page.data().stream()
-                        .filter(payment -> !byCharge
-                                || shows(payment, text))
+                        .filter(wanted)
                         .toList(), page.nextCursor()))));
     }
 
-    private static boolean shows(Tracked payment, String charge) {
-        Charge bound = payment.view().charge();
-        return bound != null && bound.id().equals(charge);
+    private static boolean shows(Tracked payment, SearchBy by, String text) {
+        return switch (by) {
+            case REFERENCE -> true;
+            case CHARGE -> Stream.ofNullable(payment.view().charge()).anyMatch(bound -> bound.id().equals(text));
+            case REFUND -> payment.view().lines().stream().anyMatch(line -> line.fact().type().isRefund()
+                    && (line.fact().id().equals(text) || line.processorId().equals(text)));
+        };
     }
 
     private CompletableFuture<Cursor> start(SearchBy by, String text, boolean paymentsOnly, @Nullable String cursor) {

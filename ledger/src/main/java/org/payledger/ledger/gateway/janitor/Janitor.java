@@ -70,10 +70,11 @@ public final class Janitor {
     private final int shard;
     private final List<Chore> chores;
     private final Reclaimer reclaimer;
+    private final SettledNotices settled;
     private @Nullable LossRecovery mender;
     private @Nullable OldLossReview review;
     private boolean hasVersion6;
-    private boolean hasHoldEndsToIndex;
+    private boolean hasRecordsToIndex;
     private int forcedQuorums;
     private long soundMicros;
 
@@ -86,6 +87,7 @@ public final class Janitor {
         calls = gateway.calls;
         this.shard = shard;
         reclaimer = new Reclaimer(gateway, shard);
+        settled = new SettledNotices(gateway, shard);
         StrayLinks strayLinks = new StrayLinks(calls, shard, gateway.rules().idleMicros());
         SharedHorizon horizon = new SharedHorizon(gateway);
         Summer summer = new Summer(calls, shard);
@@ -93,13 +95,14 @@ public final class Janitor {
                 cursor -> calls.write(shard, new Command.Tick()).thenAccept(reply -> saw(reply, summer))
                         .thenApply(_ -> cursor)),
                 new Chore(SUMMED_PAGES_PER_RUN, _ -> summer.step().thenApply(more -> new byte[more ? 1 : 0])),
-                new Chore(BACKFILL_PAGES_PER_RUN, _ -> hasHoldEndsToIndex
-                        ? new HoldEndIndexer(calls, shard).step().thenApply(more -> new byte[more ? 1 : 0])
+                new Chore(BACKFILL_PAGES_PER_RUN, _ -> hasRecordsToIndex
+                        ? new OldRecordsWalk(gateway, shard).step().thenApply(more -> new byte[more ? 1 : 0])
                         : completedFuture(new byte[0])),
                 new Chore(DEBT_PAGES_PER_RUN, cursor -> eachName(new Query.Debtors(cursor), this::repay)),
                 new Chore(cursor -> eachName(new Query.IdleParts(cursor), this::retire)),
                 new Chore(cursor -> eachName(new Query.ParkedKeys(cursor), key -> gateway.notices.review(shard, key))),
                 new Chore(cursor -> carryReferrals().thenApply(_ -> cursor)),
+                new Chore(cursor -> settled.run().thenApply(_ -> cursor)),
                 new Chore(cursor -> strayLinks.run().thenApply(_ -> cursor)),
                 new Chore(cursor -> flagOverdue().thenApply(_ -> cursor)),
                 new Chore(BACKFILL_PAGES_PER_RUN,
@@ -156,8 +159,9 @@ public final class Janitor {
         if (tick instanceof Reply.Status(var status) && status.version() != null
                 && status.version() >= Calls.VERSION_6) {
             hasVersion6 = true;
-            hasHoldEndsToIndex = status.hasHoldEndsToIndex() != null;
+            hasRecordsToIndex = status.hasRecordsToIndex() != null;
             summer.saw(status.lastPosition());
+            settled.saw(status);
         }
     }
 

@@ -92,9 +92,12 @@ public final class Notices {
 
     /** Calls a key's owner, and again once that has been told what the lists of old uses say, if it needs to know. */
     private CompletableFuture<Reply> afterSearch(KeyHash key, IntFunction<CompletableFuture<Reply>> call) {
-        return calls.atOwner(key.slot(), call).thenCompose(reply -> reply instanceof Reply.MayBeUsed doubt
-                ? settle(key, doubt.questions()).thenCompose(_ -> afterSearch(key, call))
-                : completedFuture(reply));
+        return calls.atOwner(key.slot(), call).thenCompose(reply -> switch (reply) {
+            case Reply.MayBeUsed doubt -> settle(key, doubt.questions()).thenCompose(_ -> afterSearch(key, call));
+            // The key's overdue notices take several entries to list.
+            case Reply.Later _ -> afterSearch(key, call);
+            default -> completedFuture(reply);
+        });
     }
 
     private CompletableFuture<Reply> settle(KeyHash key, List<Query.ListedUse> questions) {

@@ -273,10 +273,13 @@ public final class KeyedRequests {
 
         private CompletableFuture<Reply> afterClaim(Reply first) {
             return calls.follow(shard, first, this::claimAgainAt, 0)
-                    .thenCompose(reply -> reply instanceof Reply.Claimed claim
-                            ? execute(claim, order(), invitation)
-                                    .thenCompose(executed -> renewIfNeeded(claim, executed))
-                            : completedFuture(reply));
+                    .thenCompose(reply -> switch (reply) {
+                        case Reply.Claimed claim ->
+                            execute(claim, order(), invitation).thenCompose(executed -> renewIfNeeded(claim, executed));
+                        // The key's overdue notices take several entries to list.
+                        case Reply.Later _ -> claimAgainAt(shard).thenCompose(this::afterClaim);
+                        default -> completedFuture(reply);
+                    });
         }
 
         private CompletableFuture<Reply> claimAgainAt(int owner) {

@@ -15,7 +15,7 @@ import org.payledger.ledger.shard.state.Rows;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
-/** Finds transactions by their reference, and payments by the charges that they have been bound to. No row is ever removed. */
+/** Finds transactions by their reference, and payments by their refunds, and by the charges that they have been bound to or that waited for them. No row is ever removed. */
 public final class Index {
     private final Rows<Rows.Present> rows;
 
@@ -25,10 +25,6 @@ public final class Index {
 
     public void add(SearchBy by, String text, long time, long position) {
         rows.put(RowKeys.timed(prefix(by, text), time, position), new Rows.Present());
-    }
-
-    boolean hasAny(SearchBy by) {
-        return !rows.page(new byte[]{(byte) by.ordinal()}, key -> key[0] == by.ordinal(), 1).rows().isEmpty();
     }
 
     public Reply find(Query.Indexed query, Journal journal) {

@@ -84,8 +84,8 @@ public final class KeyedOrders {
     /** A claim that is being made can have no result yet, and its row takes the position of a transaction made now. */
     private Reply claimFirst(KeyedCommand command) {
         if (passed.mayInclude(command)) return new Reply.Forgotten();
-        if (header.parkedKeys > 0 && !early.clearForClaim(command.key()))
-            return new Reply.Backfilling(recovery.forcedQuorums());
+        Reply cleared = header.parkedKeys > 0 ? early.clearForClaim(command.key()) : Reply.OK;
+        if (!(cleared instanceof Reply.Ok)) return cleared;
         boolean sharesRow = header.follows(RuleVersion.V0_4);
         Reply reply = Reply.LATER;
         if (command.hasOrder() && command.shard == ownedSlots.shard) {

@@ -163,24 +163,31 @@ public final class EarlyNotices {
     /**
      * Lists the notices that a key's new payment must not take. Earlier rules may have let one wait that is about an ended use.
      *
-     * @return false if that cannot be told yet, so that the key must not be claimed
+     * @return {@link Reply#OK}, or why the key cannot be claimed yet
      */
-    public boolean clearForClaim(KeyHash key) {
-        Queue queue = giveUpIfOverdue(key);
-        if (queue == null || !header.follows(RuleVersion.V0_6)) return true;
-        if (reuse.awaitsUses()) return false;
-        while (queue != null && reuse.hasLatelyEndedUse(key))
+    public Reply clearForClaim(KeyHash key) {
+        if (!giveUpIfOverdue(key)) return Reply.LATER;
+        Queue queue = header.follows(RuleVersion.V0_6) ? parked.get(key) : null;
+        if (queue != null && reuse.awaitsUses()) return new Reply.Backfilling(recovery.forcedQuorums());
+        while (queue != null && reuse.hasLatelyEndedUse(key)) {
+            if (!affordsPage(queue)) return Reply.LATER;
             queue = giveUpPage(key, queue, _ -> true) ? null : parked.get(key);
+        }
+        return Reply.OK;
+    }
+
+    /** Before a key is claimed or gets another notice: lists those that have had their time, as the sweep may not have yet. Returns false if some must wait for another entry. */
+    private boolean giveUpIfOverdue(KeyHash key) {
+        Queue queue = header.follows(RuleVersion.V0_5) ? parked.open(key) : null;
+        while (queue != null && verdict(key, queue, null) instanceof Verdict.Unmatched(IntPredicate due)) {
+            if (!affordsPage(queue)) return false;
+            queue = giveUpPage(key, queue, due) ? null : parked.get(key);
+        }
         return true;
     }
 
-    /** Before a key is claimed or gets another notice: lists those that have had their time, as the sweep may not have yet. Returns the rest. */
-    private @Nullable Queue giveUpIfOverdue(KeyHash key) {
-        Queue queue = header.follows(RuleVersion.V0_5) ? parked.open(key) : null;
-        while (queue != null && verdict(key, queue, null) instanceof Verdict.Unmatched(IntPredicate due)) {
-            queue = giveUpPage(key, queue, due) ? null : parked.get(key);
-        }
-        return queue;
+    private boolean affordsPage(Queue queue) {
+        return header.allowance.take((long) Allowance.PER_NOTICE * Math.min(ParkedNotices.PAGE, parked.count(queue)));
     }
 
     /** Returns whether none is left. */
@@ -193,7 +200,7 @@ public final class EarlyNotices {
 
     /** Keeps a notice that has just arrived, on the shard that decides about it. */
     public Reply park(KeyHash key, Command.DeliverByKey command) {
-        giveUpIfOverdue(key);
+        if (!giveUpIfOverdue(key)) return Reply.LATER;
         Queue queue = parked.open(key);
         if (queue != null && parked.count(queue) >= MAX_PER_KEY && !parked.has(key, command.notice())) {
             return cases.unmatched(key.slot(), command.key(), command.notice());
@@ -236,7 +243,8 @@ public final class EarlyNotices {
                 if (!Payments.isDone(reply)) left[0] = reply;
                 return Payments.isDone(reply);
             }) ? Reply.OK : left[0];
-            case Verdict.Unmatched(IntPredicate due) -> giveUpPage(key, queue, due) ? Reply.OK : left[0];
+            case Verdict.Unmatched(IntPredicate due) ->
+                affordsPage(queue) && giveUpPage(key, queue, due) ? Reply.OK : left[0];
         };
     }
 

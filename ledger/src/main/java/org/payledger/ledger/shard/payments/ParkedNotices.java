@@ -24,7 +24,7 @@ import org.payledger.ledger.store.Table;
 
 /** The notices that wait under each key on this shard. Each has its own rows, so one more costs the same as the first. */
 public final class ParkedNotices {
-    private static final int PAGE = 500;
+    static final int PAGE = 500;
     private static final int KEYS_PER_PAGE = 200;
     /** The last rows of the table, so that a scan of them ends without passing over deleted notices. */
     private static final byte[] KEYS = {'w'};

@@ -204,6 +204,8 @@ final class PaymentDraft {
             if (version7 && changedParts.containsKey(id)) matters(known).forEach(mattersAfter::remove);
             else
                 mattersBefore.addAll(matters(known));
+            if (known instanceof Refund old && next instanceof Refund now && now.storedLabels() != null)
+                OldDoubles.matterOf(old).ifPresent(mattersBefore::add);
         }
         count(next, 1);
         PaymentPart.effects(next).forEach(this::apply);

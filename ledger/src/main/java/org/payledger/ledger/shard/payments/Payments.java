@@ -23,6 +23,7 @@ import org.payledger.ledger.model.PaymentState;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentTotals;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.RefundIds;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.Sequel;
@@ -177,6 +178,9 @@ public final class Payments {
                         : new Cause.Reported(earlier, draft.recorded(notice), pending),
                 evidence);
         if (!(reply instanceof Reply.Posted || reply instanceof Reply.Ok)) return reply;
+        // Its sender has not been told the payment's id, and the key will expire.
+        Charge waited = early != null && header.follows(RuleVersion.V0_7) ? Notice.chargeOf(notice) : null;
+        if (waited != null && !waited.id().isEmpty()) index(SearchBy.CHARGE, waited.id(), payment);
         boolean followed = !misfit && (draft.attempt == PaymentPart.NO_CHARGE || after.matterOf(draft.attempt) == null);
         return followed ? Reply.OK : new Reply.Contradicted();
     }
@@ -289,6 +293,18 @@ public final class Payments {
         draft.save();
         cases.restate(payment.recorded, draft.mattersBefore, draft.mattersAfter);
         return true;
+    }
+
+    /** Lists the refunds that cluster version 6 may have taken twice. */
+    public Reply reviewOldRefunds(TransactionId id) {
+        Tracked payment = journal.findPayment(id);
+        if (payment == null || !(payment.sequel() instanceof Sequel.Totalled(PaymentState state, _))) return Reply.OK;
+        if (!header.allowance.take(state.parts())) return Reply.LATER;
+        Recorded made = payment.recorded();
+        Binding binding = new Binding(state, PaymentTerms.of(made));
+        OldDoubles.among(rows.parts(made.position()), binding).forEach(matter -> cases.raise(made, matter));
+        oldReleases.follow(made, state, binding, binding);
+        return Reply.OK;
     }
 
     /** Makes a payment that a query has found fit to be sent. Any other reply passes through. */
@@ -407,13 +423,21 @@ public final class Payments {
         }
         Charge bound = after.charge();
         if (bound != null && after.bound != before.bound && !bound.id().isEmpty() && header.follows(RuleVersion.V0_6)) {
-            journal.index.add(SearchBy.CHARGE, bound.id(), payment.recorded.time(), payment.recorded.position());
+            index(SearchBy.CHARGE, bound.id(), payment);
+        }
+        if (recorded != null && header.follows(RuleVersion.V0_7)) {
+            RefundIds.in(recorded.cause())
+                    .ifPresent(refund -> refund.ids().forEach(id -> index(SearchBy.REFUND, id, payment)));
         }
         overdue.follow(payment.recorded, before, after);
         if (header.follows(RuleVersion.V0_7)) oldReleases.follow(payment.recorded, next, before, after);
         oldRequests.follow(payment.recorded, next, after);
         cases.restate(payment.recorded, draft.mattersBefore, draft.mattersAfter);
         return recorded == null ? Reply.OK : new Reply.Posted(recorded, false);
+    }
+
+    private void index(SearchBy by, String text, Stored payment) {
+        journal.index.add(by, text, payment.recorded.time(), payment.recorded.position());
     }
 
     private PaymentDraft draft(Stored payment) {

@@ -137,8 +137,13 @@ final class RefundLabels {
         return request.labels().bearers().stream().map(this::row).filter(refund -> !draft.isOfStrangers(refund))
                 .filter(refund -> refund.asked() == 0
                         || (request.asked() == refund.noticed() && stillBears(refund, request)
-                                && (refund.failed() || refund.split() == request.split() || refund.split() == Share.ALL
-                                        || request.split() == Share.ALL)));
+                                && areOfOneSeller(refund, request)));
+    }
+
+    /** False if a refund stands, and its own request and that of its label name different sellers. */
+    static boolean areOfOneSeller(Refund refund, Refund request) {
+        return refund.failed() || refund.split() == request.split() || refund.split() == Share.ALL
+                || request.split() == Share.ALL;
     }
 
     private static boolean stillBears(Refund refund, Refund request) {

@@ -60,7 +60,7 @@ public final class RowKeys {
     public static final byte[] BORN = {'b'};
     /** The last position from before cluster version 6, if the shard had any. */
     public static final byte[] UNINDEXED = {'I'};
-    public static final byte[] UNINDEXED_HOLD_ENDS = {'I', 'h'};
+    public static final byte[] UNINDEXED_AT_VERSION_7 = {'I', 'h'};
     public static final byte[] PASSED_CLAIMS = {'P'};
     public static final byte[] WAITED_FAILURES = {'f'};
     static final byte[] FLOOR = {'V', 'f'};

@@ -6,6 +6,7 @@ import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.History;
 import org.payledger.tools.chaos.history.Listing;
 import org.payledger.tools.chaos.history.Operation;
+import org.payledger.tools.chaos.history.Window;
 
 /** Runs every check. */
 public final class Checker {
@@ -18,7 +19,8 @@ public final class Checker {
         if (history.feed().isEmpty()) return;
         Optional<Listing.Exceptions> exceptions = history.listings().stream()
                 .filter(Listing.Exceptions.class::isInstance).map(Listing.Exceptions.class::cast).findAny();
-        var listed = new Listed(exceptions.map(Listing.Exceptions::rows).orElse(List.of()));
+        var listed = new Listed(exceptions.map(Listing.Exceptions::rows).orElse(List.of()),
+                exceptions.map(Listing.Exceptions::window).orElse(new Window(0, 0)));
         var payments = new Payments(history, outcomes, listed);
         var journal = new Journal(history.feed(), outcomes, payments, findings);
         var books = new Books(journal, outcomes, payments);

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.history.Fact;
 import org.payledger.tools.chaos.history.Operation.Notify;
 import org.payledger.tools.chaos.history.Views.ListedException;
+import org.payledger.tools.chaos.history.Window;
 
 /** The exceptions at the end of a run, open and closed. */
 final class Listed {
@@ -36,7 +37,11 @@ final class Listed {
 
     private final Map<String, List<ListedException>> bySubject;
 
-    Listed(List<ListedException> rows) {
+    /** When the list was read. */
+    final Window window;
+
+    Listed(List<ListedException> rows, Window window) {
+        this.window = window;
         bySubject = rows.stream().collect(Collectors.groupingBy(ListedException::subject));
     }
 

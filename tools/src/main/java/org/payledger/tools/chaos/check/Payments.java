@@ -163,6 +163,11 @@ final class Payments {
             if (rules.mustLapse(exchange.answered(), payment.made().start())) return;
             inDoubt.add(payment.id());
             window = new Window(window.start(), Long.MAX_VALUE);
+        } else if (exchange.reply().status() != 200 && notify.paymentKey() != null
+                && rules.mayLapse(exchange.sent(), payment.made().end())) {
+            // It may have been listed until a later copy was applied.
+            if (rules.mustLapse(exchange.answered(), payment.made().start())) return;
+            window = new Window(window.start(), Math.max(window.end(), listed.window.start()));
         }
         payment.facts().merge(notify.fact(), window, Window::firstOf);
     }

@@ -47,7 +47,9 @@ record UnmatchedCheck(History history, Listing.Exceptions listing, Listed listed
             long deadline = payment == null ? listing.window().start() : payment.made().start();
             boolean due = exchange.reply().status() == 404
                     || (exchange.reply().status() == 202 && history.rules().mustLapse(exchange.answered(), deadline));
-            findings.expect(EXCEPTIONS, !due || !rows.isEmpty(), () -> "never listed: " + exchange);
+            findings.expect(EXCEPTIONS,
+                    !due || !rows.isEmpty() || (payment != null && cameAgain(exchange, notify, payment)),
+                    () -> "never listed: " + exchange);
             if (key == null || mayBeGivenUp(exchange, key, notify, payment)) explained.addAll(rows);
         }
         for (ListedException row : listing.rows()) {
@@ -55,6 +57,15 @@ record UnmatchedCheck(History history, Listing.Exceptions listing, Listed listed
             if (payments.withId(row.subject()) != null || row.kind().equals("unfollowed")) continue;
             findings.expect(EXCEPTIONS, explained.contains(row), () -> "nothing calls for " + row);
         }
+    }
+
+    /** Whether a fact that lapsed, or one that supersedes it, was sent again in time for its key's first payment. */
+    private boolean cameAgain(Exchange lapsed, Notify first, Known payment) {
+        if (lapsed.reply().status() != 202 || payments.isAmbiguous(first, lapsed.sent())) return false;
+        return history.exchanges().stream().anyMatch(other -> other.operation() instanceof Notify again
+                && again.fact().implies(first.fact()) && other.reply().status() != 404
+                && payment.equals(payments.namedBy(again, other.sent()))
+                && (other.reply().unknown() || !history.rules().mustLapse(other.answered(), payment.made().start())));
     }
 
     /** A card's hold that has ended with no capture lists each fact that implies money, and an open one lists nothing. */

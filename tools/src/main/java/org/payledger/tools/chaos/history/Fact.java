@@ -20,6 +20,12 @@ public record Fact(String type, @Nullable String refund, @Nullable String disput
         return !equals(FAILED) && !type.equals("refund.requested");
     }
 
+    /** Whether another adds nothing once this is known. */
+    public boolean implies(Fact other) {
+        boolean isFirstState = other.type.equals("refund.succeeded") || other.type.equals("dispute.opened");
+        return equals(isFirstState ? new Fact(type, other.refund, other.dispute, other.amount) : other);
+    }
+
     /** The id of the refund or dispute that it is about. */
     public @Nullable String part() {
         return refund == null ? dispute : refund;

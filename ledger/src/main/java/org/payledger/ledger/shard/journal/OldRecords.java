@@ -16,8 +16,8 @@ import org.payledger.ledger.shard.state.Rows;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
-/** A janitor's walk over the records from before cluster version 7, which indexes each void and expiry by its hold's reference. */
-public final class OldHoldEnds {
+/** A janitor's walk over the records from before cluster version 7, which indexes refunds, and each void and expiry by its hold's reference. */
+public final class OldRecords {
     private static final int RECORDS_PER_PAGE = 1000;
 
     /** @param end the journal's last position before that version */
@@ -28,25 +28,26 @@ public final class OldHoldEnds {
     /** Null unless it is under way. */
     private @Nullable Walk walk;
 
-    public OldHoldEnds(Store store, Journal journal) {
+    public OldRecords(Store store, Journal journal) {
         rows = new Rows<>(store, Table.REGISTERS, Walk.class);
         this.journal = journal;
-        walk = rows.get(RowKeys.UNINDEXED_HOLD_ENDS);
+        walk = rows.get(RowKeys.UNINDEXED_AT_VERSION_7);
     }
 
     /** Called in the first log entry of cluster version 7. */
     public void noteUpgrade() {
-        if (journal.index.hasAny(SearchBy.REFERENCE)) save(new Walk(0, journal.lastPosition()));
+        if (journal.lastPosition() > 0) save(new Walk(0, journal.lastPosition()));
     }
 
     public boolean isUnderWay() {
         return walk != null;
     }
 
-    /** A page of a search, or a request to wait if it has a hold whose end may not be in the index yet. */
+    /** A page of a search, or a request to wait if the index may still lack a refund, or the end of one of its holds. */
     public Reply search(Query.Indexed query) {
         Reply page = journal.index.find(query, journal);
         Walk now = walk;
+        if (now != null && query.by() == SearchBy.REFUND) return Reply.LATER;
         if (now == null || query.paymentsOnly() != null) return page;
         List<Recorded> found = ((Reply.Transactions) page).transactions();
         Set<Long> unended = new HashSet<>();
@@ -63,21 +64,20 @@ public final class OldHoldEnds {
         return journal.after(walk.position, walk.position == 0 ? 0 : journal.timeOf(walk.position), RECORDS_PER_PAGE);
     }
 
-    public Reply index(Command.IndexHoldEnds command) {
+    public Reply index(Command.IndexOldRecords command) {
         if (walk == null) return Reply.OK;
-        command.ends()
-                .forEach(end -> journal.index.add(SearchBy.REFERENCE, end.reference(), end.time(), end.position()));
+        command.rows().forEach(row -> journal.index.add(row.by(), row.text(), row.time(), row.position()));
         if (command.upTo() < walk.end) {
             save(new Walk(Math.max(walk.position, command.upTo()), walk.end));
         } else {
             walk = null;
-            rows.delete(RowKeys.UNINDEXED_HOLD_ENDS);
+            rows.delete(RowKeys.UNINDEXED_AT_VERSION_7);
         }
         return Reply.OK;
     }
 
     private void save(Walk next) {
         walk = next;
-        rows.put(RowKeys.UNINDEXED_HOLD_ENDS, next);
+        rows.put(RowKeys.UNINDEXED_AT_VERSION_7, next);
     }
 }

@@ -1,0 +1,80 @@
+package org.payledger.ledger.gateway.janitor;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.calls.Futures;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.PaymentView;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.RefundIds;
+import org.payledger.ledger.model.SearchBy;
+import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Command.IndexOldRecords.Row;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+
+/**
+ * Goes through a shard's records from before cluster version 7, a page at a time. It has the shard index their refunds, voids
+ * and expiries, and list the refunds that may have been taken twice.
+ */
+record OldRecordsWalk(Gateway gateway, int shard) {
+    private static final int PAYMENTS_AT_ONCE = 16;
+
+    /** Returns whether there may be more to do. */
+    CompletableFuture<Boolean> step() {
+        long since = gateway.calls.clock();
+        return gateway.calls.read(shard, new Query.UnindexedRecords()).thenCompose(reply -> {
+            if (!(reply instanceof Reply.Transactions(List<Recorded> page, _))) return completedFuture(false);
+            List<Row> rows = new ArrayList<>();
+            Set<TransactionId> refunded = new LinkedHashSet<>();
+            long upTo = Long.MAX_VALUE;
+            for (Recorded next : page) {
+                List<Row> more = rowsOf(next);
+                if (rows.size() + more.size() > Command.IndexOldRecords.MOST) break;
+                rows.addAll(more);
+                if (next.cause() instanceof Cause.Refund request) refunded.add(next.resolve(request.payment()));
+                upTo = next.position();
+            }
+            Command index = new Command.Dated(since, new Command.IndexOldRecords(rows, upTo));
+            return review(List.copyOf(refunded)).thenCompose(_ -> gateway.calls.write(shard, index))
+                    .thenApply(done -> done instanceof Reply.Ok);
+        });
+    }
+
+    private static List<Row> rowsOf(Recorded old) {
+        String reference = old.cause().reference();
+        if (old.cause() instanceof Cause.HoldEnd && reference != null)
+            return List.of(new Row(SearchBy.REFERENCE, reference, old.time(), old.position()));
+        return RefundIds.in(old.cause()).stream()
+                .flatMap(refund -> refund.ids().stream().map(id -> new Row(SearchBy.REFUND, id,
+                        old.time() - refund.payment().micros(), old.position() - refund.payment().positions())))
+                .toList();
+    }
+
+    /** Each may be large, or in the archive, so only a few are read at once. */
+    private CompletableFuture<Boolean> review(List<TransactionId> payments) {
+        return Futures.loop(0, from -> {
+            int to = Math.min(payments.size(), from + PAYMENTS_AT_ONCE);
+            return Futures.all(payments.subList(from, to), this::review)
+                    .thenApply(_ -> to < payments.size() ? Optional.of(to) : Optional.empty());
+        });
+    }
+
+    /** A command would bring an evicted payment back, so it is sent only if a request still waits beside a charge. */
+    private CompletableFuture<Reply> review(TransactionId payment) {
+        return gateway.find(payment).thenCompose(found -> found.map(Tracked::view)
+                .filter(view -> view.charge() != null && view.lines().stream().anyMatch(PaymentView.Line::isWaiting))
+                .isPresent()
+                        ? gateway.calls.writeUntilDone(shard, new Command.ReviewRefunds(payment))
+                        : completedFuture(Reply.OK));
+    }
+}

@@ -1,0 +1,125 @@
+package org.payledger.ledger.gateway.janitor;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.calls.Futures;
+import org.payledger.ledger.gateway.calls.Page;
+import org.payledger.ledger.model.Case;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.ShardStatus;
+import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+
+/**
+ * Withdraws the cases of notices that were given up under a key, once the key's payment has their facts after all. The
+ * payment's shard cannot, since it knows nothing of them. It looks at a page of one shard's cases in each run, and rests
+ * between passes.
+ */
+final class SettledNotices {
+    private static final int CASES_PER_RUN = 50;
+    private static final int RECORDS_PER_READ = 1000;
+    private static final long REST_MICROS = 60_000_000;
+    /** A case that a key's claim raised may take this long to reach its shard. */
+    private static final long REFERRAL_MICROS = 60_000_000;
+    /** The types whose notices add nothing once another has come, and so leave no record. */
+    private static final Map<Fact.Type, List<Fact.Type>> SUPERSEDED = Map.of(Fact.Type.REFUND_FAILED,
+            List.of(Fact.Type.REFUND_SUCCEEDED), Fact.Type.DISPUTE_LOST, List.of(Fact.Type.DISPUTE_OPENED),
+            Fact.Type.DISPUTE_WON, List.of(Fact.Type.DISPUTE_OPENED));
+
+    private final Gateway gateway;
+    private final int shard;
+    private Case.Rank after = Case.Rank.BEFORE_ALL;
+    private long dueMicros;
+    private boolean hasAny;
+
+    SettledNotices(Gateway gateway, int shard) {
+        this.gateway = gateway;
+        this.shard = shard;
+    }
+
+    void saw(ShardStatus status) {
+        hasAny = status.openCases().get(Case.Kind.UNMATCHED.ordinal()) > 0;
+    }
+
+    CompletableFuture<?> run() {
+        if (!hasAny || gateway.calls.clock() < dueMicros) return completedFuture(true);
+        return gateway.calls.read(shard, new Query.Cases(true, after, CASES_PER_RUN)).thenCompose(reply -> {
+            if (!(reply instanceof Reply.CasePage(List<Case.Listed> page, boolean more))) return completedFuture(true);
+            after = more ? page.getLast().rank() : Case.Rank.BEFORE_ALL;
+            if (!more) dueMicros = gateway.calls.clock() + REST_MICROS;
+            Map<String, List<Case>> byKey = page.stream().map(Case.Listed::raised).filter(SettledNotices::isOfNotice)
+                    .collect(Collectors.groupingBy(Case::subject, TreeMap::new, Collectors.toList()));
+            return Futures.all(List.copyOf(byKey.values()), this::review).thenApply(_ -> true);
+        });
+    }
+
+    private static boolean isOfNotice(Case listed) {
+        return listed.kind() == Case.Kind.UNMATCHED
+                && Stream.of("payment.", "refund.", "dispute.").anyMatch(listed.detail()::startsWith);
+    }
+
+    private CompletableFuture<Boolean> review(List<Case> ofOneKey) {
+        return gateway.findByKey(ofOneKey.getFirst().subject()).thenCompose(found -> {
+            if (!(found.orElse(null) instanceof Outcome.Applied<Tracked>(Tracked made, _)))
+                return completedFuture(true);
+            return factsOf(
+                    made.sequel() instanceof Sequel.Captured(TransactionId capture) ? capture : made.recorded().id())
+                    .thenCompose(
+                            facts -> Futures.all(ofOneKey.stream().filter(one -> facts.contains(one.detail())).toList(),
+                                    one -> withdraw(one, made.recorded())))
+                    .thenApply(_ -> true);
+        });
+    }
+
+    /** Two payments can have like facts, so it stays if it may be of the key's earlier use, or was found too old for this one. */
+    private CompletableFuture<Boolean> withdraw(Case listed, Recorded made) {
+        CompletableFuture<Boolean> isInDoubt = listed.created() > made.time() + REFERRAL_MICROS
+                ? completedFuture(true)
+                : gateway.hasEndedUse(listed.subject());
+        return isInDoubt.thenCompose(stays -> stays
+                ? completedFuture(false)
+                : gateway.calls
+                        .write(shard,
+                                new Command.Withdraw(new Command.Flag(listed.kind(), listed.subject(), listed.detail()),
+                                        null))
+                        .thenApply(_ -> true));
+    }
+
+    /** What a payment has been told, as a case would describe it. */
+    private CompletableFuture<Set<String>> factsOf(TransactionId payment) {
+        Set<String> facts = new HashSet<>();
+        return Futures.loop("", cursor -> gateway.timeline(payment, cursor.isEmpty() ? null : cursor, RECORDS_PER_READ)
+                .thenApply(page -> {
+                    page.ifPresent(some -> some.data().stream().flatMap(SettledNotices::describe).forEach(facts::add));
+                    return page.map(Page::nextCursor);
+                })).thenApply(_ -> facts);
+    }
+
+    private static Stream<String> describe(Recorded later) {
+        String told = switch (later.cause()) {
+            case Cause.Notification notification -> notification.fact().describe();
+            case Cause.Reported reported -> reported.notice().describe();
+            default -> "";
+        };
+        return Stream.concat(Stream.of(told),
+                Stream.of(Fact.Type.values()).filter(type -> told.startsWith(type.apiName()))
+                        .flatMap(type -> SUPERSEDED.getOrDefault(type, List.of()).stream()
+                                .map(earlier -> earlier.apiName() + told.substring(type.apiName().length()))));
+    }
+}

@@ -1,0 +1,83 @@
+package org.payledger.ledger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.model.Case;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.SearchBy;
+import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.shard.state.RuleVersion;
+
+/** What the walk after an upgrade from cluster version 6 does for the refunds that came before it. */
+final class OldRefundsTest {
+    private static final String PARTIAL = "succeed charge=c of=1000 captured=600";
+    private static final String LABELLED = "refund charge=c id=re_1 for=own amount=300";
+
+    private final OneShard ledger = new OneShard();
+
+    private Recorded upgradeAfter(String story) {
+        ledger.version = RuleVersion.V0_6;
+        Recorded payment = ledger.pay("order", 1000);
+        Story.playAll(ledger, payment, story);
+        ledger.version = RuleVersion.LATEST;
+        ledger.await(ledger.gateway.tick(0));
+        return payment;
+    }
+
+    @Test
+    void aRefundThatWasRecordedUnderBothIdsIsListedUntilItsNoticeComesAgain() {
+        Recorded payment = upgradeAfter("ask id=own amount=300; ask id=re_1 amount=300;" + LABELLED);
+        ledger.sweepAfter(0);
+        assertThat(ledger.openKinds()).containsExactly(Case.Kind.CONTRADICTION);
+        Story.play(ledger, payment, "refund charge=c id=other amount=1");
+        assertThat(ledger.balance("shop")).isEqualTo(399);
+        assertThat(ledger.open()).hasSize(1);
+
+        Story.play(ledger, payment, LABELLED);
+        assertThat(ledger.balance("shop")).isEqualTo(699);
+        assertThat(ledger.open()).isEmpty();
+    }
+
+    @Test
+    void aRequestThatMayBeTheReleaseIsListedUntilItIsReported() {
+        Recorded payment = upgradeAfter(PARTIAL + "; ask id=re_1 amount=400");
+        ledger.sweepAfter(0);
+        assertThat(ledger.openKinds()).containsExactly(Case.Kind.CONTRADICTION);
+        Story.play(ledger, payment, "unrefund charge=c id=re_1 amount=400");
+        assertThat(ledger.balance("shop")).isEqualTo(600);
+        assertThat(ledger.open()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ask id=own amount=300;" + LABELLED,
+            "ask id=re_1 amount=300; ask id=next amount=300;" + LABELLED,
+            PARTIAL + "; ask id=own amount=300"})
+    void aRefundThatCountsOnceIsNotListed(String story) {
+        upgradeAfter(story);
+        ledger.sweepAfter(0);
+        assertThat(ledger.open()).isEmpty();
+    }
+
+    @Test
+    void aSearchByAnyIdOfARefundWaitsForTheWalk() {
+        Recorded payment = upgradeAfter(LABELLED + "; ask id=asked amount=1; refund id=plain amount=2");
+        Story.playAll(ledger, payment, "ask id=later amount=3; refund charge=c id=re_2 for=label amount=4");
+        Throwable refusal = ledger.await(ledger.gateway.searches().payments(SearchBy.REFUND, "own", null, 10)
+                .handle((_, failure) -> failure));
+        assertThat(refusal).isInstanceOf(Unavailable.class);
+        ledger.sweepAfter(0);
+        for (String id : List.of("own", "re_1", "asked", "plain", "later", "re_2", "label")) {
+            assertThat(find(id)).as(id).map(found -> found.recorded().id()).containsExactly(payment.id());
+        }
+        assertThat(find("c")).isEmpty();
+    }
+
+    private List<Tracked> find(String refund) {
+        return ledger.await(ledger.gateway.searches().payments(SearchBy.REFUND, refund, null, 10)).page().data();
+    }
+}
