@@ -5,6 +5,7 @@ import com.stripe.model.Charge;
 import com.stripe.model.Dispute;
 import com.stripe.model.PaymentIntent;
 import com.stripe.model.Refund;
+import com.stripe.model.RefundCollection;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,6 +18,8 @@ final class Sale {
     long gross;
     /** Its latest refund or release. */
     Refund lastRefund = new Refund();
+    /** Whether a charge lists its refunds, as in API versions before 2022-11-15. */
+    boolean listsRefunds;
 
     private final StripeAccount stripe;
 
@@ -224,6 +227,13 @@ final class Sale {
         refund.setStatus(status);
         refund.setMetadata(metadata);
         charge.setAmountRefunded(charge.getAmountRefunded() + amount);
+        if (listsRefunds) {
+            if (charge.getRefunds() == null) {
+                charge.setRefunds(new RefundCollection());
+                charge.getRefunds().setData(new ArrayList<>());
+            }
+            charge.getRefunds().getData().addFirst(refund);
+        }
         return stripe.keep(refund);
     }
 

@@ -34,6 +34,8 @@ final class StripeAccount {
     /** What an organization's destination would add to its events. */
     @Nullable
     String context;
+    /** Whether events name the API request that caused them. Each second has one. */
+    boolean namesRequests;
     /** Events are dated from here, in epoch seconds. */
     long second = Instant.now().getEpochSecond() - 5_000;
 
@@ -76,6 +78,10 @@ final class StripeAccount {
         event.setLivemode(true);
         event.setType(type);
         event.setData(data);
+        if (namesRequests) {
+            event.setRequest(new Event.Request());
+            event.getRequest().setId("req_" + second);
+        }
         events.add(event);
     }
 
