@@ -207,6 +207,8 @@ class Dispatcher:
                 for call in link.surrender(self._spend_resend):
                     call.copies += 1
                     self._send(call)
+            elif all(other is link for other in self._in_use):
+                link.bypass(self._spend_resend)
 
 
 def _is_fit(link: Link, call: Call) -> bool:

@@ -117,15 +117,21 @@ class Link:
         waiting = [call for call in self._unsent if not call.outcome.done()]
         calls = [call for call in waiting if call.copies < _MOST_COPIES]
         self._unsent = [call for call in waiting if call.copies >= _MOST_COPIES]
-        for stream in self._streams:
-            for number, call in stream.attempts.items():
-                if number in stream.superseded or call.copies >= _MOST_COPIES or call.outcome.done():
-                    continue
-                if not may_copy():
-                    return calls
-                stream.superseded.add(number)
-                calls.append(call)
-        return calls
+        return calls + _supersede(self._streams, may_copy)
+
+    def bypass(self, may_copy: Callable[[], bool]) -> None:
+        """Copies the calls of silent streams to a new one, which a load balancer may give to another node."""
+        if self._ticks % self._silence_ticks:
+            return
+        silent = [stream for stream in self._streams if stream.is_silent(self._silence_ticks)]
+        for stream in silent:
+            is_spent = not stream.lasting and stream.superseded.issuperset(stream.attempts)
+            if is_spent and len(self._streams) >= _MOST_STREAMS:
+                stream.connection.close(Problem(0, "unreachable", "the stream was closed"))
+        if len(self._streams) < _MOST_STREAMS:
+            for call in _supersede(silent, may_copy):
+                call.copies += 1
+                self._detours.append(call)
 
     def disconnect(self) -> None:
         """Is called only when every call has ended."""
@@ -219,6 +225,20 @@ class Link:
             return False
         self._asked_routes_tick = self._ticks
         return True
+
+
+def _supersede(streams: list[Stream], may_copy: Callable[[], bool]) -> list[Call]:
+    """Takes the unanswered calls that may be copied, while `may_copy` agrees."""
+    calls: list[Call] = []
+    for stream in streams:
+        for number, call in stream.attempts.items():
+            if number in stream.superseded or call.copies >= _MOST_COPIES or call.outcome.done():
+                continue
+            if not may_copy():
+                return calls
+            stream.superseded.add(number)
+            calls.append(call)
+    return calls
 
 
 def _take_packet(waiting: list[Call]) -> list[Call]:

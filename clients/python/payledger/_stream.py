@@ -75,6 +75,9 @@ class Stream:
         if self._quiet_ticks > (patience // 4 if resting else patience):
             self.connection.close(self._late)
 
+    def is_silent(self, ticks: int) -> bool:
+        return bool(self.attempts) and self._quiet_ticks >= ticks
+
     def receiving(self) -> None:
         self._quiet_ticks = 0
 

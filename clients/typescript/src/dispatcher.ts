@@ -182,6 +182,7 @@ export class Dispatcher implements LinkOwner {
       this.#send(call);
     }
     for (const link of this.#links.all) {
+      if (this.#inUse.every((other) => other === link)) link.bypass(() => this.#spendResend());
       if (link.isWell || this.#inUse.length === 0) continue;
       for (const call of link.surrender(() => this.#spendResend())) {
         call.copies++;

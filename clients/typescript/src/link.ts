@@ -41,6 +41,7 @@ export class Link implements StreamOwner {
   readonly #agent: Agent;
   readonly #owner: LinkOwner;
   readonly #attemptTicks: number;
+  readonly #silenceTicks: number;
   readonly #streams = new Set<Stream>();
   #lasting: Stream | undefined;
   #unsent: Call[] = [];
@@ -63,6 +64,7 @@ export class Link implements StreamOwner {
     this.#agent = newAgent(endpoint);
     this.#owner = owner;
     this.#attemptTicks = Math.ceil(attemptTimeoutMs / TICK_MS);
+    this.#silenceTicks = Math.max(LEAST_SILENCE_TICKS, Math.floor(this.#attemptTicks / SILENCES_IN_ATTEMPT));
   }
 
   get url(): string {
@@ -80,7 +82,7 @@ export class Link implements StreamOwner {
   /** Whether it has not failed, fallen silent or called itself slow. */
   get isWell(): boolean {
     if (this.#down || this.#slow) return false;
-    return this.#quietTicks <= Math.max(LEAST_SILENCE_TICKS, this.#attemptTicks / SILENCES_IN_ATTEMPT);
+    return this.#quietTicks <= this.#silenceTicks;
   }
 
   /** The URL may be a load balancer's, so a call that it has not served keeps off the lasting stream. */
@@ -151,18 +153,24 @@ export class Link implements StreamOwner {
 
   /** Gives up calls for other nodes to try: those that are unsent, and the others while `mayCopy` agrees. */
   surrender(mayCopy: () => boolean): Call[] {
-    const movable = (call: Call) => call.copies < MOST_COPIES && !call.ended;
-    const calls = this.#unsent.filter(movable);
-    this.#unsent = this.#unsent.filter((call) => !movable(call) && !call.ended);
-    for (const stream of this.#streams) {
-      for (const attempt of stream.attempts.values()) {
-        if (attempt.superseded || !movable(attempt.call)) continue;
-        if (!mayCopy()) return calls;
-        attempt.superseded = true;
-        calls.push(attempt.call);
-      }
+    const calls = this.#unsent.filter(isMovable);
+    this.#unsent = this.#unsent.filter((call) => !isMovable(call) && !call.ended);
+    return calls.concat(supersede(this.#streams, mayCopy));
+  }
+
+  /** Copies the calls of silent streams to a new one, which a load balancer may give to another node. */
+  bypass(mayCopy: () => boolean): void {
+    if (this.#ticks % this.#silenceTicks > 0) return;
+    const silent = [...this.#streams].filter((stream) => stream.isSilent(this.#silenceTicks));
+    for (const stream of silent) {
+      const isSpent = !stream.lasting && [...stream.attempts.values()].every((attempt) => attempt.superseded);
+      if (isSpent && this.#streams.size >= MOST_STREAMS) this.#close([stream]);
     }
-    return calls;
+    if (this.#streams.size >= MOST_STREAMS) return;
+    for (const call of supersede(silent, mayCopy)) {
+      call.copies++;
+      this.#detours.push(call);
+    }
   }
 
   disconnect(): void {
@@ -235,6 +243,24 @@ export class Link implements StreamOwner {
     this.#askedRoutesTick = this.#ticks;
     return true;
   }
+}
+
+function isMovable(call: Call): boolean {
+  return call.copies < MOST_COPIES && !call.ended;
+}
+
+/** Takes the unanswered calls that may be copied, while `mayCopy` agrees. */
+function supersede(streams: Iterable<Stream>, mayCopy: () => boolean): Call[] {
+  const calls: Call[] = [];
+  for (const stream of streams) {
+    for (const attempt of stream.attempts.values()) {
+      if (attempt.superseded || !isMovable(attempt.call)) continue;
+      if (!mayCopy()) return calls;
+      attempt.superseded = true;
+      calls.push(attempt.call);
+    }
+  }
+  return calls;
 }
 
 /** Takes the first calls from a list, and drops those that have ended. */

@@ -61,6 +61,10 @@ export class Stream {
     });
   }
 
+  isSilent(ticks: number): boolean {
+    return this.attempts.size > 0 && this.#quietTicks >= ticks;
+  }
+
   send(calls: Call[], askRoutes: boolean): void {
     let packet = askRoutes ? ROUTES : '';
     if (this.attempts.size === 0) this.#doublings = 0;

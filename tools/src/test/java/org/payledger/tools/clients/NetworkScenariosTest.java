@@ -9,9 +9,11 @@ import java.net.ServerSocket;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +54,27 @@ class NetworkScenariosTest extends Scenarios {
             while (!payment.isDone())
                 assertThat(verdict(client.call("account", CutOffNode.NEARBY))).isEqualTo("absent");
             assertThat(verdict(payment.join())).isEqualTo("applied");
+        }
+    }
+
+    /** The call ends before its first attempt would. Java keeps several streams to a URL instead, and copies among those. */
+    @ParameterizedTest
+    @EnumSource(names = {"TYPESCRIPT", "PYTHON"})
+    void aClientBehindABalancerCopiesACallPastASilentNode(Language language) throws Exception {
+        var pauses = new AtomicInteger();
+        try (var balancer = new Balancer(firstPort(), (in, out) -> {
+            int before = pauses.get();
+            byte[] piece = new byte[8192];
+            for (int count = in.read(piece); count > 0; count = in.read(piece)) {
+                if (pauses.get() == before) out.write(piece, 0, count);
+            }
+        });
+                Driver client = client(language,
+                        Map.of("urls", List.of(balancer.url()), "attempt_timeout_ms", 32_000))) {
+            payWaves(client, 2);
+            pauses.incrementAndGet();
+            assertThat(verdict(client.start(Duration.ofSeconds(20), "pay", key("past"), order(5)).join()))
+                    .isEqualTo("applied");
         }
     }
 

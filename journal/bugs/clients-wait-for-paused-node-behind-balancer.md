@@ -1,0 +1,15 @@
+# Behind a balancer, a paused node held up the Python and TypeScript clients
+
+**Found by** an independent tester, a model.
+
+**How it showed.** Three nodes stood behind HAProxy, and each was paused in turn. About 130 of each client's 1,100 payments
+took over 3 s, and the longest 13 s. Java's longest took 0.7 s.
+
+**Cause.** A silent stream's calls were copied only to another URL, and there was none.
+
+**Fix.** They are then copied to a new connection to the same URL, once in each period of silence, within the same budget.
+
+**Cost.** With one URL, a call that takes over 250 ms on an otherwise quiet stream is sent up to three times.
+
+**Test.** `NetworkScenariosTest.aClientBehindABalancerCopiesACallPastASilentNode`. Java copies only among the streams that
+it already has, so it still waits for its attempt to end if all of those are silent.
