@@ -170,7 +170,9 @@ final class Evictions {
                         .thenCompose(lacking -> identity == null
                                 ? Chore.DONE
                                 : relocate(host, all, lacking, settings.location())))
-                .thenCompose(_ -> evict(host, archive, identity)).handle((_, failure) -> {
+                .handle((_, uncopied) -> uncopied).thenCompose(uncopied -> evict(host, archive, identity)
+                        .thenCompose(_ -> uncopied == null ? Chore.DONE : CompletableFuture.failedFuture(uncopied)))
+                .handle((_, failure) -> {
                     failures.remove(host.number());
                     if (failure == null || !host.leads()) return null;
                     String reason = Destination.reasonOf(failure);
@@ -198,12 +200,15 @@ final class Evictions {
         });
     }
 
-    /** An archive that has none of a shard's volumes is not the one that they went to, and may soon be swapped again. */
-    private CompletableFuture<Void> requireSameArchive(ShardHost host, String location, @Nullable Long identity) {
-        return catalogueOf(host).thenCompose(all -> count(host, all, location, identity).thenAccept(lacking -> {
-            if (!all.isEmpty() && lacking.size() == all.size())
-                throw new Unavailable("it has none of the shard's earlier volumes", false);
-        }));
+    /** An archive that has lost all of a shard's volumes would lose the next too, unless it was begun after their time. */
+    private CompletableFuture<Void> requireSameArchive(ShardHost host, Destination archive, @Nullable Long identity) {
+        return catalogueOf(host)
+                .thenCompose(all -> count(host, all, archive.settings.location(), identity).thenAccept(lacking -> {
+                    long begunMicros = loop.wallMicros() - archive.ageMicros(identity);
+                    if (lacking.size() == all.size()
+                            && all.stream().anyMatch(volume -> volume.era().time() >= begunMicros))
+                        throw new Unavailable("it has none of the shard's earlier volumes", false);
+                }));
     }
 
     /** It fails while the replica is behind. */
@@ -228,7 +233,7 @@ final class Evictions {
             return walk.run(into(writer)).thenCompose(sums -> walk.onWorker(writer::finish).thenCompose(digest -> {
                 var volume = new Volume(host.number(), era, settings.location(), digest);
                 return readBacks.confirm(host, volume, sums)
-                        .thenCompose(_ -> requireSameArchive(host, settings.location(), identity))
+                        .thenCompose(_ -> requireSameArchive(host, archive, identity))
                         .thenCompose(_ -> keepOn(settings)).thenApplyAsync(latest -> {
                             if (!settings.withHistory().equals(latest.archive()) || archive.ageMicros(identity) < 0)
                                 throw new Unavailable("the archive has changed", false);

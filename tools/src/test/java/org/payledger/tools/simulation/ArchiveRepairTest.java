@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +84,30 @@ final class ArchiveRepairTest {
         archive.setArchive(0, "s3://next");
         archive.script.runFor(20);
         assertThat(next.objects).containsKey(piece);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void laterHistoryLeavesTheNodesThoughEarlierHistoryIsLost(boolean moves) {
+        archive.store.objects.remove(evict());
+        SimulatedStore present = moves ? new SimulatedStore(() -> 0) : archive.store;
+        if (moves) {
+            archive.bucket.apart.put("s3://moved", _ -> present);
+            archive.setArchive(0, "s3://moved");
+        } else {
+            archive.store.objects.clear();
+            archive.setArchive(0, Objects.requireNonNull(archive.script.recorded.archive()).location());
+        }
+        archive.deposit();
+        archive.passDays(0, 0);
+        archive.script.runFor(70);
+        assertThat(archive.problems()).anyMatch(problem -> problem.contains("old history"));
+        Supplier<Long> evicted = () -> Objects.requireNonNull(archive.cluster.running().getFirst().report().archive())
+                .evictedMicros();
+        long before = evicted.get();
+        archive.deposit();
+        archive.passDays(0, 0);
+        assertThat(evicted.get()).isGreaterThan(before);
     }
 
     @Test
