@@ -1,5 +1,6 @@
 package org.payledger.server.audit;
 
+import java.util.BitSet;
 import org.payledger.codec.Codec;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Reply;
@@ -13,6 +14,7 @@ final class Arrivals {
     private static final Codec<Reply.MoveHistory.Step> STEPS = Codec.of(Reply.MoveHistory.Step.class);
 
     private final long[] latest = new long[SlotMap.SLOTS];
+    private final BitSet gone = new BitSet(SlotMap.SLOTS);
 
     Arrivals(StoreReader view) {
         // A forced quorum may have had a move made again, with other rows.
@@ -20,6 +22,7 @@ final class Arrivals {
         view.scan(Table.REGISTERS, RowKeys.MOVES, (key, value) -> {
             if (!RowKeys.startsWith(key, RowKeys.MOVES)) return false;
             Reply.MoveHistory.Step step = STEPS.decode(value);
+            gone.set(step.move().from(), step.move().to(), step.stage() == Reply.MoveHistory.Stage.SENT);
             long time = switch (step.stage()) {
                 case SENT -> 0;
                 case RECEIVING -> Long.MAX_VALUE;
@@ -35,8 +38,8 @@ final class Arrivals {
         return latest[slot] >= time;
     }
 
-    /** Whether the shard may hold only some of a slot's rows. */
+    /** Whether the shard may hold only some of a slot's rows. It discards the claims of one that has left before that returns. */
     boolean mayBePartial(int slot) {
-        return latest[slot] == Long.MAX_VALUE;
+        return gone.get(slot) || latest[slot] == Long.MAX_VALUE;
     }
 }
