@@ -38,6 +38,8 @@ Release 0.6.0 let answers wait for 1 s, or 20 s after a forced quorum, so a larg
 | **Each use of a key must have its claim** | Chosen too, for keys that were refused or paid on another shard. A use tells only its period, so this covers the present period, which is half of the retained keys on average, and none where keys never expire |
 | Ask every other shard for the claims that its results imply | Not built. The shard would be down for a walk over the whole ledger's keys, and sole sources would wait for each other |
 
+Our first check of uses took a slot to be whole unless a move had noted that it was arriving. Two of 240 seeds showed false findings, since claims and uses arrive before that note. It now covers only the slots that the shard owns.
+
 ## What is left
 
 - **A row that goes wrong after the pass.** The journal still tells, but only when it is read from that row's first record on, which no answer can wait for. The scrub finds it, and its finding starts the pass again.

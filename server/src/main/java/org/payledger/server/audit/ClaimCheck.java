@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.LedgerRules;
@@ -27,10 +28,13 @@ final class ClaimCheck {
     private static final int NAME_BYTES = Character.BYTES + Long.BYTES;
 
     private final LedgerRules rules;
+    private final IntPredicate owned;
     private final WrongRows found;
     private byte @Nullable [] cursor = RowKeys.FIRST;
 
-    ClaimCheck(LedgerRules rules, WrongRows found) {
+    /** @param owned the shard's slots. Others may have uses here whose claims are still on their way, or have been discarded */
+    ClaimCheck(LedgerRules rules, IntPredicate owned, WrongRows found) {
+        this.owned = owned;
         this.rules = rules;
         this.found = found;
     }
@@ -64,7 +68,7 @@ final class ClaimCheck {
                 if (!RowKeys.startsWith(key, period) || (end != null && Arrays.compareUnsigned(name, end) >= 0))
                     return false;
                 int slot = RowKeys.slotOf(name);
-                if (slot < SlotMap.SLOTS && !arrivals.mayBePartial(slot)
+                if (slot < SlotMap.SLOTS && owned.test(slot) && !arrivals.mayBePartial(slot)
                         && Collections.binarySearch(live, name, Arrays::compareUnsigned) < 0)
                     found.addKey(WrongRows.keyOf(ByteBuffer.wrap(name).getLong(Character.BYTES)));
                 return true;

@@ -7,6 +7,7 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -29,9 +30,11 @@ public final class RowProof implements Proof.Check, Findings.Subjects {
     private final Findings findings;
     private final WrongRows found;
     private final LedgerRules rules;
+    private final ClaimCheck claims;
     private @Nullable Queue<Stage> stages;
 
-    public RowProof(int node, int shard, LedgerRules rules, WrongRows found) {
+    public RowProof(int node, int shard, LedgerRules rules, SlotMap slots, WrongRows found) {
+        claims = new ClaimCheck(rules, slot -> slots.shardOf(slot) == shard, found);
         this.found = found;
         this.rules = rules;
         findings = new Findings(node, shard, new Ids(rules), this);
@@ -55,7 +58,7 @@ public final class RowProof implements Proof.Check, Findings.Subjects {
         var pass = new Pass(findings, new Rights(null, findings, true), _ -> true,
                 new Sample(0, 0, view.lastPosition()),
                 null, results::observe);
-        return new ArrayDeque<>(List.of(pass::advance, results::advance, new ClaimCheck(rules, found)::advance));
+        return new ArrayDeque<>(List.of(pass::advance, results::advance, claims::advance));
     }
 
     @Override

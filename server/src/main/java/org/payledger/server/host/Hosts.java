@@ -42,7 +42,7 @@ public final class Hosts implements Sightings {
     /** Begins the checks of one shard's {@link Proof}. */
     @FunctionalInterface
     public interface Prover {
-        Proof.Check begin(int node, int shard, LedgerRules rules, WrongRows found);
+        Proof.Check begin(int node, int shard, LedgerRules rules, SlotMap slots, WrongRows found);
     }
 
     private static final String METRICS = "payledger.replica.";
@@ -134,7 +134,7 @@ public final class Hosts implements Sightings {
                 .description("Log entries proposed here").tag("shard", "" + shard).register(registry);
         var host = new ShardHost(shard, loops.ofShard(shard), loops.areDivided(), state, clock, clusterVersion, entries,
                 digests, examiner,
-                found -> prover.begin(digests.self(), shard, rules, found),
+                (slots, found) -> prover.begin(digests.self(), shard, rules, slots, found),
                 machine -> consensus.open(shard, holders, machine));
         gauge(host, "leading", "1 if this replica leads", it -> it.leads() ? 1 : 0);
         gauge(host, "caught.up", "1 if this replica leads or follows", it -> it.replica().status().caughtUp() ? 1 : 0);

@@ -357,6 +357,17 @@ final class DivergenceTest {
         assertRefusesOnlyTheKey();
     }
 
+    /** A refusal is in no journal. */
+    @Test
+    void aSoleSourceDoesNotPayARefusedKeyWhoseClaimIsLost() {
+        assertThat(call(payment("once", "bob", 501))).isInstanceOf(Outcome.Refused.class);
+        call(payment("other", "bob", 1));
+        alter(leader, store -> store.put(Table.CLAIMS, RowKeys.key(KeyHash.of(Hashes.sha256(), "once")),
+                ClaimRow.CODEC.encode(ClaimRow.VOID)));
+        force();
+        assertRefusesOnlyTheKey();
+    }
+
     @Test
     void aSoleSourceAllowsNoOverdraftByAWrongCreditLimit() {
         alterBob(row -> withHome(row, home -> new Home(home.created(), 500, 1_000, Exact.ZERO, Exact.ZERO)));

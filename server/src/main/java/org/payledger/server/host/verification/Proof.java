@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.ShardState;
@@ -22,7 +23,7 @@ public final class Proof implements ReplyVerifier.Fallback {
     /** The checks themselves, which are the audit's. */
     @FunctionalInterface
     public interface Checks {
-        Check begin(WrongRows found);
+        Check begin(SlotMap slots, WrongRows found);
     }
 
     @FunctionalInterface
@@ -154,7 +155,7 @@ public final class Proof implements ReplyVerifier.Fallback {
         /** Completes once waiting can show no more. */
         private final CompletableFuture<Boolean> over = new CompletableFuture<>();
         private final CompletableFuture<Boolean> patience = new CompletableFuture<>();
-        private Check check = checks.begin(wrongRows);
+        private @Nullable Check check;
         private final long beganNanos = loop.nanoTime();
         private long endedNanos;
         private long pauseNanos = FIRST_PAUSE_NANOS;
@@ -170,6 +171,7 @@ public final class Proof implements ReplyVerifier.Fallback {
         }
 
         private void read() {
+            if (check == null) check = checks.begin(state.get().shard().slots(), wrongRows);
             state.onView(isAwaited() ? Loop.Workers.URGENT : Loop.Workers.BACKGROUND, check::advance)
                     .whenComplete((ended, failure) -> {
                         if (failure != null) fail(failure);
@@ -187,7 +189,7 @@ public final class Proof implements ReplyVerifier.Fallback {
                 return;
             }
             if (replica.reportFault(failure)) over.complete(true);
-            check = checks.begin(wrongRows);
+            check = null;
             loop.schedule(pauseNanos, this::step);
             pauseNanos = Math.min(2 * pauseNanos, FRESH_NANOS);
         }

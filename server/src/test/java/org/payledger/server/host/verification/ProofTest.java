@@ -38,7 +38,7 @@ final class ProofTest {
         state = new ShardState(Storage.create(16 << 20), loop, directory,
                 store -> new Shard(0, LedgerRules.defaults(1), SlotMap.even(1), store));
         state.restore(null);
-        proof = new Proof(0, loop, state, replica, found -> _ -> step.test(found));
+        proof = new Proof(0, loop, state, replica, (_, found) -> _ -> step.test(found));
     }
 
     @AfterEach
