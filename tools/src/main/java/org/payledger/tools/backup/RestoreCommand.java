@@ -147,10 +147,9 @@ public final class RestoreCommand implements Callable<Integer> {
             out.println("Each node fetches its shards from " + restoration.location() + " when it first starts.");
         out.println("The restored API keys are off, since any may have been revoked meanwhile."
                 + " Review them with `payledger keys list`, and turn each on with `payledger keys enable ID`.");
-        if (point.timeMicros() < microsOf(Instant.now().minus(1, ChronoUnit.DAYS))) {
-            out.println("If the cluster first starts over seven days after the restored time, bring ledger time to the"
-                    + " present with `payledger cluster advance-time`.");
-        }
+        out.println(
+                "Once the cluster runs, check its clocks and run `payledger cluster advance-time`. Have the lost requests"
+                        + " sent again, and then run `payledger cluster end-resending`.");
         if (lacking.isEmpty()) return 0;
         err.println("The old history is incomplete. Copy the objects that are named above into the new archive.");
         return acceptsMissingHistory ? 0 : BackupCommand.INCOMPLETE;

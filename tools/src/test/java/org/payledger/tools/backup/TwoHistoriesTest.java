@@ -14,7 +14,6 @@ import org.payledger.client.Outcome;
 import org.payledger.client.model.NewTransfer;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.storage.files.Disk;
-import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.cluster.ClusterDirectory;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.TestCluster;
@@ -22,8 +21,6 @@ import org.payledger.tools.cluster.TestCluster;
 /** Two histories of one ledger reach the same archive, and each is asked for all that Ann has. */
 @Timeout(240)
 class TwoHistoriesTest {
-    private static final String PAID_TWICE = "the payouts.* Expecting .*true, true";
-
     private final SmallLedgers ledgers;
 
     TwoHistoriesTest(@TempDir Path root) {
@@ -31,16 +28,21 @@ class TwoHistoriesTest {
     }
 
     @Test
-    @KnownIssue(symptom = PAID_TWICE)
     void aClusterStopsPayingOnceItHasBeenRestoredElsewhere() throws Exception {
-        try (TestCluster old = ledgers.startNew("old")) {
-            SmallLedgers.open(old, "ann");
-            SmallLedgers.await(old, "restorable_until");
-            try (TestCluster restored = ledgers.startRestored("new", "--from", ledgers.archive(), "--archive",
-                    ledgers.archive())) {
-                assertThat(List.of(paysOut(restored, "first"), paysOut(old, "second"))).as("the payouts")
-                        .contains(false);
-            }
+        Object[] options = {"--take-over", "--from", ledgers.archive(), "--archive", ledgers.archive()};
+        try (LocalCluster nodes = ledgers.startNew("old").nodes()) {
+            SmallLedgers.open(new TestCluster(nodes), "ann");
+            SmallLedgers.await(new TestCluster(nodes), "restorable_until");
+            assertThat(ledgers.restore("new", options).status()).as("a takeover from a cluster that runs").isOne();
+        }
+        try (TestCluster restored = ledgers.startRestored("new", options);
+                var nodes = new LocalCluster(ledgers.root().resolve("old"))) {
+            var old = new TestCluster(nodes);
+            nodes.start(0);
+            boolean second = paysOut(old, "second", Duration.ofSeconds(20));
+            old.awaitStatus(status -> status.path("problems").toString().contains("restore"));
+            assertThat(List.of(paysOut(restored, "first"), second, paysOut(old, "second", Duration.ofSeconds(5))))
+                    .as("the payouts").containsExactly(true, false, false);
         }
     }
 
@@ -111,7 +113,11 @@ class TwoHistoriesTest {
     }
 
     private static boolean paysOut(TestCluster cluster, String key) {
-        return cluster.client().timeout(Duration.ofMinutes(1)).build()
+        return paysOut(cluster, key, Duration.ofMinutes(1));
+    }
+
+    private static boolean paysOut(TestCluster cluster, String key, Duration patience) {
+        return cluster.client().timeout(patience).build()
                 .transfer(key, new NewTransfer("ann", "funding:USD", 700, "USD")).join() instanceof Outcome.Applied;
     }
 }
