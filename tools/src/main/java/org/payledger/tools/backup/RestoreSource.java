@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.api.Times;
+import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.Claims;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.RestorePlanner;
@@ -206,9 +207,14 @@ final class RestoreSource {
     /** What the ledger may have done after a time without this archive. */
     private Optional<String> sequelOf(String cluster, long timeMicros) throws IOException {
         var archive = new ClusterArchive(vault.store, cluster);
+        Optional<ClusterArchive.Move> last = archive.moveAfter(0);
+        boolean cameBack = last.map(ClusterArchive.Move::successor)
+                .filter(next -> next.location().equals(vault.location.text())).map(ArchiveSettings::sinceMicros)
+                .filter(since -> since < timeMicros).isPresent();
+        if (cameBack && Claims.in(archive).successor().isEmpty()) return Optional.empty();
         List<String> others = Sequels.of(new TakeOver.Place(vault.location, cluster), timeMicros);
         if (!others.isEmpty()) return Optional.of(goesOnIn(others));
-        return archive.moveAfter(0).filter(move -> move.successor() == null)
+        return last.filter(move -> move.successor() == null)
                 .map(_ -> "the cluster turned this archive off, and went on without it");
     }
 }

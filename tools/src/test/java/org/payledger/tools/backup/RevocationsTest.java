@@ -14,6 +14,7 @@ import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.objects.DirectoryStore;
+import org.payledger.storage.files.Disk;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.TestCluster;
 
@@ -47,6 +48,24 @@ class RevocationsTest {
                 refused.err().strip().replaceFirst("(?s).*--as-of ", ""))) {
             assertThat(restored.run("keys", "list")).doesNotContain(leaked);
         }
+    }
+
+    @Test
+    void anArchiveThatTheClusterCameBackFromMayBeDeleted(@TempDir Path root) throws Exception {
+        var ledgers = new SmallLedgers(root);
+        Path standIn = root.resolve("stand-in");
+        try (TestCluster old = ledgers.startNew("old")) {
+            for (Path next : List.of(standIn, ledgers.archive())) {
+                SmallLedgers.await(old, "restorable_until");
+                old.run("cluster", "archive", next.toString());
+            }
+            SmallLedgers.await(old, "restorable_until");
+            while (ClusterArchive.in(new DirectoryStore(ledgers.archive())).getFirst().moves().size() < 2)
+                Thread.sleep(50);
+        }
+        Disk.deleteTree(standIn);
+        TestCluster.Run run = ledgers.restore("new", "--from", ledgers.archive());
+        assertThat(run.status()).as("%s", run).isZero();
     }
 
     @Test
