@@ -164,3 +164,11 @@ groups:
         annotations:
           summary: "Ledger time does not follow the clock of {{ $labels.instance }}"
           runbook: docs/operating/runbook.md#wrong-clocks
+
+      - alert: PayledgerAwaitsOperator
+        expr: sum by (job, command) (payledger_shards_awaiting) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Some requests may wait until you run `payledger cluster {{ $labels.command }}`"
+          runbook: docs/operating/runbook.md#the-ledger-waits-for-you

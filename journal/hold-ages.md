@@ -59,6 +59,5 @@ as the stop lasted. One that a jump has carried past its time must be voided and
 No hold ends before its `expires`. While ledger time runs slow, a hold has had its `expires_in` a little earlier, and a capture gets 503 from then on.
 A hold that is placed while ledger time lags has an `expires` that lags as much, and still has its whole `expires_in`, also once ledger time has caught up.
 
-**If most clocks are set back during a full stop, by no more than its length, a hold can be captured that much late.** To any system, that looks like a shorter stop with right clocks.
-A stop is full if the new leader has heard from no replica that ran through it.
-These rules also assume that monotonic clocks keep their rate.
+Version 7 also allows for [clocks that are set back during a full stop](bugs/clocks-set-back-hide-a-full-stop.md), and counts [a long outage that two machines saw](bugs/hold-outlives-long-partition.md).
+These rules assume that [most monotonic clocks](bugs/slewed-clock-expires-holds-early.md) keep their rate.

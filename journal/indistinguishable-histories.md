@@ -91,6 +91,7 @@ history, and should be captured in the second.
 | A step back that is no longer than the stop | No trace. The date has moved forward, as in a shorter stop |
 | The machine's monotonic clock runs on while only the process is stopped | A trace, unless every machine has rebooted. The witness notes the boot and the date, but not that clock |
 | Doubt every hold after every full stop | Each power cut would then end all open holds, with right clocks too |
+| Put captures off until an operator has checked the clocks | [Built](bugs/clocks-set-back-hide-a-full-stop.md), with the monotonic clock. Both histories get 503 |
 | Ask the callers or the processor for the date | That is one more clock, and the fault is that most are wrong |
 
 The limit is a step back of at most the stop's length, while no replica's stopwatch runs. The test must stop for as long as its clocks go back.
@@ -117,6 +118,6 @@ An old payment was made under a key that has since paid again, or under another 
 | The old journal record, or its id | In 0.3.0 neither has any part of the key. An id is a shard, a position and some bits of a time |
 | The expired claim in the store's files, the log or a backup | Merges drop it and the log is cut. A backup need not exist |
 | The test's two payments have the same accounts and amount | So do two months of a subscription under different keys |
-| Refuse only on a ledger that has a payment whose key is unknown | That is exact, and narrower than refusing on all. But on such a ledger it refuses every refund and dispute by key for good, for the sake of callers who reuse keys |
+| Refuse only on a ledger that has a payment whose key is unknown | That is exact, and narrower than refusing on all. But on such a ledger it refuses every refund and dispute by key for good, for the sake of callers who reuse keys. [Built](bugs/fact-goes-to-reused-key.md) for version 7 |
 
 The test has exactly the pair: its key had expired before any later release saw it.

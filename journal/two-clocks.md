@@ -16,7 +16,7 @@
 1. The memories of the two nodes, if those that exist agree. Pings carry them, and a node that has none takes the outcome, so restarts in turn lose nothing. They only choose between the two clocks, so their drift never enters the ledger.
 2. Ledger time. A clock that is behind it is the wrong one, unless both are.
 3. A jump of the earlier clock to the later one, which is an operator's correction and need not wait its ten minutes.
-4. The earlier clock, if they are at most 10 s apart. If each node remembers its own, as when they have drifted apart, that is a minute.
+4. The earlier clock, if each node remembers its own and they have drifted at most a minute apart. At first it also won with no memories, which [was a guess](bugs/slightly-slow-clock-wins.md).
 
 Otherwise there is no time, and requests get 503 while `status` names the clocks. The check of an API key names them too, where a tester, a model, found it speaking of revocations. A request that passes that check is told only that its shard has no leader that answers. A clock that is behind by less than a stop looks exactly like a shorter stop with the other clock ahead. Machines with no hardware clock start just so.
 

@@ -1,10 +1,10 @@
 # Ledger time follows a majority of wrong clocks at a start
 
-**Open.**
+**Open,** but no longer silent.
 
 **Found by** a developer, a model, who had stated it as a limit.
 
-**How it shows.** Most of a shard's clocks are up to seven days ahead when its nodes start. Ledger time follows them for good, with no alarm.
+**How it shows.** Most of a shard's clocks are up to seven days ahead when its nodes start. Ledger time follows them for good.
 
 **Cause.** After a reboot, the nodes read just what they would after a stop of that length.
 
@@ -14,6 +14,10 @@
 |---|---|
 | Ask for `advance-time` after a far shorter stop | After every longer power cut with right clocks, payments would be backdated or refused until an operator came. |
 | Compare with the archive's date | A directory's date may be the same machine's, and a start would wait for the archive. |
-| Compare with the monotonic clock | It would decide only if some machine has not rebooted. The same holds for [clocks that go back during a stop](../indistinguishable-histories.md#a-stop-during-which-the-clocks-go-back), so this is the next thing to try for both. |
+| Doubt a date that the monotonic clock contradicts | It helps only if no reboot came between, and only for the ten minutes after which any lasting jump is followed. |
 
-**Test.** `LedgerTimeTest.clocksThatAreDaysAheadAtAStartDoNotMoveLedgerTime` is expected to fail.
+So the two histories need different dates for the first payment, and any rule misdates one of them unless it stops all payments after every long power cut.
+
+**What was done.** A leap of over ten minutes that no monotonic clock explains is [noted by the shard](clocks-set-back-hide-a-full-stop.md). `status` gives its size, and an alert fires until an operator has checked the clocks.
+
+**Test.** `HiddenStopsTest.withNoOpenHoldOnlyALongLeapAsksForACheck`. `LedgerTimeTest.clocksThatAreDaysAheadAtAStartDoNotMoveLedgerTime` is expected to fail.

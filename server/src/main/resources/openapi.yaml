@@ -1128,7 +1128,8 @@ paths:
       summary: Move ledger time forward, as it does not by itself follow clocks that are over seven days ahead (admin)
       description: >-
         It cannot be undone, and ages no key and no hold. A time that has passed changes nothing. One that is over a
-        minute ahead of the answering node's clock is 400.
+        minute ahead of the answering node's clock is 400. If a shard waits for a check of the clocks, send the present
+        time. That ends the wait, or is 400 if it is over a second ahead of the nodes' clocks or a minute behind them.
       requestBody:
         required: true
         content:

@@ -59,6 +59,15 @@ tests:
           - {labels: '{alertname="PayledgerWrongClock"}', value: 1}
       - {expr: *firing, eval_time: 140m, exp_samples: []}
 
+  - name: a shard waits for an operator
+    interval: 1m
+    input_series:
+      - {series: 'up{job="payledger",instance="a"}', values: 1x20}
+      - {series: 'payledger_shards_awaiting{job="payledger",instance="a",command="advance-time"}', values: 1x10 0x10}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: [{labels: '{alertname="PayledgerAwaitsOperator"}', value: 1}]}
+      - {expr: *firing, eval_time: 15m, exp_samples: []}
+
   - name: an election leaves the exceptions uncounted for a moment
     interval: 1m
     input_series:

@@ -149,6 +149,12 @@ public final class Machine {
         return working;
     }
 
+    /** Moves both clocks, as a time daemon does that corrects the date by changing their rate. Keep each step small. */
+    public void slewClocks(Duration step) {
+        shiftClock(step);
+        bootNanos += step.toNanos();
+    }
+
     public long wallMicros() {
         return START_MICROS + scheduler.nowNanos() / 1000 + clockErrorMicros;
     }

@@ -33,7 +33,7 @@ final class ArchitectureTest {
             server.api           | server.http server.auth ledger.gateway.. ledger.model net
             server.routing       | server.host.. ledger.gateway.. codec net runtime
             server.host..        | server.config ledger.. codec consensus runtime storage storage.files
-            server.host.time     | ledger.. codec runtime
+            server.host.time     | ledger.. codec runtime storage.files
             server.host.log      | server.host.time server.config ledger.. codec consensus runtime storage storage.files
             server.host.verification | server.host.log ledger.. codec consensus runtime
             server.host.reads    | server.host.log server.host.verification ledger.. codec consensus runtime storage

@@ -44,7 +44,7 @@ import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.gateway.notices.Notices;
 import org.payledger.ledger.gateway.orders.FutureOutcome;
 import org.payledger.ledger.gateway.orders.KeyedRequests;
-import org.payledger.ledger.gateway.orders.ResendingEnd;
+import org.payledger.ledger.gateway.orders.OperatorsWord;
 import org.payledger.ledger.gateway.orders.Submitter;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.Accounts;
@@ -301,7 +301,12 @@ public final class Gateway {
 
     /** Says that all that a loss took has been sent again. The result is whether any shard was waiting for that. */
     public CompletableFuture<Boolean> endResending() {
-        return new ResendingEnd(calls).run();
+        return new OperatorsWord(calls).endResending();
+    }
+
+    /** Says that the clocks are right, so that they have measured every stop. The result is whether any shard was waiting for that. */
+    public CompletableFuture<Boolean> confirmClocks() {
+        return new OperatorsWord(calls).confirmClocks();
     }
 
     /** Has a shard write a log entry, which takes its time up to its clocks. Returns that time. */

@@ -14,8 +14,9 @@ import org.payledger.codec.Since;
  * @param version the cluster version of its latest entry, or null before 5
  * @param hasRecordsToIndex true or null
  * @param awaitsResending true while lost requests may still be sent again, and otherwise null
+ * @param uncheckedLeapMicros how far its time leapt across the stops that await a check of the clocks, or null if none does
  */
 public record ShardStatus(long clock, long lastPosition, List<Total> totals, List<Long> openCases,
         long parkedKeys, int shardsKnown, @Since(5) @Nullable Long recordsToBackfill,
         @Since(5) @Nullable Integer version, @Since(7) @Nullable Boolean hasRecordsToIndex,
-        @Since(7) @Nullable Boolean awaitsResending) {}
+        @Since(7) @Nullable Boolean awaitsResending, @Since(7) @Nullable Long uncheckedLeapMicros) {}

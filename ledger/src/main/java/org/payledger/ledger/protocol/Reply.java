@@ -385,4 +385,9 @@ public sealed interface Reply {
     @Tag(253)
     @Since(7)
     record PutOff(@Nullable Refusal withheld) implements Reply {}
+
+    /** Nothing was recorded, since the hold has lived through an {@link UncheckedStop}. */
+    @Tag(254)
+    @Since(7)
+    record ClocksUnchecked() implements Reply {}
 }

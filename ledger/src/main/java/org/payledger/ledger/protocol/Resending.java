@@ -20,8 +20,4 @@ public final class Resending {
     public static Command.SetRegister begin(Register old) {
         return new Command.SetRegister(REGISTER, old.version(), new byte[]{1});
     }
-
-    public static Command.SetRegister end(Register old) {
-        return new Command.SetRegister(REGISTER, old.version(), new byte[0]);
-    }
 }

@@ -21,6 +21,7 @@ import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Referral;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.SuccessNotice;
+import org.payledger.ledger.protocol.UncheckedStop;
 import org.payledger.ledger.protocol.Volume;
 import org.payledger.ledger.shard.state.Evicted;
 import org.payledger.ledger.shard.state.RowKeys;
@@ -157,6 +158,7 @@ final class Commands {
             case Command.StepBackfill step -> state.backfill.step(step);
             case Command.EndBackfill end -> state.backfillWait.end(end);
             case Command.CloseCase(Digest digest, String note) -> state.cases.close(digest, note);
+            case Command.SetRegister set when set.name().equals(UncheckedStop.REGISTER) -> state.holds.stops.set(set);
             case Command.SetRegister set ->
                 state.charges.isInIndex(set.name()) ? state.charges.setIndexRow(set) : state.lost.setRegister(set);
             case Command.FileCharge file -> state.charges.file(file);

@@ -145,6 +145,6 @@ final class Components {
                 header.openCases(),
                 header.parkedKeys, ownedSlots.shardsKnown(), backfill.recordsLeft(),
                 header.statedVersion(), oldRecords.isUnderWay() ? true : null,
-                resending.isUnderWay() ? true : null);
+                resending.isUnderWay() ? true : null, holds.stops.leaptMicros());
     }
 }

@@ -101,8 +101,8 @@ public final class Shard {
         state.backfillWait.enter(version, state.backfill.hasBegun());
         state.horizons.enter(version);
         boolean reachesVersion6 = version.atLeast(RuleVersion.V0_6) && !state.header.follows(RuleVersion.V0_6);
-        if (version.atLeast(RuleVersion.V0_7) && !state.header.follows(RuleVersion.V0_7))
-            state.oldRecords.noteUpgrade();
+        boolean hadVersion7 = state.header.follows(RuleVersion.V0_7);
+        if (version.atLeast(RuleVersion.V0_7) && !hadVersion7) state.oldRecords.noteUpgrade();
         state.header.enter(version);
         if (reachesVersion6) state.turnovers.noteUpgrade();
         state.lost.milestones.beginEntry(leaderClockMicros, stopwatch);
@@ -113,6 +113,7 @@ public final class Shard {
         state.fences.beginEntry();
         long time = state.jumps.timeOfEntry(leaderClockMicros, stopwatch);
         leaveFor(time);
+        if (hadVersion7 && !state.header.ageing.watchedUntil(stopwatch)) state.holds.noteStop(time);
         state.holds.enter(stopwatch, time);
         state.header.ageing.enter(stopwatch, state.header.clock, time);
         arriveAt(time);
@@ -171,6 +172,11 @@ public final class Shard {
     /** Answers a frame of queries, or at least its first. If it throws, as for a malformed one, nothing has changed. */
     public byte[] read(byte[] frame) {
         return queries.read(frame);
+    }
+
+    /** The reading of its last entry. */
+    public @Nullable Stopwatch stopwatch() {
+        return state.header.ageing.last();
     }
 
     public long clock() {

@@ -22,7 +22,6 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.simulation.World;
 import org.payledger.ledger.store.Table;
-import org.payledger.testkit.KnownIssue;
 
 /** Stops of a hold's shard that ledger time does not show for what they are, since the clocks are wrong or have been. */
 final class HiddenStopsTest extends LedgerScript {
@@ -136,12 +135,35 @@ final class HiddenStopsTest extends LedgerScript {
 
     /** The shard logs just what it would if it had restarted at once, with right clocks. */
     @Test
-    @KnownIssue(symptom = "late captures.*expected: 0L but was: 100L")
     void clocksThatGoBackByTheLengthOfAFullStopDoNotHideIt() {
         Order late = captureOf(39);
-        stop(40 * SECOND, -40 * SECOND);
+        Order timely = captureOf(43);
+        reboot(40 * SECOND, -40 * SECOND);
         world.await(gateway.submit("late", late).exceptionally(_ -> null));
         assertThat(balance(shop)).as("late captures").isZero();
+
+        stop(0, 0);
+        assertThatThrownBy(() -> submit("timely", timely)).hasMessageContaining("cluster advance-time");
+        assertThat(world.await(gateway.confirmClocks())).isTrue();
+        assertWaitsUntilVoided(world, gateway, late);
+        value(submit("timely", timely));
+    }
+
+    @Test
+    void onlyTheCapturesOfEarlierHoldsWaitForACheckOfTheClocks() {
+        Order earlier = captureOf(100);
+        reboot(SECOND, 0);
+        applied(captureOf(100));
+        applied(payment(ann, shop, 1, 0));
+        assertWaitsUntilVoided(world, gateway, earlier);
+    }
+
+    @Test
+    void withNoOpenHoldOnlyALongLeapAsksForACheck() {
+        reboot(60 * SECOND, 0);
+        assertThat(world.await(gateway.status(0)).uncheckedLeapMicros()).isNull();
+        reboot(0, 6 * DAY);
+        assertThat(world.await(gateway.status(0)).uncheckedLeapMicros()).isBetween(6 * DAY, 6 * DAY + SECOND);
     }
 
     /** Ledger time had not followed the wrong date, so the stop is no catching up with it. */
@@ -411,6 +433,11 @@ final class HiddenStopsTest extends LedgerScript {
         world.pass(micros);
         IntStream.range(0, 4).forEach(world::restart);
         setDates(offset);
+    }
+
+    private void reboot(long micros, long offset) {
+        IntStream.range(0, 4).forEach(world::reboot);
+        stop(micros, offset);
     }
 
     private void setDates(long offset) {

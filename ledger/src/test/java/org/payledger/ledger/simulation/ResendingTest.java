@@ -99,7 +99,8 @@ final class ResendingTest extends ForcedLedger {
     @Test
     void aLateEndDoesNotCoverALaterLoss() {
         losePayout();
-        Command late = Resending.end(world.await(gateway.register(THIRD, Resending.REGISTER)));
+        Command late = new Command.SetRegister(Resending.REGISTER,
+                world.await(gateway.register(THIRD, Resending.REGISTER)).version(), new byte[0]);
         surviving = loser.entries();
         lose();
         world.send(THIRD, late);

@@ -11,6 +11,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Decoder;
 import org.payledger.ledger.gateway.calls.ShardPort;
 import org.payledger.ledger.gateway.janitor.Janitor;
@@ -29,6 +30,8 @@ import org.payledger.ledger.store.Store;
 
 /** A shard whose log commits frames in batches, and whose leader may change. */
 final class SimulatedShard {
+    private static final long LEADERS_PER_BOOT = 1L << 32;
+
     private static final long EPOCH_MICROS = 1_800_000_000_000_000L;
     private static final long ON_ITS_WAY_MICROS = 5_000_000;
 
@@ -379,7 +382,20 @@ final class SimulatedShard {
     private void begin(int index, Shard follower) {
         LogEntry entry = log.get(index);
         Circumstances then = circumstances.get(index);
+        follower.noteLapsed(lapsedBefore(index));
         follower.begin(then.version, entry.clock, entry.stopwatch, then.forcedQuorums);
+    }
+
+    /** Within a boot, a monotonic clock has run through each stop. It vouches for the least, so that the dates must do the rest. */
+    private @Nullable Stopwatch lapsedBefore(int index) {
+        Stopwatch last = index == 0 ? null : log.get(index - 1).stopwatch;
+        return last == null || last.run() / LEADERS_PER_BOOT != log.get(index).stopwatch.run() / LEADERS_PER_BOOT
+                ? null
+                : new Stopwatch(last.run(), last.micros() + 1);
+    }
+
+    void reboot() {
+        leaders += LEADERS_PER_BOOT;
     }
 
     private static boolean isStampedWithin(byte[] frame, long from, long to) {
@@ -398,6 +414,7 @@ final class SimulatedShard {
         LogEntry entry = new LogEntry(date, new Stopwatch(leaders, scheduler.now()),
                 batch.stream().map(Pending::frame).toList());
         log.add(entry);
+        shard.noteLapsed(lapsedBefore(log.size() - 1));
         shard.begin(rules, entry.clock, entry.stopwatch, forced);
         long began = shard.clock();
         List<byte[]> replies = entry.frames.stream().map(frame -> shard.apply(frame, true)).toList();

@@ -267,6 +267,12 @@ public final class World {
         shards.get(shard).changeLeader(0);
     }
 
+    /** No monotonic clock runs through this stop. */
+    public void reboot(int shard) {
+        shards.get(shard).reboot();
+        restart(shard);
+    }
+
     public void setReachable(int shard, boolean reachable) {
         shards.get(shard).reachable = reachable;
     }

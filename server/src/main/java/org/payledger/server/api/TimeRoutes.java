@@ -1,15 +1,19 @@
 package org.payledger.server.api;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.server.http.Fields;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Response;
 import org.payledger.server.http.Routes;
 
-/** The operator's way to move ledger time to clocks that are too far ahead for it to follow by itself. */
+/** The operator's word that the clocks are right. Ledger time then follows them however far, and holds go by them across a stop. */
 public final class TimeRoutes {
     private static final long TOLERANCE_MICROS = TimeUnit.MINUTES.toMicros(1);
+    /** Clocks that are further behind the operator's could hide as much of a stop. */
+    private static final long CHECKED_MICROS = TimeUnit.SECONDS.toMicros(1);
 
     private TimeRoutes() {}
 
@@ -20,8 +24,19 @@ public final class TimeRoutes {
             long to = Times.parse(body.string("to"), "to");
             long date = dateMicros.getAsLong();
             if (to > date + TOLERANCE_MICROS) throw body.invalid("to", "is ahead of the nodes' clocks");
-            return request.gateway().advanceTime(Math.min(to, date)).thenApply(time -> Response.json(200,
-                    json -> json.startObject().field("time", Times.format(time)).endObject()));
+            Gateway gateway = request.gateway();
+            return check(gateway, to - date, body).thenCompose(_ -> gateway.advanceTime(Math.min(to, date)))
+                    .thenApply(time -> Response.json(200,
+                            json -> json.startObject().field("time", Times.format(time)).endObject()));
+        });
+    }
+
+    private static CompletableFuture<?> check(Gateway gateway, long aheadMicros, Fields body) {
+        if (aheadMicros <= CHECKED_MICROS && aheadMicros >= -TOLERANCE_MICROS) return gateway.confirmClocks();
+        return gateway.statuses().thenAccept(shards -> {
+            if (shards.stream().allMatch(shard -> shard.uncheckedLeapMicros() == null)) return;
+            throw body.invalid("to", "is " + TimeUnit.MICROSECONDS.toSeconds(Math.abs(aheadMicros)) + " s "
+                    + (aheadMicros > 0 ? "ahead of" : "behind") + " the nodes' clocks; correct whichever is wrong");
         });
     }
 }

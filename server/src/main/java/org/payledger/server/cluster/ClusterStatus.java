@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.protocol.Resending;
+import org.payledger.ledger.protocol.UncheckedStop;
 import org.payledger.server.archive.ArchiveStatus;
 import org.payledger.server.audit.Finding;
 import org.payledger.server.host.log.ClusterVersions;
@@ -82,7 +84,7 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
         return new ClusterStatus(own.version(), map.clusterVersion(), own.node(), map.version(), map.isSettled(), nodes,
                 shards,
                 openExceptions, traffic, audit, ArchiveStatus.NONE, problems,
-                Stream.of(Finalization.toDo(map, reports, known).stream(), resending(known), unevenHealing(reports),
+                Stream.of(Finalization.toDo(map, reports, known).stream(), resending(known), uncheckedClocks(known), unevenHealing(reports),
                         slowMachines(reports), ZoneSpread.toDo(map).stream()).flatMap(steps -> steps).toList());
     }
 
@@ -97,6 +99,15 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
                 .map(_ -> "Have the requests that a restore or a forced quorum may have lost sent again, and then run "
                         + Resending.END + ". Until then, new up_to payouts get 503, and so do most requests that"
                         + " lack an account or funds.");
+    }
+
+    private static Stream<String> uncheckedClocks(List<ShardStatus> shards) {
+        return shards.stream().map(ShardStatus::uncheckedLeapMicros).filter(Objects::nonNull).max(Long::compare)
+                .stream()
+                .map(micros -> "Check the nodes' clocks, and then run " + UncheckedStop.CHECK
+                        + ". Ledger time has leapt "
+                        + micros / 1_000_000 + " s across a stop that only they have measured, and the captures of"
+                        + " holds from before it may get 503 until then.");
     }
 
     /** It is no problem, since a machine may stay slow for good, and nothing that waits for a clean status should wait for that. */
@@ -124,7 +135,7 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
     private static List<String> differingClocks(List<NodeReport> reports) {
         List<NodeReport> byClock = reports.stream().sorted(Comparator.comparingLong(NodeReport::clockMicros)).toList();
         long apart = byClock.isEmpty() ? 0 : byClock.getLast().clockMicros() - byClock.getFirst().clockMicros();
-        if (apart <= WILD_CLOCK_MICROS) return List.of();
+        if (apart <= TieBreak.AGREEMENT_MICROS) return List.of();
         return List.of("Node " + byClock.getFirst().node() + "'s clock is " + apart / 1_000_000
                 + " s earlier than node "
                 + byClock.getLast().node() + "'s, and nothing shows which is right. Requests may get 503 until you"

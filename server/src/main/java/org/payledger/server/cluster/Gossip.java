@@ -110,7 +110,7 @@ public final class Gossip {
         Supplier<byte[]> pong = () -> Codec.of(Pong.class)
                 .encode(new Pong(clock.ownMicros(), maps.current().version(), maps.statedVersion(),
                         fitToLead.get(), warmth.isWarm(), slowness.nanos(), sightings.own(), clock.jumpMicros(),
-                        hindrance.get(), clock.tieBreak.memoryOf(network.self())));
+                        hindrance.get(), clock.tieBreak.memoryOf(network.self()), loop.nanoTime() / 1000));
         network.serve(Service.CLUSTER, (from, request, responder) -> {
             switch (Codec.of(Question.class).decode(request)) {
                 case Question.Ping(long version) -> {
@@ -192,6 +192,11 @@ public final class Gossip {
     /** The clocks that are known, if a cluster of several nodes has too few to outvote a wrong one; otherwise none. */
     public long[] tooFewClocks() {
         return witnesses.size() == 1 ? new long[0] : clock.tooFewAmong(witnesses);
+    }
+
+    /** The same, without one that the nodes' memories outvote. */
+    public long[] credibleClocks() {
+        return clock.unlessOutvoted(witnesses, tooFewClocks());
     }
 
     /** Whether some node has answered lately, if there is any other. */
@@ -385,6 +390,8 @@ public final class Gossip {
 
     private void heard(int node, Contact contact, long announced, Pong pong, long askedNanos) {
         maps.heardOf(node, pong.clusterVersion());
+        if (pong.monotonicMicros() != null && neighbours.contains(node))
+            clock.pace.heard(node, pong.monotonicMicros(), askedNanos / 1000, loop.nanoTime() / 1000);
         // This comes first, since a new leader writes as soon as it knows a majority's clocks.
         if (pong.sightings() != null) sightings.heard(node, pong.sightings(), loop.nanoTime() - askedNanos);
         clock.tieBreak.remember(node, pong.rememberedMicros());

@@ -41,6 +41,7 @@ public final class MedianClock {
     }
 
     final TieBreak tieBreak;
+    final MedianPace pace = new MedianPace();
 
     private final int self;
     private final LongSupplier wallMicros;
@@ -65,6 +66,11 @@ public final class MedianClock {
         if (ahead - aheadMicros > LEAST_DOUBTED_MICROS) aheadSinceNanos = nanos.getAsLong();
         aheadMicros = ahead;
         return micros;
+    }
+
+    /** See {@link MedianPace}. */
+    public long paceCorrectionMicros() {
+        return pace.correctionMicros();
     }
 
     /** This node's clock as it is set. */
@@ -107,7 +113,7 @@ public final class MedianClock {
      * later of the known may be the right ones. The result is negated if it rests on those alone.
      */
     public long doubtedMicros(List<Integer> nodes, long dateMicros) {
-        long[] times = known(nodes, ownMicros());
+        long[] times = unlessOutvoted(nodes, known(nodes, ownMicros()));
         int latest = Math.min(times.length - 1, nodes.size() / 2);
         long tied = latest > (times.length - 1) / 2 ? times[latest] - dateMicros : 0;
         long jumped = jumpedBeyond(nodes, dateMicros);
@@ -162,13 +168,30 @@ public final class MedianClock {
         long[] times = known(nodes, own);
         if (times.length > 1 && (!isTie(times) || tieBreak.memoryOf(self) == null))
             decide(nodes, times, own).ifPresent(micros -> tieBreak.remember(self, micros));
+        if (times.length > 1 && aheadMicros > 0) decide(nodes, times, own).ifPresent(this::believeCorrection);
+    }
+
+    /** A jump to the time that the clocks agree on without it needs no probation. */
+    private synchronized void believeCorrection(long agreedMicros) {
+        if (Math.abs(ownMicros() + aheadMicros - agreedMicros) <= TieBreak.AGREEMENT_MICROS) steady.believe();
+    }
+
+    /** These clocks, or only one of two if the nodes' memories are all for that. */
+    long[] unlessOutvoted(List<Integer> nodes, long[] times) {
+        if (!isTie(times)) return times;
+        List<Boolean> forLate = tieBreak.votesForLate(heardAmong(nodes), times[0], times[1]);
+        return forLate.size() == 1 ? new long[]{times[forLate.getFirst() ? 1 : 0]} : times;
+    }
+
+    private List<Integer> heardAmong(List<Integer> nodes) {
+        long now = nanos.getAsLong();
+        return nodes.stream().filter(node -> node == self || isFresh(readings.get(node), now)).toList();
     }
 
     private OptionalLong decide(List<Integer> nodes, long[] times, long own) {
         if (isTie(times)) {
             long now = nanos.getAsLong();
-            List<Integer> heard = nodes.stream().filter(node -> node == self || isFresh(readings.get(node), now))
-                    .toList();
+            List<Integer> heard = heardAmong(nodes);
             long earliestDate = heard.stream().map(readings::get)
                     .mapToLong(peer -> peer == null ? dateMicros() : peer.dateAt(now)).min().orElse(times[0]);
             return tieBreak.between(heard, times[0], times[1], earliestDate);

@@ -35,12 +35,14 @@ sealed interface Question {
      * @param slowness see {@link Slowness}
      * @param jumpMicros see {@link MedianClock#jumpMicros}
      * @param rememberedMicros see {@link TieBreak}
+     * @param monotonicMicros see {@link MedianPace}
      */
     record Pong(long clockMicros, long mapVersion, int clusterVersion, List<Integer> fitToLead, boolean warm,
             long slowness, @Since(value = 5, ignorable = true) @Nullable List<Sighting> sightings,
             @Since(value = 5, ignorable = true) @Nullable Long jumpMicros,
             @Since(value = 6, ignorable = true) @Nullable Hindrance hindrance,
-            @Since(value = 7, ignorable = true) @Nullable Long rememberedMicros) {}
+            @Since(value = 7, ignorable = true) @Nullable Long rememberedMicros,
+            @Since(value = 7, ignorable = true) @Nullable Long monotonicMicros) {}
 
     record Reports(List<NodeReport> reports) {}
 

@@ -52,6 +52,12 @@ final class SteadyClock {
         return monotonicMicros + Math.min(trusted, latest);
     }
 
+    /** Ends the probation of the present jump. */
+    void believe() {
+        trusted = latest;
+        settled = latest;
+    }
+
     /** How far the date had jumped at the last reading, or 0 if it is believed. */
     long jumpMicros() {
         return latest - trusted;

@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class TieBreak {
     /** Clocks that are this close agree. */
     static final long AGREEMENT_MICROS = TimeUnit.SECONDS.toMicros(1);
-    /** If nothing decides, the earlier clock stands only if it cannot be further behind than this. */
-    private static final long HARMLESS_MICROS = TimeUnit.SECONDS.toMicros(10);
     /** A machine's monotonic clock drifts with its date, so two that drift apart each remember their own. */
     private static final long DRIFT_MICROS = TimeUnit.MINUTES.toMicros(1);
 
@@ -52,16 +50,18 @@ final class TieBreak {
      * @param earliestDate the earlier of the two clocks as they are set, with any jump that is still in doubt
      */
     OptionalLong between(List<Integer> nodes, long early, long late, long earliestDate) {
-        long apart = late - early;
-        List<Boolean> forLate = nodes.stream().map(this::memoryOf).filter(Objects::nonNull)
-                .map(memory -> late - memory <= Math.min(apart / 2, DRIFT_MICROS)).distinct().toList();
+        List<Boolean> forLate = votesForLate(nodes, early, late);
         if (forLate.size() == 1) return OptionalLong.of(forLate.getFirst() ? late : early);
         long reached = ledgerMicros.getAsLong() - AGREEMENT_MICROS;
         boolean earlyIsPast = early < reached && reached <= late;
-        boolean earlyIsCorrected = Math.abs(late - earliestDate) <= HARMLESS_MICROS && apart > HARMLESS_MICROS;
+        boolean earlyIsCorrected = Math.abs(late - earliestDate) <= AGREEMENT_MICROS;
         if (earlyIsPast || earlyIsCorrected) return OptionalLong.of(late);
-        return apart <= (forLate.isEmpty() ? HARMLESS_MICROS : DRIFT_MICROS)
-                ? OptionalLong.of(early)
-                : OptionalLong.empty();
+        return !forLate.isEmpty() && late - early <= DRIFT_MICROS ? OptionalLong.of(early) : OptionalLong.empty();
+    }
+
+    /** The distinct verdicts of these nodes' memories on whether the later of two clocks is right. */
+    List<Boolean> votesForLate(List<Integer> nodes, long early, long late) {
+        return nodes.stream().map(this::memoryOf).filter(Objects::nonNull)
+                .map(memory -> late - memory <= Math.min((late - early) / 2, DRIFT_MICROS)).distinct().toList();
     }
 }

@@ -86,6 +86,11 @@ public record NodeDirectory(Path root) {
         return data().resolve("map-in-doubt");
     }
 
+    /** What the shards' stopwatches read, by the monotonic clock of this boot. */
+    public Path stopwatches() {
+        return data().resolve("stopwatches");
+    }
+
     public Path apiKeys() {
         return data().resolve("api-keys");
     }

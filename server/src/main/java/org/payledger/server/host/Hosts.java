@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
@@ -29,6 +29,7 @@ import org.payledger.server.host.log.ShardState;
 import org.payledger.server.host.log.Survivor;
 import org.payledger.server.host.log.WrongRows;
 import org.payledger.server.host.time.EntryClock;
+import org.payledger.server.host.time.KeptSightings;
 import org.payledger.server.host.time.Sighting;
 import org.payledger.server.host.time.Sightings;
 import org.payledger.server.host.verification.CrossCheck;
@@ -58,13 +59,16 @@ public final class Hosts implements Sightings {
     private final MeterRegistry registry;
     private final DigestPeers digests;
     private final Prover prover;
+    private final KeptSightings kept;
     private final Map<Integer, ShardHost> open = new ConcurrentSkipListMap<>();
     private volatile IntConsumer sightingAsker = _ -> {};
     private volatile IntToLongFunction logWanted = _ -> Long.MAX_VALUE;
 
     /** Takes over the consensus, and closes it in the end. */
     public Hosts(NodeDirectory directory, Consensus consensus, Storage storage, EntryClock clock,
-            IntSupplier clusterVersion, Loops loops, DigestPeers digests, Prover prover, MeterRegistry registry) {
+            IntSupplier clusterVersion, Loops loops, DigestPeers digests, Prover prover, KeptSightings kept,
+            MeterRegistry registry) {
+        this.kept = kept;
         this.prover = prover;
         this.clusterVersion = clusterVersion;
         this.loops = loops;
@@ -94,7 +98,12 @@ public final class Hosts implements Sightings {
 
     @Override
     public List<Sighting> own() {
-        return all().stream().map(ShardHost::sighting).filter(Objects::nonNull).toList();
+        return all().stream().flatMap(host -> Optional.ofNullable(host.sighting()).or(() -> recalled(host)).stream())
+                .toList();
+    }
+
+    private Optional<Sighting> recalled(ShardHost host) {
+        return kept.of(host.number(), loops.first().nanoTime() / 1000);
     }
 
     @Override
@@ -103,6 +112,17 @@ public final class Hosts implements Sightings {
             ShardHost host = open.get(sighting.shard());
             if (host != null) host.heard(node, sighting, roundTripNanos);
         }
+    }
+
+    /** Saves the replicas' sightings for the next process, if they have changed. Call it on the first loop. */
+    public CompletableFuture<?> keepSightings() {
+        List<Sighting> present = own();
+        long now = loops.first().nanoTime() / 1000;
+        if (kept.agreeWith(present, now)) return CompletableFuture.completedFuture(false);
+        return loops.first().offload(Loop.Workers.BACKGROUND, () -> {
+            kept.keep(present, now);
+            return true;
+        });
     }
 
     @Override
@@ -147,6 +167,7 @@ public final class Hosts implements Sightings {
         gauge(host, "buffer.bytes", "Memory for the store's recent writes", it -> it.usage().bufferBytes());
         host.keepLogAfter(() -> logWanted.applyAsLong(shard));
         host.askWith(node -> sightingAsker.accept(node));
+        recalled(host).ifPresent(host::recall);
         open.put(shard, host);
         shareCaches();
         return host;

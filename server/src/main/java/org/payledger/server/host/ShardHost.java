@@ -229,7 +229,11 @@ public final class ShardHost {
 
     @Nullable
     Sighting sighting() {
-        return timekeeper.sighting(loop.nanoTime() / 1000);
+        return timekeeper.sighting(batches.steadyMicros());
+    }
+
+    void recall(Sighting own) {
+        timekeeper.recall(own, batches.steadyMicros());
     }
 
     void keepLogAfter(LongSupplier index) {
@@ -241,7 +245,7 @@ public final class ShardHost {
     }
 
     void heard(int node, Sighting theirs, long roundTripNanos) {
-        timekeeper.heard(theirs, roundTripNanos / 1000, loop.nanoTime() / 1000);
+        timekeeper.heard(theirs, roundTripNanos / 1000, batches.steadyMicros());
         if (theirs.outOfMemory() && replica.status().members().contains(node))
             peerFullUntilNanos = loop.nanoTime() + PEER_FULL_NANOS;
     }
@@ -320,7 +324,7 @@ public final class ShardHost {
     private void read(Shard shard, CheckedFrame frame, Caller caller) {
         if (shard.forcedQuorums() < replica.status().forcedQuorums() || shard.isAtUnservedVersion())
             afterAnEntry(caller, () -> take(Access.READ, frame, caller));
-        else if (shard.mayHaveOpenHolds() && !timekeeper.isStateRecent(loop.nanoTime() / 1000)
+        else if (shard.mayHaveOpenHolds() && !timekeeper.isStateRecent(batches.steadyMicros())
                 && !Frames.isTimeless(frame.frame().calls()))
             afterAnEntry(caller, () -> answerOrTry(frame, caller));
         else

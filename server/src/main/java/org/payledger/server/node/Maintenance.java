@@ -18,6 +18,7 @@ import org.payledger.server.host.ShardHost;
 /** The timed work of this node's replicas: the ledger's own on leaders, and checkpoints when the log grows slowly. */
 final class Maintenance implements AutoCloseable {
     private static final Duration JANITOR_PERIOD = Duration.ofSeconds(1);
+    private static final Duration STOPWATCH_PERIOD = Duration.ofMillis(100);
     /** Expired keys leave the disk only at a checkpoint. */
     private static final Duration CHECKPOINT_PERIOD = Duration.ofMinutes(10);
 
@@ -29,6 +30,7 @@ final class Maintenance implements AutoCloseable {
     private final Map<Integer, Janitor> janitors = new HashMap<>();
     private final Chore sweeping;
     private final Chore checkpointing;
+    private final Chore timekeeping;
 
     Maintenance(Loop loop, Hosts hosts, Gateway gateway, MedianClock clock, Maps maps, FailedCharges charges) {
         this.charges = charges;
@@ -37,6 +39,7 @@ final class Maintenance implements AutoCloseable {
         this.hosts = hosts;
         this.gateway = gateway;
         sweeping = Chore.of(loop, "run the janitors", JANITOR_PERIOD, this::sweep);
+        timekeeping = new Chore(loop, "save the stopwatches", STOPWATCH_PERIOD, hosts::keepSightings);
         checkpointing = new Chore(loop, "take a checkpoint", CHECKPOINT_PERIOD,
                 () -> checkpoint().exceptionally(_ -> null));
     }
@@ -52,6 +55,7 @@ final class Maintenance implements AutoCloseable {
     public void close() {
         sweeping.close();
         checkpointing.close();
+        timekeeping.close();
     }
 
     /** A shard cannot tell a jump of over a week that has lasted from a wrong date at a restart, but this node can. */

@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -28,7 +26,6 @@ import org.payledger.server.cluster.Absentees;
 import org.payledger.server.cluster.Census;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterContext;
-import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Era;
 import org.payledger.server.cluster.Finalization;
 import org.payledger.server.cluster.FullStop;
@@ -48,7 +45,7 @@ import org.payledger.server.cluster.StraySlots;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
-import org.payledger.server.host.time.EntryClock;
+import org.payledger.server.host.time.KeptSightings;
 import org.payledger.server.routing.BackgroundGateway;
 import org.payledger.server.routing.Routing;
 import org.payledger.server.shipping.Archiver;
@@ -81,7 +78,6 @@ public final class Node {
     private final Maps maps;
     private final Loop loop;
     private final MedianClock clock;
-    private final FirstTime firstTime;
     private final Hosts hosts;
     private final Archiver archiver;
     private final Volumes volumes;
@@ -107,14 +103,16 @@ public final class Node {
         volumes = new Volumes(environment.archiving(), environment.directory().root(),
                 () -> maps.current().rules().ledgerId(), environment.registry());
         clock = new MedianClock(network.self(), loop::wallMicros, loop::nanoTime);
-        firstTime = new FirstTime(() -> background().call(gateway -> gateway.tick(0)), loop::nanoTime);
+        var firstTime = new FirstTime(() -> background().call(gateway -> gateway.tick(0)), loop::nanoTime);
         var digests = new DigestExchange(network);
         hosts = new Hosts(environment.directory(),
                 Consensus.start(environment.consensus(), network, loops,
                         new MapRoster(maps, environment.directory(), this::cluster, this::savedMapVersion,
                                 this::archiver)),
-                environment.storage(), this::dateOfEntry,
-                maps::clusterVersion, loops, digests, RowProof::new, environment.registry());
+                environment.storage(), new NodeClock(clock, maps, firstTime),
+                maps::clusterVersion, loops, digests, RowProof::new,
+                new KeptSightings(environment.directory().stopwatches(), environment.consensus().bootId()),
+                environment.registry());
         digests.serve(hosts);
         maps.belongTo(network.self());
         maps.overruleAfter(() -> eraAsSoleVoter(network.self()));
@@ -308,18 +306,6 @@ public final class Node {
         if (status.leader() == self) ledEra = era;
         // A survivor that has been given up reads its rival's register like any other node.
         return status.leader() == self || (ledEra == era && maps.current().era() <= era) ? era : Era.FIRST;
-    }
-
-    private Optional<EntryClock.EntryDate> dateOfEntry(int shard, List<Integer> voters, boolean forced, boolean first) {
-        ClusterMap map = maps.current();
-        OptionalLong date = clock.microsFor(map, shard, voters, forced);
-        // A shard that is added later ignores the date by itself, until another shard's time reaches it.
-        boolean startsFromFirstShard = first && shard > 0 && shard < map.genesis().shards();
-        if (date.isPresent() && startsFromFirstShard) date = firstTime.limit(date.getAsLong());
-        return date.isEmpty()
-                ? Optional.empty()
-                : Optional
-                        .of(new EntryClock.EntryDate(date.getAsLong(), clock.doubtedMicros(voters, date.getAsLong())));
     }
 
     private int switchedOn() {

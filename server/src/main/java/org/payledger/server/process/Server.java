@@ -139,7 +139,7 @@ public final class Server implements AutoCloseable {
         var census = new Census(environment.network(), this::report);
         Routes routes = operatorsRoutes(first, census);
         var clusterTime = new DoubtedTime(node.cluster().gossip()::clockMicros, node.cluster().gossip()::doubtedMicros,
-                node.cluster().gossip()::tooFewClocks);
+                node.cluster().gossip()::credibleClocks);
         processors = keep(new Processors(config,
                 new Healer.Host(node.background(), node::leadsFirstShard, clusterTime, registry), routes));
         node.join(census);

@@ -190,7 +190,8 @@ public final class ClusterCommand {
     }
 
     @Command(name = "advance-time", description = {
-            "Move ledger time forward to this machine's clock, after a stop of over seven days.",
+            "Say that this machine's clock is right, after a stop of over seven days or a reboot of every node.",
+            "If the nodes agree, ledger time moves forward to it, and holds from before the stop can be captured.",
             "Check the clocks first, since ledger time can never be moved back."})
     void advanceTime(@Mixin ClusterOptions cluster) {
         JsonNode moved = cluster.client().post("/v1/cluster/time", Map.of("to", Instant.now().toString()), "time");

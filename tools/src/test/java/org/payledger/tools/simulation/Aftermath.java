@@ -54,7 +54,7 @@ record Aftermath(Cluster cluster, Callers callers, boolean clocksJumpedByDays) {
     private void insist(Operation debit, boolean mayWait, CompletableFuture<Reply> answer) {
         List<Member> nodes = cluster.map().present();
         callers.once(nodes.get(cluster.scheduler.random().nextInt(nodes.size())).id(), debit).thenAccept(reply -> {
-            callers.endResendingIfAsked(reply);
+            callers.callOperatorIfAsked(reply);
             if (!reply.unknown() || (mayWait && reply.status() == 503
                     && reply.code().endsWith("has enough only if a hold has expired, and the time is in doubt")))
                 answer.complete(reply);

@@ -28,7 +28,7 @@ final class Callers implements Caller {
     private static final Reply TIMED_OUT = Reply.none("timed out");
     /** They take a few seconds. */
     private static final int ATTEMPTS_BEFORE_VOID = 16;
-    private static final int ATTEMPTS_WHILE_RESENDING = 3;
+    private static final int ATTEMPTS_BEFORE_THE_OPERATOR = 3;
 
     private final class Call {
         final Operation operation;
@@ -86,7 +86,7 @@ final class Callers implements Caller {
             }
             if (reply.unknown() && !call.single) {
                 voidIfInDoubt(call, reply);
-                if (call.attempts >= ATTEMPTS_WHILE_RESENDING) endResendingIfAsked(reply);
+                if (call.attempts >= ATTEMPTS_BEFORE_THE_OPERATOR) callOperatorIfAsked(reply);
                 long ceilingMillis = Math.min(1000, 20L << Math.min(call.attempts, 10));
                 scheduler.after(Duration.ofMillis(random.nextLong(ceilingMillis)), () -> attempt(List.of(call)));
                 return;
@@ -184,11 +184,16 @@ final class Callers implements Caller {
         return 1 + random.nextLong(random.nextInt(200) == 0 ? 1_000_000_000 : 300_000);
     }
 
-    /** Has the operator take the step that an answer names, after a loss. It is asked for again if it fails. */
-    void endResendingIfAsked(Reply reply) {
-        if (!new String(reply.body(), StandardCharsets.UTF_8).contains("cluster end-resending")) return;
+    /** Has the operator take the step that an answer names, after a loss or a stop. It is asked for again if it fails. */
+    void callOperatorIfAsked(Reply reply) {
+        String why = new String(reply.body(), StandardCharsets.UTF_8);
+        if (why.contains("cluster end-resending")) asOperator(Gateway::endResending);
+        if (why.contains("cluster advance-time")) asOperator(Gateway::confirmClocks);
+    }
+
+    private void asOperator(Consumer<Gateway> step) {
         List<Integer> ids = ledger.nodes();
-        ledger.enter(ids.get(random.nextInt(ids.size())), random, Gateway::endResending);
+        ledger.enter(ids.get(random.nextInt(ids.size())), random, step);
     }
 
     /** Does as the manual says once a capture has long been told that its hold may be past its time. */

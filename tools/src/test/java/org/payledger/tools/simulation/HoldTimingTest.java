@@ -20,12 +20,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.Simulation;
 
@@ -129,16 +130,17 @@ final class HoldTimingTest {
         assertThat(judged).isGreaterThan(20);
     }
 
-    /** The last replica runs throughout. */
+    /** The last replica runs throughout. Its word alone bars a capture, and with a second machine's it ends the hold. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void clocksThatGoBackHideNoLongOutageThatAReplicaRanThrough(boolean othersRestart) {
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void clocksThatGoBackHideNoLongOutageThatAReplicaRanThrough(boolean othersRestart, boolean othersReboot) {
         startWithFunds(10);
         Order late = captureOf(cluster, "brief", 25);
         Order timely = captureOf(cluster, "long", 200);
         List<Integer> others = cluster.ids().subList(0, cluster.ids().size() - 1);
         for (int id : others) {
-            if (othersRestart) cluster.machine(id).kill();
+            if (othersReboot) cluster.machine(id).losePower();
+            else if (othersRestart) cluster.machine(id).kill();
             else
                 setCutOff(id, true);
         }
@@ -154,8 +156,9 @@ final class HoldTimingTest {
         send(cluster.running().getFirst(), "late", late, answers::add);
         assertApplied(cluster, "capture", timely);
         cluster.scheduler.runFor(Duration.ofSeconds(1));
-        assertThat(answers).isEmpty();
-        assertThat(held(cluster)).isEqualTo(10);
+        var ended = new Outcome.Refused<Recorded>(Refusal.of(Refusal.Reason.HOLD_ENDED), false);
+        assertThat(answers).isEqualTo(othersReboot ? List.of() : List.of(ended));
+        assertThat(held(cluster)).isEqualTo(othersReboot ? 10 : 0);
     }
 
     private void startWithFunds(long more) {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
@@ -38,6 +39,20 @@ final class LedgerTimeTest extends LedgerTimeScript {
             cluster.demand("a cluster that is well", cluster::isWell);
         }
         assertHoldEndsAt(cluster, expiry);
+    }
+
+    /** Either all replicas run on apart, or one does while the others' processes are down. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLongOutageThatTwoMonotonicClocksSawDoesNotLengthenAHold(boolean twoStop) {
+        Cluster cluster = started(Plan.calm());
+        long expiry = placeHold(cluster, 200);
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        List.of(0, 1, 2).forEach(id -> simulation.network().cut(id, (id + 1) % 3));
+        if (twoStop) List.of(0, 1).forEach(id -> cluster.machine(id).kill());
+        cluster.scheduler.runFor(Duration.ofSeconds(150));
+        simulation.network().heal();
+        assertHoldEndsAt(started(cluster), expiry);
     }
 
     /** One follower restarts while there is no leader, and the other is slow to stand. */
@@ -113,7 +128,8 @@ final class LedgerTimeTest extends LedgerTimeScript {
         cluster.scheduler.runFor(Duration.ofSeconds(4));
         List.of(0, 1).forEach(cluster::start);
         cluster.demand("a leader", () -> !cluster.leadersOf(0).isEmpty());
-        call(cluster, gateway -> gateway.tick(0));
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(cluster.running()).allMatch(node -> node.node().cluster().gossip().isTied());
         cluster.start(2);
         cluster.scheduler.runFor(Duration.ofNanos(expiry - cluster.scheduler.nowNanos()).plusMillis(100));
         assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("late capture", late)))
@@ -128,15 +144,31 @@ final class LedgerTimeTest extends LedgerTimeScript {
         assertThat(cluster.machine(0).wallMicros() - time).isBetween(-100_000L, 100_000L);
     }
 
-    /** The earlier clock would have ledger time miss two stops of 4 s, and the hold's expiry time be as much too early. */
     @Test
     void aHoldKeepsItsLifeWhenTheThirdClockProvesTheLaterOneRight() {
         Cluster cluster = withTwoClocksApartBy(Duration.ofHours(-1));
-        assertApplied(cluster, "more", new Order.Transfer("funding:USD", "ann", 10, "USD", Metadata.NONE));
         restartTwoWhileTheThirdIsCutOff(cluster);
         restartTwoWhileTheThirdIsCutOff(cluster);
         simulation.network().heal();
+        assertHoldKeepsItsLifeAsTheThirdReturns(cluster, 0);
+    }
+
+    /** Each node remembers its own time, so ledger time goes by the earlier, and the hold's expiry time is 8 s too early. */
+    @Test
+    void aHoldKeepsItsLifeThoughLedgerTimeLaggedWithAClockThatDrifted() {
+        Cluster cluster = withTwoClocksApartBy(Duration.ZERO);
+        for (int step = 0; step < 800; step++) {
+            cluster.scheduler.runFor(Duration.ofMillis(500));
+            cluster.machine(1).slewClocks(Duration.ofMillis(-10));
+        }
+        assertHoldKeepsItsLifeAsTheThirdReturns(cluster, 8);
+    }
+
+    private static void assertHoldKeepsItsLifeAsTheThirdReturns(Cluster cluster, int lagSeconds) {
+        assertApplied(cluster, "more", new Order.Transfer("funding:USD", "ann", 10, "USD", Metadata.NONE));
         cluster.scheduler.runFor(Duration.ofMinutes(7));
+        long time = call(cluster, gateway -> gateway.tick(0));
+        assertThat(Math.round((cluster.machine(0).wallMicros() - time) / 1e6)).as("the lag").isEqualTo(lagSeconds);
         Order timely = captureOf(cluster, "timely", 30);
         Order late = captureOf(cluster, "late", 30);
         long expiry = cluster.scheduler.nowNanos() + Duration.ofSeconds(30).toNanos();
@@ -235,6 +267,38 @@ final class LedgerTimeTest extends LedgerTimeScript {
         cluster.demand("a cluster that is well", cluster::isWell);
         assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("capture", capture)))
                 .hasMessage(IN_DOUBT);
+    }
+
+    /** Whichever node leads afterwards, it learns of the stop from the one machine that has not rebooted. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void oneMonotonicClockMeasuresAStopDuringWhichTheClocksGoBack(int running) {
+        Cluster cluster = started(Plan.calm());
+        openAccounts(cluster);
+        assertApplied(cluster, "more", new Order.Transfer("funding:USD", "ann", 10, "USD", Metadata.NONE));
+        Order late = captureOf(cluster, "late", 30);
+        Order timely = captureOf(cluster, "timely", 60);
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        cluster.machine(running).kill();
+        cluster.ids().stream().filter(id -> id != running).forEach(id -> cluster.machine(id).losePower());
+        cluster.scheduler.runFor(Duration.ofSeconds(40));
+        shiftClocks(cluster, Duration.ofSeconds(-40));
+        started(cluster);
+        assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("late capture", late))).hasMessage(IN_DOUBT);
+        assertApplied(cluster, "capture", timely);
+    }
+
+    @Test
+    void afterEveryMachineHasRebootedACaptureWaitsForTheOperator() {
+        Cluster cluster = started(Plan.calm());
+        openAccounts(cluster);
+        Order capture = captureOf(cluster, "hold", HOLD_SECONDS);
+        cluster.ids().forEach(id -> cluster.machine(id).losePower());
+        started(cluster);
+        assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("capture", capture)))
+                .hasMessageContaining("cluster advance-time");
+        call(cluster, Gateway::confirmClocks);
+        assertApplied(cluster, "capture", capture);
     }
 
     private static List<Integer> followersOf(Cluster cluster) {

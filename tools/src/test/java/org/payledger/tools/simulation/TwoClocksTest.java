@@ -48,6 +48,24 @@ final class TwoClocksTest extends LedgerTimeScript {
     }
 
     @Test
+    void aClockThatIsOnlySecondsBehindIsNotGuessedToBeRight() {
+        ifNothingShowsWhichClockIsRightRequestsWaitForItsCorrectionOrAThirdNode(-8, true);
+    }
+
+    @Test
+    void aClockThatTheMemoriesOutvoteBarsNoCapture() {
+        var cluster = new Cluster(simulation, Plan.calm(), diary);
+        cluster.machine(1).shiftClock(Duration.ofHours(1));
+        openAccounts(started(cluster));
+        Order capture = captureOf(cluster, "hold", 60);
+        cluster.machine(2).kill();
+        cluster.scheduler.runFor(Duration.ofSeconds(35));
+        assertApplied(cluster, "capture", capture);
+        // Signatures are judged by these.
+        assertThat(cluster.running()).allMatch(node -> node.node().cluster().gossip().credibleClocks().length == 1);
+    }
+
+    @Test
     void aSlowClockAddsNothingToAHoldsAgeInAFullStop() {
         Cluster cluster = withTwoClocksApartBy(Duration.ofDays(-8));
         Order capture = captureOf(cluster, "hold", 3600);

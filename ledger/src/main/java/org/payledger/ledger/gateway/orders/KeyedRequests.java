@@ -42,6 +42,7 @@ import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.ReplyReader;
+import org.payledger.ledger.protocol.UncheckedStop;
 
 /**
  * Whatever goes by idempotency key: first to the key's shard, then to the shard that its claim names. A
@@ -401,6 +402,9 @@ public final class KeyedRequests {
             case Reply.Refused(Refusal refusal, boolean replayed) -> new Outcome.Refused<>(refusal, replayed);
             case Reply.Lost _ -> throw Unavailable.ofLostId();
             case Reply.PutOff putOff -> throw Unavailable.whileResending(putOff.withheld());
+            case Reply.ClocksUnchecked _ -> throw new Unavailable("only the clocks tell how long the hold's shard was"
+                    + " stopped; its capture waits until an operator has checked them and run " + UncheckedStop.CHECK,
+                    false);
             case Reply.Lapsed _ -> throw new Unavailable("the ledger's clock is jumping", false);
             case Reply.Leapt _ -> throw new Unavailable(
                     "the hold's expiry time may have passed during a stop or a jump of the clocks; the hold can still be voided",

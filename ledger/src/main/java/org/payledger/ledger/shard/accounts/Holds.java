@@ -25,6 +25,7 @@ import org.payledger.ledger.shard.state.Rows;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.shard.state.Stopwatch;
 import org.payledger.ledger.shard.time.ClockJumps;
+import org.payledger.ledger.shard.time.UncheckedStops;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
@@ -36,6 +37,7 @@ public final class Holds {
     private static final int EXPIRIES_PER_ENTRY = 5000;
 
     public final HoldNotices notices;
+    public final UncheckedStops stops;
 
     private final Rows<Rows.Present> deadlines;
     private final Header header;
@@ -53,6 +55,7 @@ public final class Holds {
 
     public Holds(Store store, Header header, AccountBook book, Journal journal, ClockJumps jumps, Cases cases) {
         notices = new HoldNotices(store, cases);
+        stops = new UncheckedStops(store, header);
         deadlines = new Rows<>(store, Table.DEADLINES, Rows.Present.class);
         this.header = header;
         this.book = book;
@@ -63,7 +66,7 @@ public final class Holds {
     }
 
     public void recall() {
-        mayBeOpen = !deadlines.page(RowKeys.FIRST, _ -> true, 0).isLast();
+        mayBeOpen = hasDeadlines();
     }
 
     public boolean mayBeOpen() {
@@ -78,6 +81,15 @@ public final class Holds {
     /** Says how long the stop before the next log entry has lasted at least, if there was one. */
     public void noteLapsed(long micros) {
         lapsedMicros = micros;
+    }
+
+    /** Before {@link #enter}, if no stopwatch has run since the last log entry. */
+    public void noteStop(long time) {
+        stops.note(lapsedMicros, time);
+    }
+
+    private boolean hasDeadlines() {
+        return !deadlines.page(RowKeys.FIRST, _ -> true, 0).isLast();
     }
 
     /** Starts a log entry, which is about to take the shard's clock to a time. */
@@ -214,6 +226,7 @@ public final class Holds {
         catchUpDoubted();
         if (mayBeOpen && !placedSinceTick) recall();
         placedSinceTick = false;
+        if (header.follows(RuleVersion.V0_7)) stops.forgetIfHarmless(this::hasDeadlines);
     }
 
     /** Releases the holds that have reached their expiry and had their time. Returns false if this log entry may not do all of that. */

@@ -228,6 +228,7 @@ public final class Orders {
     private Reply capture(Recorded hold, Order.Capture order, boolean disputed, List<Evidence> evidence) {
         Cause.Hold terms = (Cause.Hold) hold.cause();
         if (holds.isInDoubt(hold)) return new Reply.Leapt();
+        if (holds.stops.hidesAgeOf(hold.time())) return new Reply.ClocksUnchecked();
         if (order.amount() > terms.amount()) return Reply.Refused.of(Refusal.Reason.CAPTURE_EXCEEDS_HOLD);
         Reply blocked = terms.processor() == null ? postings.unblocked(book.get(terms.customer()), evidence) : null;
         if (blocked != null) return blocked;

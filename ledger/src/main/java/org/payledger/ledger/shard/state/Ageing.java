@@ -58,6 +58,10 @@ public final class Ageing {
         return new Stored(last, loose, gaps);
     }
 
+    public @Nullable Stopwatch last() {
+        return last;
+    }
+
     /** Whether the present log entry has a reading, as all have but those of release 0.1.0. */
     public boolean timed() {
         return last != null;

@@ -20,7 +20,11 @@ public final class Registers {
     }
 
     public Reply set(Command.SetRegister command) {
-        Register current = get(command.name());
+        return set(get(command.name()), command);
+    }
+
+    /** The same for a caller that keeps the register in memory. */
+    public Reply set(Register current, Command.SetRegister command) {
         Register next = new Register(command.expectedVersion() + 1, command.value());
         if (current.version() == command.expectedVersion()) {
             rows.put(RowKeys.register(command.name()), next);

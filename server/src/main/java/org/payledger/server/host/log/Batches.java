@@ -10,6 +10,7 @@ import org.payledger.consensus.ReplicaStatus;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.ledger.shard.state.Stopwatch;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.time.EntryClock;
@@ -84,7 +85,8 @@ public final class Batches {
         ShardState.Open open = state.ifOpen();
         if (now == null || open == null) return null;
         return new Batch(rulesFor(open.shard()), now.micros(), now.doubtedMicros(),
-                timekeeper.read(loop.nanoTime() / 1000, now.micros()), timekeeper.readLapsed(loop.nanoTime() / 1000),
+                timekeeper.read(steadyMicros(), now.micros()),
+                timekeeper.readLapsed(steadyMicros(), open.shard().stopwatch()),
                 status.get().forcedQuorums(), open.shard().clock(), open.shard().digest(),
                 frames.stream().map(Batch.Part::of).toList());
     }
@@ -94,15 +96,17 @@ public final class Batches {
         EntryDate now = clock.dateFor(number, List.of(self), true, false)
                 .orElseThrow(() -> new Unavailable("too few of its nodes have told their time", false));
         kept.forEach(this::follow);
+        Stopwatch last = kept.isEmpty() ? state.get().shard().stopwatch() : kept.getLast().stopwatch();
         return new Batch(RuleVersion.LATEST, now.micros(), now.doubtedMicros(),
-                timekeeper.read(loop.nanoTime() / 1000, now.micros()), timekeeper.readLapsed(loop.nanoTime() / 1000),
+                timekeeper.read(steadyMicros(), now.micros()),
+                timekeeper.readLapsed(steadyMicros(), last),
                 status.get().forcedQuorums() + 1, -1, 0,
                 List.of(Batch.Part.of(frame)));
     }
 
     public void follow(Batch batch) {
         if (batch.stopwatch() != null)
-            timekeeper.follow(batch.stopwatch(), batch.clockMicros(), loop.nanoTime() / 1000);
+            timekeeper.follow(batch.stopwatch(), batch.clockMicros(), steadyMicros());
     }
 
     public Optional<EntryDate> dateFor(ReplicaStatus replica) {
@@ -110,6 +114,11 @@ public final class Batches {
         if (open != null) reachedMicros = open.shard().clock();
         return clock.dateFor(number, replica.members(), replica.forcedQuorums() > 0,
                 open != null && open.shard().clock() == 0);
+    }
+
+    /** The monotonic clock that the stopwatch goes by. Any thread may ask. */
+    public long steadyMicros() {
+        return loop.nanoTime() / 1000 + clock.paceCorrectionMicros();
     }
 
     /** The shard's time when an entry last needed a date, or 0. Any thread may ask. */

@@ -16,4 +16,9 @@ public interface EntryClock {
      * @param first whether the shard has applied no entry yet
      */
     Optional<EntryDate> dateFor(int shard, List<Integer> voters, boolean forced, boolean first);
+
+    /** What to add to this node's monotonic clock, so that it keeps the pace of most. */
+    default long paceCorrectionMicros() {
+        return 0;
+    }
 }

@@ -10,12 +10,29 @@ import org.payledger.ledger.shard.state.Stopwatch;
  * @param dateMicros the leader's date in the entry
  * @param outOfMemory whether the replica's node has no memory for more keys, so that its leader should take none. Only release 0.5.0 says so
  * @param role null from release 0.5.0
+ * @param lapse present if the replica is out of step, and its own machine's monotonic clock has measured the age
  */
 public record Sighting(int shard, Stopwatch reading, long dateMicros, long ageMicros, boolean outOfMemory,
-        @Since(value = 6, ignorable = true) @Nullable Role role) {
+        @Since(value = 6, ignorable = true) @Nullable Role role,
+        @Since(value = 7, ignorable = true) @Nullable Lapse lapse) {
+    public Sighting(int shard, Stopwatch reading, long dateMicros, long ageMicros, boolean outOfMemory,
+            @Nullable Role role) {
+        this(shard, reading, dateMicros, ageMicros, outOfMemory, role, null);
+    }
+
     /** Whether the replica wrote that entry itself. */
     public enum Role {
         WRITER, FOLLOWER
+    }
+
+    /** Whether the replica's process has run all that time. */
+    public enum Lapse {
+        LIVED, RECALLED
+    }
+
+    /** The same some time later, from a process that has ended since. */
+    Sighting recalledAfter(long micros) {
+        return new Sighting(shard, reading, dateMicros, ageMicros + micros, false, Role.FOLLOWER, Lapse.RECALLED);
     }
 
     boolean isSecondHand() {

@@ -1,5 +1,7 @@
 package org.payledger.server.host.time;
 
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ public final class Timekeeper {
     private static final long PROMPT_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
     /** A follower leaves out this part of what it sees pass, so that a monotonic clock that runs fast gains nothing. */
     private static final int DRIFT = 1000;
+    private static final int MOST_RECALLED = 16;
 
     /**
      * The stopwatch had reached {@code micros} when this replica's monotonic clock read {@code atMicros}.
@@ -50,7 +53,13 @@ public final class Timekeeper {
     private @Nullable Step step;
     /** The log's run, as far as is known, if this replica is not in step with it. */
     private @Nullable Step lapsed;
+    /** Whether this replica measured that lapse itself. */
+    private boolean hasLived;
+    /** What an earlier process of this node saw. */
+    private @Nullable Step inherited;
     private @Nullable Stopwatch applied;
+    /** What this node and others have {@linkplain KeptSightings kept} across their restarts, by run, the latest heard last. */
+    private final SequencedMap<Long, Step> recalled = new LinkedHashMap<>();
 
     public Timekeeper(int shard, LongSupplier random) {
         this.shard = shard;
@@ -86,7 +95,7 @@ public final class Timekeeper {
         Step known = stepAt(nowMicros);
         if (known == null && lapsed != null && lapsed.ageAt(nowMicros) > LONGEST_STEP_MICROS) {
             return new Sighting(shard, lapsed.written, lapsed.dateMicros, lapsed.ageAt(nowMicros), false,
-                    Sighting.Role.FOLLOWER);
+                    Sighting.Role.FOLLOWER, hasLived ? Sighting.Lapse.LIVED : null);
         }
         return known == null
                 ? null
@@ -99,7 +108,12 @@ public final class Timekeeper {
         Stopwatch reading = theirs.reading();
         long least = reading.micros() + theirs.ageMicros();
         boolean isOld = theirs.ageMicros() > LONGEST_STEP_MICROS;
-        if (known != null && known.written.run() == reading.run()) {
+        if (known == null && resumesWith(theirs, roundTripMicros, nowMicros)) return;
+        if (theirs.lapse() == Sighting.Lapse.RECALLED) {
+            recalled.putLast(reading.run(),
+                    new Step(reading, theirs.dateMicros(), least + roundTripMicros, nowMicros, true));
+            if (recalled.size() > MOST_RECALLED) recalled.pollFirstEntry();
+        } else if (known != null && known.written.run() == reading.run()) {
             long beyond = reading.micros() - known.written.micros();
             if (isOld || (known.own && beyond <= 0)) return;
             // The latest leader's stopwatch is the shard's, so its word also takes back what has run ahead.
@@ -111,8 +125,28 @@ public final class Timekeeper {
             step = new Step(reading, theirs.dateMicros(), least, nowMicros, false);
             if (applied != null) follow(applied, theirs.dateMicros(), nowMicros);
         } else if (known == null || !isOfTheLog(known.written)) {
-            noteLapsed(new Step(reading, theirs.dateMicros(), least, nowMicros, false));
+            noteLapsed(new Step(reading, theirs.dateMicros(), least, nowMicros, false), /* lived= */ false);
         }
+    }
+
+    /** Takes what an earlier process of this node saw. */
+    public synchronized void recall(Sighting own, long nowMicros) {
+        heard(own, 0, nowMicros);
+        inherited = recalled.get(own.reading().run());
+    }
+
+    /** Carries a run on over a long outage that one replica lived through, as far as a second machine's clock bears that out. */
+    private boolean resumesWith(Sighting theirs, long roundTripMicros, long nowMicros) {
+        Step own = hasLived && lapsed != null ? lapsed : theirs.lapse() == Sighting.Lapse.LIVED ? inherited : null;
+        Stopwatch reading = theirs.reading();
+        if (own == null || theirs.lapse() == null || own.written.run() != reading.run()
+                || (applied != null && !isOfTheLog(reading))) {
+            return false;
+        }
+        long seen = Math.min(own.microsAt(nowMicros), reading.micros() + theirs.ageMicros() + roundTripMicros);
+        step = new Step(new Stopwatch(reading.run(), seen), own.dateMicros, seen, nowMicros, false);
+        lapsed = null;
+        return true;
     }
 
     public synchronized Stopwatch read(long nowMicros, long dateMicros) {
@@ -130,18 +164,30 @@ public final class Timekeeper {
         return lapsed == null ? null : new Stopwatch(lapsed.written.run(), lapsed.microsAt(nowMicros));
     }
 
+    /** The same for the run of a shard's last entry, which only an earlier process may have seen. */
+    public synchronized @Nullable Stopwatch readLapsed(long nowMicros, @Nullable Stopwatch last) {
+        Stopwatch seen = readLapsed(nowMicros);
+        if (last == null || (seen != null && seen.run() == last.run())
+                || (step != null && step.written.run() == last.run())) {
+            return seen;
+        }
+        Step kept = recalled.get(last.run());
+        return kept == null ? seen : new Stopwatch(last.run(), kept.microsAt(nowMicros));
+    }
+
     private @Nullable Step stepAt(long nowMicros) {
         if (step != null && Math.abs(step.ageAt(nowMicros)) > LONGEST_STEP_MICROS) {
-            noteLapsed(step);
+            noteLapsed(step, /* lived= */ true);
             step = null;
         }
         return step;
     }
 
     /** It is kept as this replica's own, so that nothing is left out for drift. */
-    private void noteLapsed(Step old) {
-        if (lapsed == null || !isOfTheLog(lapsed.written))
-            lapsed = new Step(old.written, old.dateMicros, old.micros, old.atMicros, true);
+    private void noteLapsed(Step old, boolean lived) {
+        if (lapsed != null && isOfTheLog(lapsed.written) && !(lived && isOfTheLog(old.written))) return;
+        lapsed = new Step(old.written, old.dateMicros, old.micros, old.atMicros, true);
+        hasLived = lived;
     }
 
     private boolean isOfTheLog(Stopwatch reading) {

@@ -1,0 +1,14 @@
+# A leader's clock that was slewed ended holds early
+
+**Found by** an independent tester, a model, on real processes.
+
+**How it showed.** The leader's clock made up 8 s by running a twelfth fast. A hold of 90 s lost its funds at 87 s, and payments were dated 5.8 s ahead of every clock.
+
+**Cause.** A slew changes the monotonic clock's rate too, and the stopwatch went by the leader's alone.
+
+**Fix.** Pings carry each node's monotonic clock, and the stopwatch runs at the median pace (`MedianPace`). Only a difference that no delay of the answers explains counts, so right clocks get no correction. Of two, the slower counts, so no hold ends early, and its `expires` still bars a late capture.
+The raw monotonic clock would have been simpler, but Java cannot read it portably, and it does nothing for a clock that is simply fast.
+
+**Test.** `OneWrongClockTest`, in which ledger time was 6.4 s ahead.
+
+**Cost.** A few bytes in each ping. Nodes of 0.6.0 do not send them, and so have no vote.

@@ -1,0 +1,28 @@
+package org.payledger.ledger.protocol;
+
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Codec;
+import org.payledger.ledger.model.Register;
+
+/**
+ * A shard's stops of which only the clocks tell the length, until an operator has checked those. It is kept in a register,
+ * which the check empties.
+ *
+ * @param holdsUpTo no hold that was placed by this time is captured, or 0
+ * @param leaptMicros how far ledger time has followed the clocks across such stops
+ */
+public record UncheckedStop(long holdsUpTo, long leaptMicros) {
+    public static final String REGISTER = "unchecked-stop";
+    /** What an operator has to do about it. */
+    public static final String CHECK = "`payledger cluster advance-time`";
+
+    private static final Codec<UncheckedStop> CODEC = Codec.of(UncheckedStop.class);
+
+    public static @Nullable UncheckedStop in(Register register) {
+        return register.value().length == 0 ? null : CODEC.decode(register.value());
+    }
+
+    public Command.SetRegister replacing(Register old) {
+        return new Command.SetRegister(REGISTER, old.version(), CODEC.encode(this));
+    }
+}
