@@ -67,4 +67,4 @@ Times and amounts never choose a payment, but they can rule one out. Once a ledg
 For a capture, a charge is compared with the hold. These spans leave out the downtime of the payment's shard, and the time before the ledger began, since either may be a wrong date.
 
 Uses from before cluster version 5 are [found after the upgrade](../docs/operating/upgrading.md#the-backfill), and a fact that names a key gets 503 until then. **A use from before 0.4.0 that had expired by then has left no trace**, so only these four tests guard it.
-A new refund or dispute of such a payment in the ledger's own format passes them, and goes to the payment that has reused the key. So do not use a key of that time again.
+A new refund or dispute in the ledger's own format would pass them, so from version 7 [such a ledger lists it](bugs/fact-goes-to-reused-key.md).

@@ -17,10 +17,11 @@ Uses from before version 5 are filled in after `finalize` (`Backfill`). Each sha
 The janitor carries each page to the keys' owners, and only then is the step logged. One use may be found twice, so these rows have shorter periods of their own, which tell whether it came before the present claim.
 A fence starts the walk again if the forced shard may have lost its rows.
 
-**Still open** for a use from before 0.4.0 whose claim had expired by `finalize`. No fix is possible: its record has no trace of the key, so ledgers that paid under different keys
-are byte for byte the same. Any key may be such a one, so the only safe rule would refuse every refund by key, for ever, on each ledger that began before 0.4.0. Until the walk has ended, a notice that names a key gets 503.
+**A use from before 0.4.0** whose claim had expired by `finalize` has left no trace, so any key may be such a one. From cluster version 7, each shard that has a backfill looks for such a payment at the start of its journal
+(`UntracedKeySearch`). If it finds one, it tells every shard, and later shards hear of it with their slots. A notice by key that could move money and has no charge's age is then only listed, for good.
+A success and a charge with an age are still judged by their times, since refusing those would stop every checkout by key. Until the walk has ended, a notice that names a key gets 503.
 
-**Test.** `ReusedKeysTest`, `BackfillTest`, of which `aKeyThatPaidAndExpiredBeforeVersion4IsKnownToHaveBeenUsed` is expected to fail, `MendingTest.aLostUseOfAKeyFromBeforeVersion5IsRememberedAgain` and
+**Test.** `ReusedKeysTest`, `BackfillTest`, of which `aKeyThatPaidAndExpiredBeforeVersion4IsKnownToHaveBeenUsed` was expected to fail until version 7, `MendingTest.aLostUseOfAKeyFromBeforeVersion5IsRememberedAgain` and
 `MendingTest.aUseOfAKeyThatWasLostIsRememberedAgain`. The model used to demand that such a refund go to the new payment, and now demands that it does not.
 
 **Cost.** A new table and rule. Each keyed request writes one more row, of about 12 bytes, which is kept for ever. A move copies all such rows of its

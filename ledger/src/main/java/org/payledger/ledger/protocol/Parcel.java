@@ -47,4 +47,9 @@ public sealed interface Parcel {
     @Tag(24)
     @Since(7)
     record OfResending() implements Parcel {}
+
+    /** The same for {@link UntracedKeys}. */
+    @Tag(25)
+    @Since(7)
+    record OfUntracedKeys() implements Parcel {}
 }

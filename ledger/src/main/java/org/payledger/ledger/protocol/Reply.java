@@ -390,4 +390,9 @@ public sealed interface Reply {
     @Tag(254)
     @Since(7)
     record ClocksUnchecked() implements Reply {}
+
+    /** The last step of a backfill is to look for {@link UntracedKeys} among the payments before this time. */
+    @Tag(249)
+    @Since(7)
+    record KeysUnsearched(long expiredBefore) implements Reply {}
 }

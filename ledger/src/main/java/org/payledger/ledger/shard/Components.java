@@ -122,7 +122,7 @@ final class Components {
         charges = new ChargeRows(store, header, journal, payments);
         oldParked = new OldParkedFacts(store, header, cases);
         uses = new KeyUses(store, rules, header);
-        backfill = new Backfill(store, header, journal, keys, uses, payments);
+        backfill = new Backfill(store, rules, header, journal, keys, uses, payments);
         backfillWait = new BackfillWait(store, header, lost, number >= genesis.shards());
         reuse = new KeyReuse(store, rules, header, jumps, keys, uses);
         early = new EarlyNotices(rules, header, ownedSlots, journal, keys, new ParkedNotices(store, header, oldParked),

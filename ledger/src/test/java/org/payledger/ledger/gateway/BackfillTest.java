@@ -23,11 +23,12 @@ import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.UntracedKeys;
 import org.payledger.ledger.shard.state.RuleVersion;
-import org.payledger.testkit.KnownIssue;
 
 /** Once it is finalized, a ledger treats what it did before version 5 as that version would have. */
 final class BackfillTest extends LedgerScript {
@@ -50,9 +51,31 @@ final class BackfillTest extends LedgerScript {
     }
 
     @Test
-    @KnownIssue(symptom = "a refund under a reused key.* expected: UNKNOWN_PAYMENT but was: APPLIED")
     void aKeyThatPaidAndExpiredBeforeVersion4IsKnownToHaveBeenUsed() {
         aKeysFirstUseBeforeVersion5IsKnownAfterTheUpgrade(RuleVersion.V0_3, 100, 0);
+        Recorded payment = value(submit(key, payment(ann, shop, 100, 0)));
+        assertThat(world.await(gateway.notify(payment.id(), REFUND))).isEqualTo(Delivery.APPLIED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V0_4, 100", "V0_3, 20"})
+    void aLedgerThatHasATraceOfEveryKeyStillRefundsByKey(RuleVersion first, int daysBefore) {
+        open(first);
+        pay("old");
+        sweepAfter(daysBefore * DAY);
+        finalizeUpgrade();
+        sweepAfter(40 * DAY);
+        pay(key);
+        assertThat(refund(key)).isEqualTo(Delivery.APPLIED);
+    }
+
+    @Test
+    void aShardHearsOfUntracedKeysWithItsSlots() {
+        open(RuleVersion.LATEST);
+        world.send(1, UntracedKeys.set(Register.UNSET, true));
+        world.await(gateway.moveSlots(0, SlotMap.SLOTS / 2, 3));
+        pay(key);
+        assertThat(refund(key)).isEqualTo(Delivery.UNKNOWN_PAYMENT);
     }
 
     /** The key is shard 1's, and only shard 0 has a trace of its first use. */

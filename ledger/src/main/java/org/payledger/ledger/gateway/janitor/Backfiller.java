@@ -22,6 +22,8 @@ public record Backfiller(Gateway gateway, int shard, FailedCharges charges) {
         return gateway.calls.read(shard, new Query.Backfill()).thenCompose(reply -> {
             if (reply instanceof Reply.Backfilling(int forcedQuorums))
                 return endWait(forcedQuorums).thenApply(_ -> false);
+            if (reply instanceof Reply.KeysUnsearched(long expiredBefore))
+                return new UntracedKeySearch(gateway, shard).run(expiredBefore).thenApply(_ -> true);
             if (!(reply instanceof Reply.Backfill page)) return completedFuture(false);
             var byOwner = page.uses().stream().collect(
                     Collectors.groupingBy(use -> gateway.calls.shardOf(use.slot()), TreeMap::new, Collectors.toList()));

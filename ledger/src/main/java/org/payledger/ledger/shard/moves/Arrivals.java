@@ -12,6 +12,7 @@ import org.payledger.ledger.protocol.Parked;
 import org.payledger.ledger.protocol.ParkedPage;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Reply.MoveHistory.Stage;
+import org.payledger.ledger.protocol.UntracedKeys;
 import org.payledger.ledger.shard.accounts.AccountBook;
 import org.payledger.ledger.shard.accounts.Postings;
 import org.payledger.ledger.shard.keys.KeyBook;
@@ -20,6 +21,7 @@ import org.payledger.ledger.shard.keys.PassedClaims;
 import org.payledger.ledger.shard.payments.EarlyNotices;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.OwnedSlots;
+import org.payledger.ledger.shard.state.Registers;
 import org.payledger.ledger.shard.state.ResendingGate;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
@@ -44,6 +46,7 @@ public final class Arrivals {
     private final InheritedGaps inherited;
     private final PassedClaims passed;
     private final ResendingGate resending;
+    private final Registers registers;
 
     public Arrivals(Store store, Header header, OwnedSlots ownedSlots, AccountBook book, Postings postings,
             KeyBook keys, KeyUses uses, EarlyNotices early, MoveRecovery recovery, MoveLog log, PassedClaims passed) {
@@ -60,6 +63,7 @@ public final class Arrivals {
         inherited = new InheritedGaps(store, header);
         arrived = new Rows<>(store, Table.REGISTERS, Rows.Present.class);
         moving = new MovingHomes(header, ownedSlots, book, postings);
+        registers = new Registers(store);
         resending = new ResendingGate(store, header);
     }
 
@@ -98,6 +102,7 @@ public final class Arrivals {
                 }
                 case Parcel.OfPassedClaims(long before) -> passed.note(move, before);
                 case Parcel.OfResending _ -> resending.begin();
+                case Parcel.OfUntracedKeys _ -> registers.set(UntracedKeys.set(registers.get(UntracedKeys.REGISTER), true));
             }
         }
         return Reply.OK;

@@ -18,6 +18,7 @@ import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Reply.MoveHistory.Stage;
+import org.payledger.ledger.protocol.UntracedKeys;
 import org.payledger.ledger.shard.accounts.Account;
 import org.payledger.ledger.shard.accounts.AccountBook;
 import org.payledger.ledger.shard.accounts.AccountRow;
@@ -31,6 +32,7 @@ import org.payledger.ledger.shard.payments.EarlyNotices;
 import org.payledger.ledger.shard.payments.ParkedNotices;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.OwnedSlots;
+import org.payledger.ledger.shard.state.Registers;
 import org.payledger.ledger.shard.state.ResendingGate;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
@@ -65,6 +67,7 @@ public final class Moves {
     private final MoveLog log;
     private final MilestoneBook milestones;
     private final ResendingGate resending;
+    private final Registers registers;
     private final PassedClaims passed;
     /** When this replica was last asked for claims. It is not replicated, and only decides when a janitor steps in. */
     private long copiedAt;
@@ -77,6 +80,7 @@ public final class Moves {
         this.recovery = recovery;
         this.log = log;
         milestones = recovery.milestones();
+        registers = new Registers(store);
         resending = new ResendingGate(store, header);
         packed = new Rows<>(store, Table.REGISTERS, Parcel.class);
         left = new Rows<>(store, Table.REGISTERS, Left.class);
@@ -364,6 +368,8 @@ public final class Moves {
         // The shard may have been down since its claims were copied, and this is the last that the target hears of it.
         if (page.isLast() && header.follows(RuleVersion.V0_5)) parcels.addAll(ages(move));
         if (page.isLast() && resending.isUnderWay()) parcels.add(new Parcel.OfResending());
+        if (page.isLast() && UntracedKeys.exist(registers.get(UntracedKeys.REGISTER)))
+            parcels.add(new Parcel.OfUntracedKeys());
         return new Reply.Parcels(parcels, page.next());
     }
 

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.RecordHead;
 import org.payledger.ledger.model.Recorded;
@@ -16,12 +17,14 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.UntracedKeys;
 import org.payledger.ledger.shard.journal.Journal;
 import org.payledger.ledger.shard.keys.ClaimRow;
 import org.payledger.ledger.shard.keys.KeyBook;
 import org.payledger.ledger.shard.keys.KeyUses;
 import org.payledger.ledger.shard.state.Effort;
 import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.Registers;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
 import org.payledger.ledger.shard.state.RuleVersion;
@@ -50,6 +53,8 @@ public final class Backfill {
     }
 
     private final Rows<Stored> rows;
+    private final Registers registers;
+    private final long keyLifeMicros;
     private final Header header;
     private final Journal journal;
     private final KeyBook keys;
@@ -59,7 +64,10 @@ public final class Backfill {
     /** Null on a shard that began at version 5, or has not reached it. */
     private @Nullable Stored state;
 
-    public Backfill(Store store, Header header, Journal journal, KeyBook keys, KeyUses uses, Payments payments) {
+    public Backfill(Store store, LedgerRules rules, Header header, Journal journal, KeyBook keys, KeyUses uses,
+            Payments payments) {
+        registers = new Registers(store);
+        keyLifeMicros = rules.keyLifeMicros();
         rows = new Rows<>(store, Table.REGISTERS, Stored.class);
         this.header = header;
         this.journal = journal;
@@ -103,6 +111,10 @@ public final class Backfill {
 
     public Reply page() {
         Stored walk = state;
+        if (walk != null && walk.isDone() && header.follows(RuleVersion.V0_7) && uses.areKept()
+                && registers.get(UntracedKeys.REGISTER).version() == 0) {
+            return new Reply.KeysUnsearched(walk.stepped - keyLifeMicros);
+        }
         if (walk == null || walk.isDone()) return waited.page();
         byte[] cursor = walk.place.claims();
         return cursor == null ? records(walk) : claims(walk, cursor);

@@ -13,11 +13,13 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.UntracedKeys;
 import org.payledger.ledger.shard.keys.BackfillWait;
 import org.payledger.ledger.shard.keys.EarlierUses;
 import org.payledger.ledger.shard.keys.KeyBook;
 import org.payledger.ledger.shard.keys.KeyUses;
 import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.Registers;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.shard.time.ClockJumps;
@@ -26,7 +28,7 @@ import org.payledger.ledger.store.Store;
 /**
  * Keeps a notice that names a key from a payment that it may not be meant for. From version 6, a key with a use that has
  * ended names no payment. The earliest releases left no trace of a use, so a notice's own times and amounts can veto a
- * match too.
+ * match too, and a ledger with {@link UntracedKeys} matches no key for a notice that could move money and has no such age.
  */
 public final class KeyReuse {
     private final Store store;
@@ -55,6 +57,8 @@ public final class KeyReuse {
 
     /** On the key's owner: replies like {@link #search} whether the notice could as well be about a use of the key that has expired. */
     public Reply screen(KeyHash key, Notice notice) {
+        if (isAgeless(notice) && UntracedKeys.exist(new Registers(store).get(UntracedKeys.REGISTER)))
+            return Reply.ABSENT;
         if (header.follows(RuleVersion.V0_6)) return search(new Command.SettleKey(key, List.of(), List.of()));
         return wasAmbiguousAtVersion5(key, notice) ? Reply.ABSENT : Reply.OK;
     }
