@@ -174,6 +174,11 @@ public final class Shard {
         return queries.read(frame);
     }
 
+    /** Its time, or the date of its last entry if the clocks had gone back behind that. */
+    public long reachedDate() {
+        return Math.min(state.header.clock, state.holds.surelyPastMicros());
+    }
+
     /** The reading of its last entry. */
     public @Nullable Stopwatch stopwatch() {
         return state.header.ageing.last();

@@ -28,7 +28,7 @@ final class TieBreak {
         this.nanos = nanos;
     }
 
-    /** Takes a time that the ledger has reached, which outlives a restart. */
+    /** Takes a time that the ledger and its clocks have both reached, which outlives a restart. */
     void consult(LongSupplier reachedMicros) {
         ledgerMicros = reachedMicros;
     }
@@ -53,7 +53,8 @@ final class TieBreak {
         List<Boolean> forLate = votesForLate(nodes, early, late);
         if (forLate.size() == 1) return OptionalLong.of(forLate.getFirst() ? late : early);
         long reached = ledgerMicros.getAsLong() - AGREEMENT_MICROS;
-        boolean earlyIsPast = early < reached && reached <= late;
+        // A replica may have yet to apply the entries that show a step back, so the later clock must be the nearer too.
+        boolean earlyIsPast = early < reached && reached <= late && late - reached < reached - early;
         boolean earlyIsCorrected = Math.abs(late - earliestDate) <= AGREEMENT_MICROS;
         if (earlyIsPast || earlyIsCorrected) return OptionalLong.of(late);
         return !forLate.isEmpty() && late - early <= DRIFT_MICROS ? OptionalLong.of(early) : OptionalLong.empty();

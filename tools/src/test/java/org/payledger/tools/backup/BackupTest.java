@@ -3,6 +3,7 @@ package org.payledger.tools.backup;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.math.BigInteger;
@@ -28,7 +29,9 @@ import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.Outcome;
 import org.payledger.client.model.Balance;
+import org.payledger.client.model.Capture;
 import org.payledger.client.model.NewAccount;
+import org.payledger.client.model.NewHold;
 import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.NewTransfer;
 import org.payledger.client.model.Notification;
@@ -70,6 +73,15 @@ class BackupTest {
         ledger.transfer("payout-" + round, new NewTransfer("shop", "bank", 90 * ROUND, "USD")).join().orThrow();
     }
 
+    private static void aCaptureWaitsForACheckOfTheClocks(TestCluster restored, LedgerClient ledger, String hold) {
+        assertThatThrownBy(
+                () -> ledger.post("/v1/cluster/time", Map.of("to", Instant.now().plusSeconds(40).toString()), "time"))
+                .hasMessageContaining("correct whichever is wrong");
+        assertThat(ledger.get("/v1/status", "to_do").path("to_do").toString()).contains("cluster advance-time");
+        restored.run("cluster", "advance-time");
+        ledger.captureHold("capture", hold, new Capture(1, 0)).join().orThrow();
+    }
+
     private static Map<String, BigInteger> balances(LedgerClient ledger, Instant asOf) {
         return ledger.balances(asOf).stream().collect(toMap(Balance::id, Balance::balance));
     }
@@ -99,12 +111,14 @@ class BackupTest {
         Instant asOf;
         Map<String, BigInteger> expected;
         int rounds;
+        String hold;
         try (TestCluster old = TestCluster.start(root.resolve("old"), 3, 3)) {
             LedgerClient ledger = old.client().build();
             IntStream.range(0, CUSTOMERS).mapToObj(i -> NewAccount.customer("customer-" + i, "USD", 1_000_000_000))
                     .map(ledger::createAccount).toList().forEach(created -> created.join().orThrow());
             ledger.createAccount(NewAccount.merchant("shop", "USD")).join().orThrow();
             ledger.createAccount(NewAccount.merchant("bank", "USD")).join().orThrow();
+            hold = ledger.placeHold("hold", new NewHold("customer-0", "bank", 1, "USD")).join().orThrow().id();
             AtomicBoolean stop = new AtomicBoolean();
             CompletableFuture<Integer> load = CompletableFuture.supplyAsync(() -> {
                 int round = 0;
@@ -146,6 +160,7 @@ class BackupTest {
             assertThat(ledger.get("/v1/status", "to_do").path("to_do").toString()).contains("cluster end-resending");
             restored.run("cluster", "end-resending");
             assertThat(ledger.get("/v1/status", "to_do").path("to_do").toString()).doesNotContain("resending");
+            aCaptureWaitsForACheckOfTheClocks(restored, ledger, hold);
             long rest = 7L * ROUND * rounds;
             assertThat(ledger.transfer("more", new NewTransfer("shop", "bank", rest + 1, "USD")).join())
                     .isInstanceOf(Outcome.Refused.class);

@@ -65,6 +65,22 @@ final class TwoClocksTest extends LedgerTimeScript {
         assertThat(cluster.running()).allMatch(node -> node.node().cluster().gossip().credibleClocks().length == 1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"300, 259200", "3600, 5400"})
+    void aFastClockDoesNotWinBecauseLedgerTimeIsAheadOfTheRightOne(int backSeconds, int aheadSeconds) {
+        var cluster = new Cluster(simulation, Plan.calm(), diary);
+        cluster.machine(1).shiftClock(Duration.ofSeconds(aheadSeconds));
+        openAccounts(started(cluster));
+        shiftClocks(cluster, Duration.ofSeconds(-backSeconds));
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        cluster.machine(2).kill();
+        cluster.scheduler.runFor(Duration.ofSeconds(35));
+        restartBothAroundAnOutage(cluster);
+        assertThat(cluster.leadersOf(0)).isNotEmpty();
+        assertThatThrownBy(() -> call(cluster, gateway -> gateway.tick(0))).isInstanceOf(Unavailable.class);
+        assertThat(cluster.running()).allMatch(node -> node.node().cluster().gossip().isTied());
+    }
+
     @Test
     void aSlowClockAddsNothingToAHoldsAgeInAFullStop() {
         Cluster cluster = withTwoClocksApartBy(Duration.ofDays(-8));

@@ -69,6 +69,11 @@ public final class Holds {
         mayBeOpen = hasDeadlines();
     }
 
+    /** The date that the clocks had surely reached at the last log entry. */
+    public long surelyPastMicros() {
+        return twoAges.hasBegun() ? twoAges.clock().surelyPast() : header.clock;
+    }
+
     public boolean mayBeOpen() {
         return mayBeOpen;
     }

@@ -187,7 +187,7 @@ public final class TwoAges implements HoldAges {
         clockRow.put(RowKeys.HOLD_CLOCK, next);
     }
 
-    private HoldClock clock() {
+    HoldClock clock() {
         return Objects.requireNonNull(clock);
     }
 

@@ -111,7 +111,7 @@ public final class Batches {
 
     public Optional<EntryDate> dateFor(ReplicaStatus replica) {
         ShardState.Open open = state.ifOpen();
-        if (open != null) reachedMicros = open.shard().clock();
+        if (open != null) reachedMicros = open.shard().reachedDate();
         return clock.dateFor(number, replica.members(), replica.forcedQuorums() > 0,
                 open != null && open.shard().clock() == 0);
     }
@@ -121,7 +121,7 @@ public final class Batches {
         return loop.nanoTime() / 1000 + clock.paceCorrectionMicros();
     }
 
-    /** The shard's time when an entry last needed a date, or 0. Any thread may ask. */
+    /** {@link Shard#reachedDate} when an entry last needed a date, or 0. Any thread may ask. */
     public long reachedMicros() {
         return reachedMicros;
     }
