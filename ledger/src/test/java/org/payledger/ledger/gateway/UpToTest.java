@@ -3,7 +3,11 @@ package org.payledger.ledger.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,6 +20,7 @@ import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.Evidence;
@@ -137,5 +142,28 @@ final class UpToTest extends CardScript {
         Recorded transfer = value(world.await(payout));
         assertThat(transfer.shard()).isZero();
         assertThat(transfer.entries().getLast().amount()).isEqualTo(expected);
+    }
+
+    /** The first attempt has gathered everything. A second is granted that, and a third takes it back and stalls. */
+    @Test
+    void retriesThatRaceAfterTheHomeHasLeftDoNotMakeItMoveLess() {
+        confirmedOn(0, 100);
+        confirmedOn(1, 70);
+        SlotMap old = world.map();
+        move(shop, 2);
+        String key = newKeyOn(3);
+        Predicate<Object> swept = message -> message instanceof Command.Ask ask
+                && ask.evidence().contains(new Evidence.Swept(shop));
+        List<HoldingPort> ports = Stream.generate(() -> new HoldingPort(world.newPort())).limit(3).toList();
+        List<CompletableFuture<Runnable>> held = List.of(ports.get(0).hold(2, swept), ports.get(1).holdReply(2, swept),
+                ports.get(2).hold(2, swept));
+        List<CompletableFuture<Outcome<Recorded>>> attempts = new ArrayList<>();
+        for (int attempt = 0; attempt < ports.size(); attempt++) {
+            attempts.add(new Gateway(ports.get(attempt), gateway.rules(), () -> old).submit(key, payOut(1000)));
+            world.await(held.get(attempt));
+        }
+        confirmedOn(2, 1);
+        held.getFirst().join().run();
+        assertThat(value(world.await(attempts.getFirst())).entries().getLast().amount()).isGreaterThanOrEqualTo(170);
     }
 }

@@ -84,7 +84,8 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
         return new ClusterStatus(own.version(), map.clusterVersion(), own.node(), map.version(), map.isSettled(), nodes,
                 shards,
                 openExceptions, traffic, audit, ArchiveStatus.NONE, problems,
-                Stream.of(Finalization.toDo(map, reports, known).stream(), resending(known), uncheckedClocks(known), unevenHealing(reports),
+                Stream.of(Finalization.toDo(map, reports, known).stream(), resending(known), uncheckedClocks(known),
+                        unevenHealing(reports),
                         slowMachines(reports), ZoneSpread.toDo(map).stream()).flatMap(steps -> steps).toList());
     }
 

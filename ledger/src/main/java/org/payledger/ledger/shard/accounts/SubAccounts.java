@@ -21,6 +21,7 @@ import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.OwnedSlots;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** A shard's side of opening and retiring parts, and of moving rights between a part and its home. */
 public final class SubAccounts {
@@ -125,7 +126,7 @@ public final class SubAccounts {
         Exact spare = postings.turns.spare(home, need.rank());
         Exact missing = least.add(need.forced() ? Exact.ZERO : home.debt()).subtract(spare);
         boolean takesLess = need.upTo() != null && ask.evidence().contains(new Evidence.Swept(home.id()))
-                && spare.signum() > 0;
+                && spare.signum() > 0 && !wasGrantedSinceSweep(ask, link);
         if (missing.signum() > 0 && !takesLess) {
             postings.turns.await(need, wanted);
             return new Reply.Lacking(ownedSlots.shard,
@@ -136,6 +137,13 @@ public final class SubAccounts {
         Counters counters = link.counters().give(wanted.min(spare));
         book.setLink(home, link.with(counters));
         return new Reply.Provided(new Evidence.Grant(home.id(), counters));
+    }
+
+    /** Another attempt at the same debit may then have got what the sweep brought, and have lost it to a third. */
+    private boolean wasGrantedSinceSweep(Command.Ask ask, Link link) {
+        return header.follows(RuleVersion.V0_7)
+                && ask.evidence().stream().noneMatch(item -> item instanceof Evidence.Yield swept
+                        && swept.shard() == ask.shard() && swept.counters().dueFrom(link.counters()).signum() == 0);
     }
 
     public Reply repay(Command.Repay repay) {
