@@ -204,7 +204,7 @@ public final class FrameCheck {
                 sum(home.home().repaid());
                 home.links().forEach(FrameCheck::link);
             }
-            case Parcel.OfResending _, Parcel.OfUntracedKeys _ -> {
+            case Parcel.OfResending _,Parcel.OfUntracedKeys _ -> {
             }
             case Parcel.OfPassedClaims passed -> time(passed.before());
             case Parcel.OfGaps gaps ->

@@ -37,7 +37,9 @@ record UntracedKeySearch(Gateway gateway, int shard) {
                             return Optional.empty();
                         found[0] |= record.cause() instanceof Cause.Payment;
                     }
-                    return found[0] || page.data().isEmpty() ? Optional.empty() : Optional.ofNullable(page.nextCursor());
+                    return found[0] || page.data().isEmpty()
+                            ? Optional.empty()
+                            : Optional.ofNullable(page.nextCursor());
                 })).thenApply(_ -> found[0]);
     }
 
@@ -45,6 +47,7 @@ record UntracedKeySearch(Gateway gateway, int shard) {
         return gateway.register(other, UntracedKeys.REGISTER)
                 .thenCompose(old -> UntracedKeys.exist(old) || (!exist && old.version() > 0)
                         ? completedFuture(true)
-                        : gateway.calls.write(other, UntracedKeys.set(old, exist)).thenCompose(_ -> tell(other, exist)));
+                        : gateway.calls.write(other, UntracedKeys.set(old, exist))
+                                .thenCompose(_ -> tell(other, exist)));
     }
 }

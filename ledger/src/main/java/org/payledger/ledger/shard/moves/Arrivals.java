@@ -102,7 +102,8 @@ public final class Arrivals {
                 }
                 case Parcel.OfPassedClaims(long before) -> passed.note(move, before);
                 case Parcel.OfResending _ -> resending.begin();
-                case Parcel.OfUntracedKeys _ -> registers.set(UntracedKeys.set(registers.get(UntracedKeys.REGISTER), true));
+                case Parcel.OfUntracedKeys _ ->
+                    registers.set(UntracedKeys.set(registers.get(UntracedKeys.REGISTER), true));
             }
         }
         return Reply.OK;
