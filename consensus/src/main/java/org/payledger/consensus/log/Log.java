@@ -87,7 +87,7 @@ public final class Log implements Closeable {
         SegmentFiles files = new SegmentFiles(directory);
         try {
             Scan scan = new Scan(earlier);
-            files.load(scan);
+            files.load(scan, 0);
             Change.Start identity = scan.contents.restate();
             if (identity == null) throw new Damaged(directory, "it holds no sound batch");
             return new Log(segmentBytes, files, new Shelf(directory), scan, earlier, identity);

@@ -33,12 +33,22 @@ final class SegmentFiles implements Closeable {
         this.directory = directory;
     }
 
-    /** Reads every file. */
-    synchronized void load(Scan scan) throws IOException {
-        List<Path> files = Disk.list(directory).stream()
-                .filter(file -> file.getFileName().toString().matches(Segment.NAME_PATTERN)).toList();
+    /** Oldest first. */
+    static List<Path> in(Path directory) throws IOException {
+        return Disk.list(directory).stream().filter(file -> file.getFileName().toString().matches(Segment.NAME_PATTERN))
+                .toList();
+    }
+
+    /** After a {@link #load} has failed, the number of the file that it had reached. */
+    synchronized long highestNumber() {
+        return highestNumber;
+    }
+
+    /** Reads every file from a number on. */
+    synchronized void load(Scan scan, long firstNumber) throws IOException {
         boolean pastTheEnd = false;
-        for (Path file : files) {
+        for (Path file : in(directory)) {
+            if (Segment.number(file) < firstNumber) continue;
             Segment segment = new Segment(directory, Segment.number(file));
             used.add(segment);
             highestNumber = segment.number;

@@ -108,7 +108,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
             directory.replaceCheckpoints(state,
                     Manifest.of(LogReader.positionOf(mark), Membership.decode(mark.members())), nonce);
         }
-        ReplicaFiles files = ReplicaFiles.open(site);
+        ReplicaFiles files = ReplicaFiles.openPastDamage(site, plan instanceof Plan.Retry);
         try {
             boolean sure = files.consult(site, generation, nonce, nowMicros, startedAtMicros);
             Manifest checkpoint = files.checkpoint();

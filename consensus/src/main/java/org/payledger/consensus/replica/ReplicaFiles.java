@@ -16,7 +16,9 @@ import org.payledger.consensus.core.RaftLog;
 import org.payledger.consensus.log.Damaged;
 import org.payledger.consensus.log.DiskFreshnessMarker;
 import org.payledger.consensus.log.Log;
+import org.payledger.consensus.log.Salvage;
 import org.payledger.consensus.migration.EarlierFiles;
+import org.payledger.storage.files.UnreadableFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +58,26 @@ record ReplicaFiles(Log log, Manifest checkpoint) implements Closeable {
             log.close();
             throw e;
         }
+    }
+
+    /**
+     * The same, but it gives up damaged log that the checkpoint has made needless.
+     *
+     * @param unreadableToo whether reads have failed for so long that they count as damage
+     */
+    static ReplicaFiles openPastDamage(Site site, boolean unreadableToo) throws IOException {
+        try {
+            return open(site);
+        } catch (Damaged | UnreadableFile e) {
+            if (!(unreadableToo || e instanceof Damaged) || !salvage(site.directory())) throw e;
+            LOG.warn("Group {} has given up some old log, which its checkpoint covers: {}", site.group(), e.getMessage());
+            return open(site);
+        }
+    }
+
+    private static boolean salvage(ReplicaDirectory directory) throws IOException {
+        return Salvage.after(directory.checkpoints().latest(new EarlierFiles()::manifest).last(), directory.log(),
+                EarlierFiles::new);
     }
 
     /** Throws a {@link Halt} unless the log holds a mark's entry, and therefore all that the replica has after it. */

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +81,38 @@ class RepairTest {
         group.awaitProblem(sick, "cannot read");
         group.awaitAgreement();
         assertWell(sick);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damageToOldLogOnTwoReplicasIsLeftBehindAtAStart(boolean unreadable) throws IOException {
+        writePastTheCache();
+        group.awaitAgreement();
+        group.hint.forEach(node -> group.await(group.replica(node).checkpoint()));
+        writePastTheCache();
+        group.losePower(0, 1, 2);
+        spoilTheFirstLine(1, unreadable);
+        spoilTheFirstLine(2, unreadable);
+        group.startAll();
+
+        group.write(1);
+        group.awaitAgreement();
+        group.runFor(60_000);
+        group.hint.forEach(this::assertWell);
+    }
+
+    @Test
+    void damageToLogThatNoCheckpointCoversIsKept() throws IOException {
+        group.hint.forEach(node -> group.await(group.replica(node).checkpoint()));
+        writePastTheCache();
+        group.awaitAgreement();
+        group.kill(0, 1, 2);
+        spoilTheFirstLine(1, false);
+        List<Path> files = Disk.list(group.directory(1).log());
+        group.start(1);
+
+        group.awaitProblem(1, "is damaged");
+        assertThat(Disk.list(group.directory(1).log())).isEqualTo(files);
     }
 
     @Test

@@ -1,0 +1,53 @@
+package org.payledger.consensus.log;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+import org.payledger.consensus.core.Entry;
+import org.payledger.consensus.core.Position;
+import org.payledger.storage.files.Disk;
+import org.payledger.storage.files.UnreadableFile;
+
+/**
+ * Gives up a closed log's old files as far as they are damaged. Each file restates the log's state, so the rest is a whole log, as
+ * it is after {@link Log#tidy}.
+ */
+public final class Salvage {
+    private Salvage() {}
+
+    /** Returns false, and deletes nothing, unless sound files hold all that comes after a checkpoint's last entry. */
+    public static boolean after(Position checkpoint, Path directory, Supplier<Log.Format> earlier) throws IOException {
+        List<Path> all = SegmentFiles.in(directory);
+        long suspect = 0;
+        for (int first = 0; first < all.size(); first++) {
+            if (Segment.number(all.get(first)) < suspect) continue;
+            try (var files = new SegmentFiles(directory)) {
+                Log.Format format = earlier.get();
+                var scan = new Scan(format);
+                try {
+                    files.load(scan, Segment.number(all.get(first)));
+                } catch (Damaged | UnreadableFile _) {
+                    // Damage to the end of a file shows only in the next, so that one may be sound.
+                    suspect = files.highestNumber();
+                    continue;
+                }
+                if (first == 0 || !goesOnFrom(checkpoint, scan.contents, format)) return false;
+            }
+            for (Path old : all.subList(0, first)) {
+                Files.delete(old);
+                Disk.sync(directory);
+            }
+            return true;
+        }
+        return false;
+    }
+
+    private static boolean goesOnFrom(Position checkpoint, Contents rest, Log.Format earlier) throws IOException {
+        long next = checkpoint.index() + 1;
+        if (rest.restate() == null || rest.firstIndex() > next) return false;
+        return rest.firstIndex() < next || Log.read(rest, next, next, 1, earlier).stream().allMatch(entry -> entry
+                .position().equals(Entry.after(checkpoint, entry.position().term(), entry.kind(), entry.data()).position()));
+    }
+}
