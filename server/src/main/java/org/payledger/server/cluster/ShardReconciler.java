@@ -86,9 +86,13 @@ final class ShardReconciler {
 
     /** Hands leadership to a voter whose machine is far better off, if there is one. A refusal does not delay the next try. */
     CompletableFuture<Void> giveWay() {
-        return replica.status().phase() == ReplicaStatus.Phase.LEADING && shard < node.map().placements().size()
-                ? handOverToOneOf(lessHindered()).exceptionallyCompose(_ -> DONE)
-                : DONE;
+        if (replica.status().phase() != ReplicaStatus.Phase.LEADING || shard >= node.map().placements().size()
+                || lessHindered().isEmpty()) {
+            return DONE;
+        }
+        return handOverToOneOf(lessHindered())
+                .thenRun(() -> LOG.info("Shard {} was handed over, since this machine holds it up", shard))
+                .exceptionallyCompose(_ -> DONE);
     }
 
     private List<Integer> lessHindered() {
