@@ -48,6 +48,7 @@ public final class Salvage {
         long next = checkpoint.index() + 1;
         if (rest.restate() == null || rest.firstIndex() > next) return false;
         return rest.firstIndex() < next || Log.read(rest, next, next, 1, earlier).stream().allMatch(entry -> entry
-                .position().equals(Entry.after(checkpoint, entry.position().term(), entry.kind(), entry.data()).position()));
+                .position()
+                .equals(Entry.after(checkpoint, entry.position().term(), entry.kind(), entry.data()).position()));
     }
 }

@@ -70,7 +70,8 @@ record ReplicaFiles(Log log, Manifest checkpoint) implements Closeable {
             return open(site);
         } catch (Damaged | UnreadableFile e) {
             if (!(unreadableToo || e instanceof Damaged) || !salvage(site.directory())) throw e;
-            LOG.warn("Group {} has given up some old log, which its checkpoint covers: {}", site.group(), e.getMessage());
+            LOG.warn("Group {} has given up some old log, which its checkpoint covers: {}", site.group(),
+                    e.getMessage());
             return open(site);
         }
     }

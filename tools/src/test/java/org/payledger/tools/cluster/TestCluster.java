@@ -44,9 +44,20 @@ public record TestCluster(LocalCluster nodes) implements AutoCloseable {
 
     /** Starts the cluster that a directory holds. */
     public static TestCluster start(Path dir) throws IOException, InterruptedException {
+        return start(dir, "");
+    }
+
+    /** Writes and starts a cluster whose nodes have the heap of a machine with 1 GB. */
+    static TestCluster startSmall(Path dir, int nodes, int shards) throws IOException, InterruptedException {
+        LocalCluster.found(dir, nodes, LedgerOptions.withShards(shards), 0, false);
+        return start(dir, "-Xms256m\n-Xmx256m\n-XX:NewRatio=4\n-XX:ActiveProcessorCount=1\n");
+    }
+
+    private static TestCluster start(Path dir, String options) throws IOException, InterruptedException {
         var directory = new ClusterDirectory(dir);
         for (int node : directory.nodes()) {
-            Files.writeString(directory.node(node).jvmOptions(), JvmOptions.forSharedMachine(16) + QUICK_START);
+            Files.writeString(directory.node(node).jvmOptions(),
+                    JvmOptions.forSharedMachine(16) + QUICK_START + options);
         }
         var cluster = new LocalCluster(dir);
         try {
