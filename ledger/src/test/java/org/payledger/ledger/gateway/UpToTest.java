@@ -129,6 +129,21 @@ final class UpToTest extends CardScript {
     }
 
     @ParameterizedTest
+    @CsvSource({"1", "2", "3"})
+    void aRichAccountPaysTheWholeAmountThoughRivalsSpendWhatWasGathered(int rivals) {
+        confirmedOn(1, 10_000);
+        HoldingPort port = new HoldingPort(world.newPort());
+        var held = port.holdReply(1, Command.Gather.class::isInstance);
+        var payout = new Gateway(port, gateway.rules(), world::map).submit(newKeyOn(0), payOut(100));
+        Runnable release = world.await(held);
+        for (int rival = 0; rival < rivals; rival++)
+            applied(transfer(shop, BANK, 97));
+        release.run();
+
+        assertThat(value(world.await(payout)).entries().getLast().amount()).isEqualTo(100);
+    }
+
+    @ParameterizedTest
     @CsvSource({"1000, 170", "120, 120"})
     void anUpToTransferMovesAsMuchOnAShardThatTheHomeHasLeftSinceItsClaim(long most, long expected) {
         confirmedOn(0, 100);
