@@ -599,3 +599,19 @@ The same reader went on to 6eb48cee. It judged by reading, and ran no seed with 
 | `--prefer`, the return of 88.00, the undated processor and the account that is refused everywhere | All are played again. The 88.00 now demands 97.78 of 100.00 and an exception. `ArchiveIdentityTest` has the nodes that see different archives |
 | A late event whose key has not paid lists its day, where it was `unmatched` | Less exact, but still listed. The old row could say that nothing had moved of an event that was then applied |
 | `StripeNamesTest` and `StripeLossesTest` expect `pending` for a payment whose key a charge has left | As strict. That charge is another payment's, so it fails nothing |
+
+## Changes of 0.6.0 that nobody had checked
+
+A developer, a model that wrote none of them, read these and mended what it could.
+
+| Change | Now |
+|---|---|
+| The tests of the quicker hand-over went with its rule (d6473480, aab5d8b0) | All are back, with the limit of 500 ms and the cut stream. [The rule is mended](bugs/slow-leader-keeps-the-lead.md) |
+| The release check allowed a payout of 3% from a rich account | It was [a bug](bugs/rich-account-pays-out-a-sliver.md), and the suite has the check |
+| It allowed thin events to miss a dispute's win | The suite demands the same merchant's balance at once, and the same end. Meanwhile the money is in another account, which an expected failure pins. A fetched dispute shows money that came back and left again, but a dispute that never closed can show that too |
+| It let a dispute that 0.5.0 had listed wait for its next event | Sound, since it stays listed until then. `StripeDisputesTest.aDisputeThatVersion5OnlyListedIsFollowedFromItsNextEventAfterTheUpgrade` demands both |
+| The model took 200, 202 or 404 for a notice that names a hold (6847edc3) | Too wide. It now demands 202 exactly while the hold is open. That range's two failing seeds were [the model's fault](bugs/model-forgets-voided-holds.md) |
+| `hardship.sh` waited for the nodes' archives of classes | It kills young nodes again, unless `AGED=1`. The published figures say that they used that, and none was measured again |
+| The fault test waited for copies to be compared, since `status` does | It goes by the nodes' health and their replicas' logs again |
+| `NewDiskTest` skipped itself after a slow start | It then waits for the status, as the runbook says, and makes the same checks |
+| 20d209a5, c3bd23cf, 81300d29, 8b6d3eeb, a890d1f8 | As strict. One looks for the same kinds in more seeds, one computes the same map once, two add tests, and one follows a default |

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.testkit.KnownIssue;
 
 /** A thin event's dispute is fetched, and its state may be later than that event. */
 class StripeFetchedDisputesTest extends StripeScript {
@@ -91,6 +92,37 @@ class StripeFetchedDisputesTest extends StripeScript {
             assertThat(rig.node.balance(key)).as(key).isEqualTo(kept);
             assertThat(rig.exceptions()).as(key).isEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDisputeThatOpensAgainEndsTheSameThoughNoFetchSawItsWin(boolean thin) {
+        Sale sale = sale().pay();
+        Dispute dispute = winAndOpenAgain(sale, thin);
+        expect("succeeded 7000");
+        sale.close(dispute, "lost", 0);
+        rig.thin("charge.dispute.closed", dispute.getId());
+
+        expect("succeeded 7000");
+        assertThat(rig.node.balance("disputes:USD")).isZero();
+    }
+
+    @Test
+    @KnownIssue(symptom = "what is held.* but was: 3000L")
+    void aDisputeThatOpensAgainHoldsNothingThoughNoFetchSawItsWin() {
+        winAndOpenAgain(sale().pay(), true);
+
+        assertThat(rig.node.balance("disputes:USD")).as("what is held").isZero();
+    }
+
+    private Dispute winAndOpenAgain(Sale sale, boolean thin) {
+        rig.push();
+        Dispute dispute = sale.withdraw(sale.inquire(3_000), "needs_response");
+        sale.close(dispute, "won", 3_000);
+        sale.withdraw(dispute, "needs_response");
+        if (thin) rig.thin("charge.dispute.closed", dispute.getId());
+        else rig.push();
+        return dispute;
     }
 
     @ParameterizedTest
