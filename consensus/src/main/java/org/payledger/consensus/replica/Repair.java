@@ -62,8 +62,11 @@ final class Repair {
         if (!damage.isKnown() || run.raft.leader() != site.self() || run.serving() != null) hopefulAt = now;
         if (!damage.isKnown() || run.raft.leader() == Raft.NOBODY) return;
         if (run.raft.leader() != site.self()) {
-            ask(run.raft.leader(), new Request.Excuse(true, run.lineage),
-                    () -> jobs.halt(new Halt(Halt.Remedy.DOUBT, String.valueOf(damage.problem()))));
+            ask(run.raft.leader(), new Request.Excuse(true, run.lineage), () -> {
+                // The damaged file may have gone meanwhile.
+                String problem = damage.problem();
+                if (problem != null) jobs.halt(new Halt(Halt.Remedy.DOUBT, problem));
+            });
         } else if (run.isStalled()) {
             // It serves nothing, so it leads only for as long as the others need its log.
             if (now < stalledHandOverAt) return;

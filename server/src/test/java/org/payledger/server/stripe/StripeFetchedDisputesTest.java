@@ -121,7 +121,8 @@ class StripeFetchedDisputesTest extends StripeScript {
         sale.close(dispute, "won", 3_000);
         sale.withdraw(dispute, "needs_response");
         if (thin) rig.thin("charge.dispute.closed", dispute.getId());
-        else rig.push();
+        else
+            rig.push();
         return dispute;
     }
 

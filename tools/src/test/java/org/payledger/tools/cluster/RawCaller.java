@@ -215,7 +215,8 @@ record RawCaller(URI node, String apiKey, WebhookSigner signer, Way way) {
         int status = Integer.parseInt(readLine(in), 9, 12, 10);
         int length = -1;
         for (String header = readLine(in); !header.isEmpty(); header = readLine(in)) {
-            if (header.toLowerCase(Locale.ROOT).startsWith("content-length:")) length = Integer.parseInt(header.replaceAll("\\D", ""));
+            if (header.toLowerCase(Locale.ROOT).startsWith("content-length:"))
+                length = Integer.parseInt(header.replaceAll("\\D", ""));
         }
         if (length >= 0) body.accept(readAll(in, length));
         for (int chunk = length < 0 ? 1 : 0; chunk > 0; readLine(in)) {

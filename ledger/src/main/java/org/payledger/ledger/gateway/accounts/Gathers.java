@@ -183,7 +183,8 @@ final class Gathers {
             if ((enough && round.rank == null) || !round.forDebit)
                 return completedFuture(new Gathered(evidence, Exact.ZERO));
             // Parts that gave all that was asked may have more, which is needed if a rival spends this first.
-            if (round.sweeps && yields.collected.compareTo(round.missing) < 0) evidence.add(new Evidence.Swept(round.home.id()));
+            if (round.sweeps && yields.collected.compareTo(round.missing) < 0)
+                evidence.add(new Evidence.Swept(round.home.id()));
             return spans.read(round.home.id()).thenApply(second -> {
                 evidence.add(new Evidence.Bound(round.home.id(), second.orElseThrow().spendableAtMost(first)));
                 return new Gathered(evidence, parts.get().stream().map(Reply.Part::doubted).filter(Objects::nonNull)
