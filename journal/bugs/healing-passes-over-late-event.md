@@ -8,6 +8,6 @@
 
 **Fix.** The event's day is listed as a `healing_gap`. The first fix listed the event itself as `unmatched` if its key had not paid. Its tester, a model, stopped a ledger for 26 hours, and another pass then applied an event that was listed as having moved nothing. Remembering every event that was read would be exact, but shard 0 would have to keep a month of them.
 
-**Tests.** `LateEventsTest.aLateEventWhoseKeyHasNotPaidListsItsDayAndIsNotCalledUnmatched` and `anEventWhoseKeyHasExpiredMovesNothingAndOnlyItsDayIsListed`. The second used to demand that nothing be listed.
+**Tests.** `LateEventsTest.aLateEventWhoseKeyHasNotPaidListsItsDayAndIsNotCalledUnmatched` and `aLateEventWhoseKeyHasExpiredMovesNothingAndListsItsDay`.
 
-**Cost.** A dropped refund by key that was healed in time also lists its day, if the key expires within the 30 days of the sweeps. So does a dropped event whose payment comes over a day later, or never.
+**Cost.** At first, events that had been healed in time [listed their days too](healing-lists-a-false-gap.md).

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Case;
 import org.payledger.server.http.Problem;
+import org.payledger.server.routing.BackgroundGateway;
 
 /** A processor's list of events. Any thread may use it. */
 public interface EventList {
@@ -93,8 +94,12 @@ public interface EventList {
     /** How far back the list reaches, if it forgets. */
     Optional<Duration> retention();
 
-    /** The same list, for reading events again after days. The keys that they name may have expired since they were applied. */
-    default EventList ofOldEvents() {
+    /**
+     * The same list, for reading events again.
+     *
+     * @param old whether they are days old, so that the keys which they name may have expired since they were applied
+     */
+    default EventList forSweep(BackgroundGateway ledger, boolean old) {
         return this;
     }
 

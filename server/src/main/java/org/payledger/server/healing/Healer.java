@@ -46,7 +46,8 @@ public final class Healer implements AutoCloseable {
         for (Sweep sweep : Sweep.over(list)) {
             var plan = new Pass.Plan(sweep.name(), true, Math.toIntExact(sweep.age().toSeconds()), backfill, readers,
                     true, () -> allowance.stretch(sweep.rest()));
-            passes.add(new Pass(plan, sweep.equals(Sweep.FIRST) ? list : list.ofOldEvents(), host, allowance, losses));
+            passes.add(
+                    new Pass(plan, list.forSweep(host.ledger(), !sweep.equals(Sweep.FIRST)), host, allowance, losses));
         }
         passes.forEach(pass -> threads.add(Thread.ofVirtual().name("healing").start(pass)));
         threads.add(Thread.ofVirtual().name("healing").start(losses));

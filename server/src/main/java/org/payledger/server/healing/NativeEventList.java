@@ -6,6 +6,7 @@ import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Case;
@@ -13,16 +14,18 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.server.api.Notification;
 import org.payledger.server.http.Fields;
+import org.payledger.server.routing.BackgroundGateway;
 
 /**
  * A list whose events are the ledger's own notifications, as the simulated processor serves it.
  *
+ * @param seen null unless a sweep reads it
  * @param old whether its events are read again after days
  */
-public record NativeEventList(Remote remote, boolean old) implements EventList {
+public record NativeEventList(Remote remote, @Nullable SeenEvents seen, boolean old) implements EventList {
     private static final String NAME = "processor";
 
-    private record Event(RawPage.Event raw, Window window, boolean old) implements Listed {
+    private record Event(RawPage.Event raw, Window window, @Nullable SeenEvents seen, boolean old) implements Listed {
         @Override
         public String name() {
             return raw.name(window);
@@ -32,15 +35,22 @@ public record NativeEventList(Remote remote, boolean old) implements EventList {
         public CompletableFuture<?> apply(Gateway gateway) {
             Notification notification = Notification.read(Fields.parse(raw.json()));
             long listedMicros = window.to() * 1_000_000;
-            if (!old || !notification.byKey()) return notification.deliver(gateway, listedMicros);
+            SeenEvents known = seen;
+            if (known == null || !notification.byKey()) return notification.deliver(gateway, listedMicros);
+            Supplier<CompletableFuture<Boolean>> deliver = () -> notification.deliver(gateway, listedMicros)
+                    .thenCompose(_ -> known.add(raw.id(), notification, window));
+            if (!old) return deliver.get();
             // It may have had its day already. It must not wait again, or go to a later payment.
             long latestMicros = listedMicros + gateway.rules().windowMicros();
             return gateway.findByKey(notification.payment()).thenCompose(found -> {
                 boolean paidInTime = found.orElse(null) instanceof Outcome.Applied<Tracked> paid
                         && paid.value().recorded().time() <= latestMicros;
                 return paidInTime
-                        ? notification.deliver(gateway, listedMicros).thenApply(_ -> true)
-                        : listPassedOver(gateway).thenApply(_ -> false);
+                        ? deliver.get()
+                        : known.has(raw.id(), notification)
+                                .thenCompose(isDone -> isDone
+                                        ? CompletableFuture.completedFuture(true)
+                                        : listPassedOver(gateway).thenApply(_ -> false));
             });
         }
 
@@ -55,12 +65,12 @@ public record NativeEventList(Remote remote, boolean old) implements EventList {
     }
 
     public NativeEventList(Remote remote) {
-        this(remote, false);
+        this(remote, null, false);
     }
 
     @Override
-    public EventList ofOldEvents() {
-        return new NativeEventList(remote, true);
+    public EventList forSweep(BackgroundGateway ledger, boolean isOld) {
+        return new NativeEventList(remote, new SeenEvents(ledger, NAME), isOld);
     }
 
     @Override
@@ -98,7 +108,7 @@ public record NativeEventList(Remote remote, boolean old) implements EventList {
                     // An answer without this array is no page.
                     rest.array("data");
                     return new Page(
-                            page.events().stream().<Listed>map(raw -> new Event(raw, window, old))
+                            page.events().stream().<Listed>map(raw -> new Event(raw, window, seen, old))
                                     .toList(),
                             rest.optionalString("next_cursor"), answer.date());
                 });

@@ -29,6 +29,7 @@ import org.payledger.server.api.MemoryLedger;
 import org.payledger.server.api.TestNode;
 import org.payledger.server.config.HealingConfig;
 import org.payledger.server.routing.BackgroundGateway;
+import org.payledger.testkit.KnownIssue;
 
 /** No event is ever delivered here, and time is a counter. */
 @Timeout(30)
@@ -134,7 +135,7 @@ class LateEventsTest {
     }
 
     @Test
-    void anEventWhoseKeyHasExpiredMovesNothingAndOnlyItsDayIsListed() throws Exception {
+    void anAppliedEventWhoseKeyHasExpiredMovesNothingAndIsNotListed() throws Exception {
         listRefund("k", 1);
         try (var _ = healer()) {
             awaitStart();
@@ -145,7 +146,34 @@ class LateEventsTest {
             goOnTo(100);
         }
         assertThat(refunded()).isZero();
+        assertThat(node.get("/v1/exceptions").json().required("data")).isEmpty();
+    }
+
+    @Test
+    void aLateEventWhoseKeyHasExpiredMovesNothingAndListsItsDay() throws Exception {
+        listRefund("k", 1);
+        try (var _ = healer()) {
+            awaitStart();
+            goOnTo(14);
+            ledger.skip(Duration.ofDays(33));
+            node.pay("k", 500);
+            listRefund("k", 2);
+            goOnTo(100);
+        }
+        assertThat(refunded()).isZero();
         assertOnlyGapsAreListed();
+    }
+
+    @Test
+    @KnownIssue(symptom = "within an hour\\] expected: 1L but was: 0L")
+    void clocksThatAreOverHalfADayAheadOfAListWithNoDatesDelayNoEvent() throws Exception {
+        try (var _ = healer()) {
+            awaitStart();
+            goOnTo(20);
+            listRefund("k", 1);
+            goOnTo(21);
+        }
+        assertThat(refunded()).as("within an hour").isEqualTo(1);
     }
 
     @Test
