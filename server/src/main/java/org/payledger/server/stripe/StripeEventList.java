@@ -30,7 +30,7 @@ class StripeEventList implements EventList {
             "charge.dispute.created", "charge.dispute.updated", "charge.dispute.closed",
             "charge.dispute.funds_withdrawn", "charge.dispute.funds_reinstated");
 
-    private static final String FILTER = IntStream.range(0, TYPES.size())
+    static final String FILTER = IntStream.range(0, TYPES.size())
             .mapToObj(i -> "&types%5B" + i + "%5D=" + TYPES.get(i)).collect(Collectors.joining());
 
     private final Remote api;

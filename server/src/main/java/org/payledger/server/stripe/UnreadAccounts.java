@@ -1,21 +1,33 @@
 package org.payledger.server.stripe;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.payledger.ledger.model.Case;
+import org.payledger.ledger.model.Register;
+import org.payledger.server.healing.RawPage;
 import org.payledger.server.healing.Remote;
 import org.payledger.server.http.Problem;
 import org.payledger.server.routing.BackgroundGateway;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Lists a gap if the platform may have connected accounts that healing does not read. Reading all of them would use up
- * Stripe's allocation, even where none makes charges. Any thread may use it, and its calls block.
+ * Looks at the connected accounts that healing does not read, a few a day, and enrols those whose charges name a payment.
+ * Reading all of them as often as the others would use up Stripe's allocation, even where none makes charges. So it also
+ * lists a gap while there may be any. Any thread may use it, and its calls block.
  */
 final class UnreadAccounts {
     private static final long DAY_SECONDS = Duration.ofDays(1).toSeconds();
     private static final long RETRY_SECONDS = Duration.ofHours(1).toSeconds();
+
+    /** With the page of accounts, these take what {@code Allowance} leaves of the smallest allocation. */
+    private static final int LOOKS_PER_DAY = 12;
+    /** Holds the last account that was looked at, or nothing at the start of a round. */
+    private static final String REGISTER = "stripe/unread";
 
     private final Remote api;
     private final BackgroundGateway ledger;
@@ -41,20 +53,55 @@ final class UnreadAccounts {
     }
 
     private void check() {
+        Register saved = ledger.call(gateway -> gateway.register(REGISTER)).join();
+        String after = new String(saved.value(), UTF_8);
         JsonNode page;
         try {
-            page = StripeApi.read(api.get("/v1/accounts?limit=100").join().body());
+            page = StripeApi.read(api
+                    .get("/v1/accounts?limit=100" + (after.isEmpty() ? "" : "&starting_after=" + after)).join().body());
         } catch (CompletionException e) {
             Problem problem = Problem.of(e);
             if (problem.retryable()) throw e;
-            if (Remote.bodyOf404(problem).isEmpty())
+            // That account may have left.
+            if (!after.isEmpty()) save(saved, "");
+            else if (Remote.bodyOf404(problem).isEmpty())
                 listGap("the key may not list connected accounts, so there may be some that healing does not read");
             return;
         }
-        if (page.path("has_more").booleanValue(false) || page.path("data").valueStream()
-                .anyMatch(account -> !accounts.byId().containsKey(account.path("id").stringValue("")))) {
-            listGap("healing does not read a connected account until one of its charges has been delivered");
+        boolean more = page.path("has_more").booleanValue(false);
+        List<String> ids = page.path("data").valueStream().map(account -> account.path("id").stringValue(""))
+                .filter(id -> id.matches("\\w{1,255}")).toList();
+        List<String> unread = ids.stream().filter(id -> !accounts.byId().containsKey(id)).toList();
+        if (more || !unread.isEmpty()) {
+            listGap("healing looks at only " + LOOKS_PER_DAY
+                    + " a day of the connected accounts of which no charge has been delivered");
         }
+        unread.stream().limit(LOOKS_PER_DAY).filter(this::namesAPayment).forEach(id -> accounts.enrol(ledger, id));
+        if (unread.size() > LOOKS_PER_DAY) save(saved, unread.get(LOOKS_PER_DAY - 1));
+        else
+            save(saved, more && !ids.isEmpty() ? ids.getLast() : "");
+    }
+
+    /** Whether one of an account's latest events names a payment by its id. */
+    private boolean namesAPayment(String account) {
+        try {
+            return RawPage
+                    .of(api.get("/v1/events?limit=100&created%5Bgte%5D=0" + StripeEventList.FILTER,
+                            StripeApi.headers(account)).join().body())
+                    .events().stream()
+                    .map(event -> StripeApi.parse(event.json()).at("/data/object/metadata").path(PaymentName.ID)
+                            .stringValue(""))
+                    .anyMatch(label -> ledger.gateway().ids().parseNotified(label) != null);
+        } catch (CompletionException _) {
+            // One account must not keep the others from their turns, and the gap is listed.
+            return false;
+        }
+    }
+
+    private void save(Register saved, String last) {
+        byte[] value = last.getBytes(UTF_8);
+        if (!Arrays.equals(value, saved.value()))
+            ledger.call(gateway -> gateway.compareAndSet(REGISTER, saved.version(), value)).join();
     }
 
     private void listGap(String cause) {

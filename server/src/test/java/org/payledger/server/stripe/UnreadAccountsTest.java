@@ -5,11 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.server.healing.EventList;
+import org.payledger.server.healing.FakeProcessor;
 
 class UnreadAccountsTest {
     @ParameterizedTest
@@ -35,6 +41,34 @@ class UnreadAccountsTest {
             }
             assertThat(rig.exceptionKinds()).isEqualTo(Collections.nCopies(gaps, "healing_gap"));
             assertThat(asked).hasValue(2);
+        }
+    }
+
+    @Test
+    void eachIsLookedAtInTurnAndHealedIfAChargeNamesAPayment(@TempDir Path dir) throws IOException {
+        try (var rig = new StripeRig(dir, true, false)) {
+            List<String> ids = IntStream.range(0, 30).mapToObj(number -> "acct_" + number).toList();
+            rig.answers = query -> query.path().equals("/v1/accounts")
+                    ? ids.stream().skip(ids.indexOf(FakeProcessor.parameter(query, "starting_after", "")) + 1L)
+                            .map(id -> "{\"id\":\"" + id + "\"}").collect(Collectors.joining(",", "{\"data\":[", "]}"))
+                    : rig.account.answer(query);
+            rig.account.connected = "acct_3";
+            new Sale(rig.account, 700, "usd", Map.of()).pay();
+            rig.account.connected = "acct_29";
+            new Sale(rig.account, 500, "usd", Map.of("payledger_payment", rig.pay("k", 500))).pay().refund(300);
+
+            EventList list = rig.stripe.eventLists(rig.background).getLast();
+            for (long from = 0; from < 4 * 90_000; from += 90_000) {
+                String cursor = null;
+                do {
+                    EventList.Page page = list.read(new EventList.Window(from, from + 10, false), cursor, 100).join();
+                    page.events().forEach(
+                            event -> rig.background.call(gateway -> event.apply(gateway).thenApply(_ -> true)).join());
+                    cursor = page.next();
+                } while (cursor != null);
+            }
+            assertThat(rig.state("k")).isEqualTo("succeeded 200");
+            assertThat(rig.exceptionKinds()).containsExactly("healing_gap");
         }
     }
 }
