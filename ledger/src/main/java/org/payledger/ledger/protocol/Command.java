@@ -308,11 +308,16 @@ public sealed interface Command {
     /** Indexes what {@link Query.UnindexedRecords} has shown up to a position. */
     @Tag(240)
     @Since(7)
-    record IndexOldRecords(List<Row> rows, long upTo) implements Command, Relayed {
+    record IndexOldRecords(List<Row> rows, long after, long upTo) implements Command, Relayed {
         public static final int MOST = 400;
 
         public record Row(SearchBy by, String text, long time, long position) {}
     }
+
+    /** Says that the page of {@link Query.UnindexedRecords} cannot be read at present. */
+    @Tag(242)
+    @Since(7)
+    record PassOverOldRecords() implements Command {}
 
     /** Lists those of a payment's refunds that cluster version 6 may have taken twice. */
     @Tag(241)

@@ -395,4 +395,9 @@ public sealed interface Reply {
     @Tag(249)
     @Since(7)
     record KeysUnsearched(long expiredBefore) implements Reply {}
+
+    /** The records after a position, for {@link Query.UnindexedRecords}. */
+    @Tag(243)
+    @Since(7)
+    record Unindexed(long after, List<Recorded> records) implements Reply {}
 }

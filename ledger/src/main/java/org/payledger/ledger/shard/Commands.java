@@ -145,6 +145,7 @@ final class Commands {
             }
             case Command.ForgetKeys(long before) -> state.horizons.forgetBefore(before);
             case Command.IndexOldRecords index -> state.oldRecords.index(index);
+            case Command.PassOverOldRecords _ -> state.oldRecords.passOver();
             case Command.ReviewRefunds(TransactionId payment) -> state.payments.reviewOldRefunds(payment);
             case Command.KeepTurnover keep -> state.turnovers.keep(keep);
             case Command.Freeze freeze -> state.eviction.freeze(freeze);

@@ -19,6 +19,7 @@ public final class Unavailable extends CompletionException {
 
     private static final String OUTDATED_CLAIM = "a forced quorum has overtaken the request's claim";
 
+    private static final String ARCHIVED = "the request needs history that only the archive has, and ";
     private static final String SILENT = " has no leader that answers";
 
     private final boolean overloaded;
@@ -65,7 +66,11 @@ public final class Unavailable extends CompletionException {
     }
 
     public static Unavailable ofArchive(String reason) {
-        return new Unavailable("the request needs history that only the archive has, and " + reason, false);
+        return new Unavailable(ARCHIVED + reason, false);
+    }
+
+    public static boolean isOfArchive(Throwable failure) {
+        return failure instanceof Unavailable && String.valueOf(failure.getMessage()).startsWith(ARCHIVED);
     }
 
     public static Unavailable outdated() {

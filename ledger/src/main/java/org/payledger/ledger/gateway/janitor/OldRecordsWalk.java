@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Futures;
+import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.Recorded;
@@ -33,7 +34,7 @@ record OldRecordsWalk(Gateway gateway, int shard) {
     CompletableFuture<Boolean> step() {
         long since = gateway.calls.clock();
         return gateway.calls.read(shard, new Query.UnindexedRecords()).thenCompose(reply -> {
-            if (!(reply instanceof Reply.Transactions(List<Recorded> page, _))) return completedFuture(false);
+            if (!(reply instanceof Reply.Unindexed(long after, List<Recorded> page))) return completedFuture(false);
             List<Row> rows = new ArrayList<>();
             Set<TransactionId> refunded = new LinkedHashSet<>();
             long upTo = Long.MAX_VALUE;
@@ -44,10 +45,12 @@ record OldRecordsWalk(Gateway gateway, int shard) {
                 if (next.cause() instanceof Cause.Refund request) refunded.add(next.resolve(request.payment()));
                 upTo = next.position();
             }
-            Command index = new Command.Dated(since, new Command.IndexOldRecords(rows, upTo));
+            Command index = new Command.Dated(since, new Command.IndexOldRecords(rows, after, upTo));
             return review(List.copyOf(refunded)).thenCompose(_ -> gateway.calls.write(shard, index))
                     .thenApply(done -> done instanceof Reply.Ok);
-        });
+        }).exceptionallyCompose(failure -> Unavailable.isOfArchive(failure)
+                ? gateway.calls.write(shard, new Command.PassOverOldRecords()).thenApply(_ -> false)
+                : CompletableFuture.failedFuture(failure));
     }
 
     private static List<Row> rowsOf(Recorded old) {

@@ -378,7 +378,10 @@ public final class Journal {
     /** Replies that the place is absent if a restore or a forced quorum has lost it. */
     public Reply after(long position, long time, int limit) {
         if (isLost(position, time)) return Reply.ABSENT;
-        long start = position > 0 ? position : lastUpTo(time);
+        return after(position > 0 ? position : lastUpTo(time), limit);
+    }
+
+    Reply after(long start, int limit) {
         FeedRecords records = new FeedRecords(store, floor(), start, limit);
         TransactionPage page = new TransactionPage(limit, Frames.FULL_PAGE_BYTES, effort());
         try {

@@ -1,5 +1,6 @@
 package org.payledger.ledger.shard.journal;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,12 +17,19 @@ import org.payledger.ledger.shard.state.Rows;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
-/** A janitor's walk over the records from before cluster version 7, which indexes refunds, and each void and expiry by its hold's reference. */
+/** A janitor's walk over the records from before cluster version 7, which indexes refunds, and each void and expiry by its hold's reference. Evicted records come last, and a page that cannot be read is tried again after all others. */
 public final class OldRecords {
     private static final int RECORDS_PER_PAGE = 1000;
+    private static final int MOST_STRETCHES = 64;
 
-    /** @param end the journal's last position before that version */
-    private record Walk(long position, long end) {}
+    /** The records after one position, up to and including another. */
+    private record Stretch(long after, long last) {}
+
+    /**
+     * @param end the journal's last position before that version
+     * @param left what it has yet to go through, in order
+     */
+    private record Walk(long end, List<Stretch> left) {}
 
     private final Rows<Walk> rows;
     private final Journal journal;
@@ -36,7 +44,8 @@ public final class OldRecords {
 
     /** Called in the first log entry of cluster version 7. */
     public void noteUpgrade() {
-        if (journal.lastPosition() > 0) save(new Walk(0, journal.lastPosition()));
+        long end = journal.lastPosition();
+        if (end > 0) save(end, List.of(new Stretch(journal.floor(), end), new Stretch(0, journal.floor())));
     }
 
     public boolean isUnderWay() {
@@ -61,23 +70,41 @@ public final class OldRecords {
 
     public Reply page() {
         if (walk == null) return Reply.OK;
-        return journal.after(walk.position, walk.position == 0 ? 0 : journal.timeOf(walk.position), RECORDS_PER_PAGE);
+        long after = walk.left.getFirst().after;
+        return new Reply.Unindexed(after, ((Reply.Transactions) journal.after(after, RECORDS_PER_PAGE)).transactions());
     }
 
+    /** It may come twice, or from two janitors, so it counts only for the stretch whose page it has. */
     public Reply index(Command.IndexOldRecords command) {
-        if (walk == null) return Reply.OK;
+        Walk now = walk;
+        if (now == null) return Reply.OK;
         command.rows().forEach(row -> journal.index.add(row.by(), row.text(), row.time(), row.position()));
-        if (command.upTo() < walk.end) {
-            save(new Walk(Math.max(walk.position, command.upTo()), walk.end));
-        } else {
-            walk = null;
-            rows.delete(RowKeys.UNINDEXED_AT_VERSION_7);
-        }
+        List<Stretch> left = new ArrayList<>(now.left);
+        Stretch first = left.getFirst();
+        if (command.after() == first.after) left.set(0, new Stretch(command.upTo(), first.last));
+        save(now.end, left);
         return Reply.OK;
     }
 
-    private void save(Walk next) {
-        walk = next;
-        rows.put(RowKeys.UNINDEXED_AT_VERSION_7, next);
+    /** Puts the next page behind all others. */
+    public Reply passOver() {
+        Walk now = walk;
+        if (now == null) return Reply.OK;
+        List<Stretch> left = new ArrayList<>(now.left);
+        Stretch first = left.removeFirst();
+        long cut = left.size() < MOST_STRETCHES ? Math.min(first.last, first.after + RECORDS_PER_PAGE) : first.last;
+        long after = !left.isEmpty() && left.getLast().last == first.after ? left.removeLast().after : first.after;
+        left.addFirst(new Stretch(cut, first.last));
+        left.add(new Stretch(after, cut));
+        save(now.end, left);
+        return Reply.OK;
+    }
+
+    private void save(long end, List<Stretch> stretches) {
+        var next = new Walk(end, stretches.stream().filter(one -> one.after < one.last).toList());
+        walk = next.left.isEmpty() ? null : next;
+        if (next.left.isEmpty()) rows.delete(RowKeys.UNINDEXED_AT_VERSION_7);
+        else
+            rows.put(RowKeys.UNINDEXED_AT_VERSION_7, next);
     }
 }
