@@ -24,13 +24,11 @@ async function keyMatch(key) {
   return { id, page: await (body.kind ? accountPage : PAGES_BY_PREFIX[id.split('_')[0]])(id) };
 }
 
-/** One text can be an account, a key and a reference at once, and each may stand for something else. */
+/** One text can be an id, an account, a key and a reference at once, and each may stand for something else. */
 async function findPage(query) {
   const prefix = /^(pay|hold|trf|txn)_[0-9a-f]{32,48}$/.exec(query)?.[1];
-  // An account's name or a key may look like an id.
-  const page = prefix && await PAGES_BY_PREFIX[prefix](query).catch(unlessAbsent);
-  if (page) return page;
   const ways = {
+    ...(prefix && { 'an id': PAGES_BY_PREFIX[prefix](query).then(page => ({ id: query, page })) }),
     'a reference or charge': searchMatch(query),
     'a refund': refundMatch(query),
     'a key': keyMatch(query),

@@ -155,6 +155,18 @@ class ConsoleTest extends ConsoleScript {
     }
 
     @Test
+    void showsWhatHasAPaymentsIdAsItsReferenceBesideThatPayment() {
+        String id = pay("web-referred", 100);
+        String fee = client
+                .transfer("web-referred-fee",
+                        new NewTransfer("web-referred-shop", "fees:NZD", 5, "NZD").withReference(id))
+                .join().orThrow().id();
+        search(id);
+        await("//h2[.='Timeline']");
+        assertThat(browser.getPageSource()).contains(fee);
+    }
+
+    @Test
     void findsAPaymentByItsRefundsId() {
         String id = pay("web-refunded", 100);
         client.refund("web-refunded-1", new NewRefund(id, 5, "re_web", Map.of())).join().orThrow();
