@@ -107,12 +107,16 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
         Fact.Type type = CLOSED.contains(status) ? Fact.Type.DISPUTE_LOST : Fact.Type.DISPUTE_OPENED;
         long reinstated = funds.reinstated();
         Nature nature = Nature.GENUINE;
+        long time = event.time();
         if (status.equals("won")) {
             if (!funds.moved() || funds.whole()) {
                 type = Fact.Type.DISPUTE_WON;
                 reinstated = 0;
             } else if (!funds.returned()) {
                 type = Fact.Type.DISPUTE_OPENED;
+            } else if (funds.estimated() && DisputedFunds.lastWithdrawal(dispute) > 0) {
+                // What seems to be kept left then, so it is no withdrawal since a win that an operator notifies.
+                time = Math.min(time, DisputedFunds.lastWithdrawal(dispute));
             }
         } else if (!withdrawn && !(listsNone && CHARGEBACKS.contains(status))) {
             if (!CLOSED.contains(status)) return Optional.empty();
@@ -123,7 +127,7 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
         var booked = new Booked(funds.movements(), funds.estimated() ? StripeMoney.of(dispute, "amount").amount() : 0,
                 funds.rest() == 0 ? null : funds.rest());
         return Optional.of(new Adjustment(id, type, funds.claimed(), StripeMoney.currency(dispute), reinstated, "",
-                event.time(), new Origin(nature, 0, "", withdrawn ? WITHDRAWN : ""), booked));
+                time, new Origin(nature, 0, "", withdrawn ? WITHDRAWN : ""), booked));
     }
 
     /** One that the ledger has, and no event has told of. */

@@ -83,7 +83,8 @@ final class Adjustments {
                 : refunds.stream()
                         .filter(refund -> natures.get(refund.id()) == Nature.RELEASE
                                 || (charge.restWasRefunded() && mayBeRelease(refund)
-                                        && (refund.origin().created() == first || !sent.contains(refund.id()))))
+                                        && ((refund.origin().created() == first && !isOfOtherRequest(refund))
+                                                || !sent.contains(refund.id()))))
                         .min(Comparator.comparing((Adjustment refund) -> natures.get(refund.id()) != Nature.RELEASE)
                                 .thenComparingLong(refund -> refund.origin().created()))
                         .map(Adjustment::id).orElse("");
@@ -111,9 +112,14 @@ final class Adjustments {
     boolean isProvenRelease(Adjustment one, List<RefundNotes.Total> totals) {
         if (charge.captured() == 0 || !one.id().equals(release) || of(one) != Verdict.VOID) return false;
         Origin origin = one.origin();
-        boolean byOtherRequest = !origin.apiRequest().isEmpty() && !charge.captureRequest().isEmpty();
-        return natures.get(release) == Nature.RELEASE || (!byOtherRequest && totals.stream()
+        return natures.get(release) == Nature.RELEASE || (!isOfOtherRequest(one) && totals.stream()
                 .anyMatch(total -> total.amount() == charge.rest() && total.time() >= origin.created()));
+    }
+
+    /** Whether it is known to have been made by another API request than the capture. */
+    private boolean isOfOtherRequest(Adjustment refund) {
+        String request = refund.origin().apiRequest();
+        return !request.isEmpty() && !charge.captureRequest().isEmpty() && !request.equals(charge.captureRequest());
     }
 
     private Verdict byItself(Adjustment one) {

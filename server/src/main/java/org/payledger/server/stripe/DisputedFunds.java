@@ -3,6 +3,7 @@ package org.payledger.server.stripe;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -91,6 +92,15 @@ record DisputedFunds(long claimed, long reinstated, long rest, int movements, bo
     private static double blur(List<Move> moves, Move first, JsonNode dispute) {
         return Math
                 .ceil(moves.stream().mapToDouble(move -> move.rounding() * sum(List.of(move), first, dispute)).sum());
+    }
+
+    /** When a dispute's money last left, in microseconds, or 0 if some withdrawal does not say. */
+    static long lastWithdrawal(JsonNode dispute) {
+        LongSummaryStatistics times = dispute.path("balance_transactions").valueStream()
+                .filter(move -> move.path("amount").longValue(0) < 0)
+                .mapToLong(move -> Envelope.micros(move.path("created")))
+                .summaryStatistics();
+        return times.getMin() == 0 ? 0 : Math.max(0, times.getMax());
     }
 
     boolean moved() {

@@ -291,7 +291,8 @@ final class CardStory {
         }
         List<Long> had = sellers.stream().map(this::earned).toList();
         JsonNode shown = rig.node.get("/v1/payments/" + payment).json();
-        assertThat(had.stream().mapToLong(Long::longValue).sum()).as("%s is %s", this, shown).isEqualTo(sale.gross);
+        assertThat(had.stream().mapToLong(Long::longValue).sum())
+                .as("%s is %s with %s", this, shown, rig.exceptionKinds()).isEqualTo(sale.gross);
         assertThat(shown.required("refunds").valueStream()
                 .filter(line -> line.required("status").asString().equals("succeeded"))
                 .map(line -> line.required("amount").asLong())).as("the refunds of %s in %s", this, shown)

@@ -105,6 +105,26 @@ class StripeDisputesTest extends StripeScript {
     }
 
     /** Stripe withdraws 90.00 EUR, and states its rates or does not. Returns the dispute's id. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDatedWinMakesUpForSuchAReturnThoughStripeTellsOfThatLater(boolean winComesFirst) {
+        Sale sale = sale().pay();
+        Dispute dispute = sale.inquire(10_000);
+        var withdrawn = rig.account.book("dispute", -9_000, "eur");
+        withdrawn.setCreated(rig.account.second);
+        dispute.setBalanceTransactions(List.of(withdrawn, rig.account.book("dispute_reversal", 8_800, "eur")));
+        sale.close(dispute, "won", 0);
+        rig.push();
+        var won = new Notice.Plain(new Fact(Fact.Type.DISPUTE_WON, dispute.getId(), 10_000),
+                rig.account.second * 1_000_000);
+        sale.step(dispute, "funds_reinstated", "won");
+        if (!winComesFirst) rig.push();
+        rig.background.call(new Notification(id, false, won)::deliver).join();
+        closeFirstException();
+        rig.push();
+        expect("succeeded 10000");
+    }
+
     private String closeInEuros(String closed, long back, @Nullable BigDecimal rate) {
         Sale sale = sale().pay();
         Dispute dispute = sale.inquire(10_000);

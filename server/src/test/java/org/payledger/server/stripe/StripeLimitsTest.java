@@ -1,0 +1,96 @@
+package org.payledger.server.stripe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stripe.model.Event;
+import com.stripe.model.Refund;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.testkit.KnownIssue;
+
+/** Where the events leave a doubt that the adapter cannot settle by itself. It has no API key here. */
+class StripeLimitsTest extends StripeScript {
+    StripeLimitsTest(@TempDir Path dir) throws IOException {
+        super(dir);
+        restart(false, false);
+    }
+
+    /** Two refunds of the uncaptured amount share a second, and the first fails. The release's own event is late. */
+    private void refundTwiceBesideALateRelease() {
+        Sale sale = sale().authorize().captureWithOldSdk(7_000);
+        pushOnly("charge.captured", "charge.refunded");
+        Refund failing = sale.refund(3_000);
+        rig.account.second--;
+        sale.refund(3_000);
+        sale.finish(failing, false);
+        rig.push();
+    }
+
+    @Test
+    void aRefundThatAnotherRequestMadeIsNotTakenBackAsTheRelease() {
+        rig.account.namesRequests = true;
+        refundTwiceBesideALateRelease();
+        expect("succeeded 4000");
+    }
+
+    @Test
+    void aRefundThatIsTakenBackAsALateReleaseIsListed() {
+        refundTwiceBesideALateRelease();
+        assertThat(rig.exceptionKinds()).containsExactly("unmatched");
+    }
+
+    @Test
+    @KnownIssue(symptom = "succeeded 7000")
+    void aRefundIsNotTakenBackAsALateRelease() {
+        refundTwiceBesideALateRelease();
+        assertThat(rig.state("k")).isEqualTo("succeeded 4000");
+    }
+
+    private void comeBack(Refund refund) {
+        rig.account.second++;
+        refund.setStatus("requires_action");
+        rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
+    }
+
+    @Test
+    @KnownIssue(symptom = "has come back")
+    void aSuccessInTheSecondOfAReturnEndsIt() {
+        Sale sale = sale().pay();
+        comeBack(sale.refund(3_000));
+        rig.account.second--;
+        sale.finish(sale.lastRefund, true);
+        rig.push();
+        expect("succeeded 7000");
+    }
+
+    @Test
+    @KnownIssue(symptom = "the second return")
+    void aReturnThatOvertakesTheSuccessBeforeItIsListedAgain() {
+        Sale sale = sale().pay();
+        comeBack(sale.refund(3_000));
+        rig.push();
+        closeFirstException();
+        sale.finish(sale.lastRefund, true);
+        comeBack(sale.lastRefund);
+        rig.send(rig.account.take().reversed());
+        assertThat(rig.exceptionKinds()).as("the second return").containsExactly("unfollowed");
+    }
+
+    @Test
+    @KnownIssue(symptom = "succeeded 6500")
+    void aRefundThatAFullFileCannotKeepIsAppliedWithItsCapture() {
+        Sale sale = sale().authorize().capture(7_000);
+        List<Event> capture = rig.account.take();
+        rig.send(List.of(capture.getLast()));
+        IntStream.range(0, ChargeFile.MAX_ENTRIES).forEach(_ -> sale.refund(1));
+        sale.refund(3_000);
+        pushOnly("refund.created");
+        rig.send(capture);
+        assertThat(rig.state("k")).isEqualTo("succeeded 3500");
+    }
+}
