@@ -107,6 +107,13 @@ A request for 300 is followed by a notice of 300. The notice is the request's ow
 | Answer the notice with 503 | In the usual history no second notice ever comes, so the wait has no end |
 | Demand an id in each request | That is exact, and open to any caller today. As a rule it would break those that ask the ledger first and set no label |
 
+Nor can the money be kept from a payout alone. In the usual history nothing more ever comes, and the merchant's 700 are
+its own, so any rule must let them be paid out after some finite wait. In the other history, delay the second notice for
+longer than that wait, as a processor may. The ledger has then had the same input, and pays the same 700. A wait
+therefore only narrows the gap, and it would refuse the rightful payouts of every caller who gives no id. Nothing is lost
+by that payout: the second notice books a debt of 300, just as any refund does whose notice comes after a payout
+(`NoticeOrderTest.aPayoutAfterAPresumedRefundIsOwedBackIfThatWasASecondOne`).
+
 Moving nothing is right in the usual history, and the second notice puts the other right. The test looks only between the two notices.
 
 ## A key that expired under 0.3.0

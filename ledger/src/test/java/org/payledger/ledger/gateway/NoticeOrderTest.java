@@ -27,7 +27,9 @@ import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Deductions;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Facts;
+import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentView;
@@ -74,6 +76,17 @@ final class NoticeOrderTest {
     void aSeparateRefundIsNotTakenForARequestThatWaitsForItsNotice() {
         assertThat(after(RuleVersion.LATEST, "ask amount=300; refund id=separate amount=300").balance("shop"))
                 .as("balance after two refunds").isEqualTo(400);
+    }
+
+    @Test
+    void aPayoutAfterAPresumedRefundIsOwedBackIfThatWasASecondOne() {
+        OneShard ledger = new OneShard();
+        Recorded payment = ledger.pay("order", Story.AMOUNT);
+        Story.playAll(ledger, payment, "ask amount=300; refund id=first amount=300");
+        assertThat(ledger.submit(new Order.Transfer("shop", CardScript.BANK, 700, "USD", Metadata.NONE, null)))
+                .as("a payout that is right if no more comes").isInstanceOf(Outcome.Applied.class);
+        Story.play(ledger, payment, "refund id=second amount=300");
+        assertThat(List.of(ledger.balance("shop"), ledger.balance("owed:shop"))).containsExactly(0L, -300L);
     }
 
     @ParameterizedTest
