@@ -14,6 +14,8 @@ public interface AppliedLog {
         HOLDS,
         /** It would {@link #adopt} the state as of the mark. */
         LACKS,
+        /** It could adopt that state too, but another group may have been forced on the strength of its own lineage. */
+        PLEDGED,
         /** Its lineage was forced as often or more, and at a later date. */
         OVERRULES,
         /** It has another history, which it does not give up by itself. */

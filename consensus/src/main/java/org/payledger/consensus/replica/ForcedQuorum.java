@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.Arbiter;
 import org.payledger.consensus.Examination;
 import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.core.Position;
@@ -80,6 +81,7 @@ final class ForcedQuorum {
     /** The refusal that the order's giver has yet to be told. */
     private @Nullable String news;
     private boolean decided;
+    private boolean pledged;
     private long boundUntil;
     /** Where the log ended when this copy was found wanting beside a peer that has one too. */
     private @Nullable Position wanting;
@@ -138,7 +140,19 @@ final class ForcedQuorum {
         done();
     }
 
-    void done() {
+    /** @param hadOrders whether the files have been examined for an order that they never obeyed */
+    void reopened(boolean hadOrders) {
+        done();
+        pledged = hadOrders;
+    }
+
+    /** Whether another group may have been forced on the strength of this copy, so that no other will do for this one. */
+    boolean isPledged() {
+        return pledged || (notice != null && notice.check != null && notice.check.mayBeCountedOn());
+    }
+
+    private void done() {
+        pledged = isPledged();
         if (notice != null && notice.check != null) notice.check.close();
         notice = null;
         decided = false;
@@ -146,7 +160,10 @@ final class ForcedQuorum {
 
     /** Goes on with the order while the replica runs. Once it has decided to obey, it returns what to do with the files. */
     Opening.Plan.@Nullable Force tend(Run<?> run, long now) {
-        if (run.raft.leader() != Raft.NOBODY) refusal = null;
+        if (run.raft.leader() != Raft.NOBODY) {
+            refusal = null;
+            pledged = false;
+        }
         Notice open = notice;
         if (open == null) return null;
         List<Integer> jury = Claims.jury(site, run);
@@ -313,6 +330,11 @@ final class ForcedQuorum {
             if (check != null) check.close();
             check = new OrderCheck(site, run, open.order, clock.wallMicros());
             open.check = check;
+            if (site.roster().arbiter().claimOf(site.group(), run.lineage.id()) != Arbiter.Claim.NOT_KEPT) {
+                // Its sure vote would spare an election from reading the claim.
+                site.witness().revoke();
+                run.handle(run.raft::doubt);
+            }
         }
         switch (check.poll(now)) {
             case null -> {

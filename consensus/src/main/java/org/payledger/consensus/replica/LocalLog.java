@@ -179,12 +179,13 @@ final class LocalLog implements AppliedLog {
         return adopted;
     }
 
-    private static Relation relationOf(Run<?> run, LogMark mark) {
+    private Relation relationOf(Run<?> run, LogMark mark) {
         Lineage theirs = LogReader.lineageOf(mark);
         RaftLog log = run.raft.log();
         if (run.raft.leader() != Raft.NOBODY) return Relation.LED;
         if (theirs.disputes(run.lineage) || run.lineage.disputes(theirs)) return Relation.DIFFERS;
         if (run.lineage.overrules(theirs)) return Relation.OVERRULES;
+        if (theirs.overrules(run.lineage) && order.isPledged()) return Relation.PLEDGED;
         if (theirs.overrules(run.lineage) || mark.index() > log.last().index()) return Relation.LACKS;
         if (holds(log, mark.index(), mark.hash())) return Relation.HOLDS;
         return mark.index() > log.commit() ? Relation.LACKS : Relation.DIFFERS;

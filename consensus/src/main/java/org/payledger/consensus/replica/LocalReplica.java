@@ -324,7 +324,7 @@ final class LocalReplica<A> implements Replica<A> {
             lineage = begun.lineage;
             origin = opened.origin();
             lookedAtMicros = clock.wallMicros();
-            order.done();
+            order.reopened(opened.hadOrders());
             if (chosen instanceof Plan.Begin(ForceOrder given))
                 order.order(given, begun.raft.log().last(), clock.wallMicros() - opening.nowMicros(), now);
             tendRun(begun, now);

@@ -59,7 +59,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
     }
 
     /** Files whose checkpoint the state machine has loaded. */
-    record Opened(ReplicaFiles files, boolean sure, Origin origin) {}
+    record Opened(ReplicaFiles files, boolean sure, Origin origin, boolean hadOrders) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Opening.class);
 
@@ -130,7 +130,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
                 LOG.error("Group {} declines to force a quorum: the order was given before it started", site.group());
                 directory.orders().answer(ForceOrder.VOID);
             }
-            return new Opened(files, sure, directory.origin().read(site.self()));
+            return new Opened(files, sure, directory.origin().read(site.self()), directory.orders().hasIds());
         } catch (IOException | RuntimeException e) {
             files.close();
             throw e;

@@ -2,6 +2,7 @@ package org.payledger.consensus.replica;
 
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Arbiter;
 import org.payledger.consensus.Examination;
@@ -26,6 +27,7 @@ final class OrderCheck {
     private long pauseNanos;
     private long resumeAt;
     private boolean closed;
+    private boolean declined;
 
     OrderCheck(Site site, Run<?> run, ForceOrder order, long wallMicros) {
         this.site = site;
@@ -49,6 +51,7 @@ final class OrderCheck {
                 ? new Examination.Wait(String.valueOf(ruling.exceptionNow().getMessage()))
                 : ruling.resultNow();
         ruling = null;
+        declined = given instanceof Examination.Decline;
         // Copies that are forced together wait for each other twice, and that must not take long.
         resumeAt = now + pauseNanos;
         pauseNanos = Math.min(pauseNanos + site.timing().heartbeat(), 2 * site.timing().timeout());
@@ -58,6 +61,11 @@ final class OrderCheck {
     Plan.Force planFor(Examination.Obey obey) {
         return new Plan.Force(Math.max(next.id(), obey.lineageId()),
                 Objects.requireNonNull(begun).resultNow().ends().get(obey.kept()), obey.entries());
+    }
+
+    boolean mayBeCountedOn() {
+        return !declined && begun != null && begun.state() == Future.State.SUCCESS
+                && begun.resultNow().examination().mayBeCountedOn();
     }
 
     void close() {

@@ -79,6 +79,10 @@ public final class OrderFiles {
         return all;
     }
 
+    boolean hasIds() {
+        return Files.exists(ids);
+    }
+
     /** The log has them now. */
     void forgetIds() throws IOException {
         Files.deleteIfExists(ids);

@@ -30,7 +30,7 @@ final class PeerMessages {
         if (running == null) {
             if (message != null) repair.receive(from, lineage, packet.lineage(), message);
         } else if (packet.lineage().overrules(lineage)) {
-            if (running.holdsUnclaimedHistory() && !packet.showsLeader()) return;
+            if ((running.holdsUnclaimedHistory() || order.isPledged()) && !packet.showsLeader()) return;
             replica.restart(Plan.overruled(lineage, running.raft.log(), packet.lineage()),
                     "a forced quorum has overruled it");
         } else if (lineage.overrules(packet.lineage())) {

@@ -32,7 +32,12 @@ public record ArchiveChanges(@Nullable String location, @Nullable Integer restor
                     "the node cannot write to the archive: " + Destination.reasonOf(failure));
         }).thenCompose(identity -> ledger.call(gateway -> gateway.tick(0)).thenApply(now -> map -> {
             ArchiveSettings old = map.archive();
-            if (map.clusterVersion() < Gateway.VERSION_7) return map.withArchive(over(old));
+            if (map.clusterVersion() < Gateway.VERSION_7) {
+                // Such a map cannot say when the archive was set, so an old log there could pass for the present one.
+                if (old != null && old.location().equals(location)) return map.withArchive(over(old));
+                throw new IllegalArgumentException(
+                        "an archive cannot be set or moved during an upgrade: run `payledger cluster finalize` first");
+            }
             ArchiveSettings next = over(old).withIdentity(identity);
             return map.withArchive(old != null && old.isKeptBy(next) ? next : next.after(old, now));
         }));

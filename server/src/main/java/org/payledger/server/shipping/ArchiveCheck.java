@@ -71,7 +71,7 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
         if (refusal.endsWith(LATER_MAP)) return refusal;
         return refusal
                 + ". Put that right and give the command again, or name the present archive with `--archive LOCATION`."
-                + " If it was moved lately, `--archive FORMER` fetches what the former one holds. After that, "
+                + " If it was moved lately, `--archive FORMER` fetches what the former one holds. If it is still refused after that, "
                 + DO_WITHOUT;
     }
 
@@ -88,9 +88,19 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
         return new ClusterArchive(volumes.storeAt(location), maps.current().cluster());
     }
 
-    /** The archive at a location, or the one that the cluster has since moved to. */
-    CompletableFuture<Present> presentFrom(String location) {
-        return loop.offload(Loop.Workers.URGENT, () -> follow(location, maps.current()));
+    /**
+     * The archive at a location, or the one that the cluster has since moved to. If the map leads to another, that comes first,
+     * since nothing shows which of the two is the present one.
+     */
+    CompletableFuture<List<Present>> presentFrom(String location) {
+        return loop.offload(Loop.Workers.URGENT, () -> {
+            ClusterMap map = maps.current();
+            Present named = lastOf(trailFrom(location, map), map);
+            Trail own = map.archive() == null ? null : trailFrom(map.archive().location(), map);
+            return own == null || own.endsOff || own.archives.getLast().equals(named.archive)
+                    ? List.of(named)
+                    : List.of(lastOf(own, map), named);
+        });
     }
 
     /** Follows the notes of moves that a map does not know of. It blocks. */
@@ -108,8 +118,7 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
         return new Trail(archives, known, false);
     }
 
-    private Present follow(String first, ClusterMap map) throws IOException {
-        Trail trail = trailFrom(first, map);
+    private static Present lastOf(Trail trail, ClusterMap map) throws IOException {
         ClusterArchive archive = trail.archives.getLast();
         ArchiveSettings known = trail.settings;
         if (trail.endsOff) throw fault(archive, "was turned off, and another archive may have been set since");
@@ -184,6 +193,7 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
                 case LED -> throw new Unavailable("the shard has a leader", false);
                 case HOLDS -> Need.NOTHING;
                 case LACKS -> age == Age.UNKNOWN && terms.preference() != Preference.ARCHIVE ? choice : Need.FETCH;
+                case PLEDGED -> terms.preference() == Preference.ARCHIVE ? Need.FETCH : choice;
                 case OVERRULES -> age == Age.UNKNOWN ? Need.NOTHING : choice;
                 case DIFFERS -> choice;
             };

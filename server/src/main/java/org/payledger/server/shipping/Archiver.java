@@ -248,6 +248,8 @@ public final class Archiver implements AutoCloseable {
         if (old == null && settings == null) return null;
         if (old == null) {
             archivist.clearUp();
+            if (settings != null && settings.former() != null)
+                Farewell.again(loop, maps, check.at(settings.former()), settings.former()).leave();
         } else if (settings != null && old.settings.isKeptBy(settings)) {
             // Until the map had an identity, a leader may have shipped to an archive of its own.
             if (!Objects.equals(old.settings.identity(), settings.identity())) shipped.clear();

@@ -107,14 +107,20 @@ final class Copies {
                 ? Chore.DONE
                 : takeIfAble(location, host, terms, fetch, news);
         return named.thenCompose(_ -> check.presentFrom(location))
-                .thenCompose(present -> check.silence().await(present.archive(), host.number()).thenCompose(silent -> {
-                    if (!silent)
-                        return completedFuture(
-                                new ArchiveCheck.Finding(ArchiveCheck.Need.FETCH, Silence.refusal(host.number())));
-                    return takeFromFormer(present, host, terms, fetch, news)
-                            .thenCompose(_ -> takeFrom(present.archive(), host, terms, fetch))
-                            .thenCompose(_ -> check.judge(host, present, terms));
-                }))
+                .thenCompose(all -> bringUpTo(all.getFirst(), host, terms, fetch, news)
+                        .thenCompose(first -> all.size() == 1
+                                ? completedFuture(first)
+                                : bringUpTo(all.getLast(), host, terms, fetch, news)
+                                        .thenApply(last -> first == Stage.DONE ? last : first)));
+    }
+
+    private CompletableFuture<Stage> bringUpTo(ArchiveCheck.Present present, ShardHost host, ArchiveTerms terms,
+            Function<LastState, CompletableFuture<Void>> fetch, List<String> news) {
+        return check.silence().await(present.archive(), host.number()).thenCompose(silent -> silent
+                ? takeFromFormer(present, host, terms, fetch, news)
+                        .thenCompose(_ -> takeFrom(present.archive(), host, terms, fetch))
+                        .thenCompose(_ -> check.judge(host, present, terms))
+                : completedFuture(new ArchiveCheck.Finding(ArchiveCheck.Need.FETCH, Silence.refusal(host.number()))))
                 .thenApply(finding -> {
                     news.add(finding.sentence() + ".");
                     return switch (finding.need()) {

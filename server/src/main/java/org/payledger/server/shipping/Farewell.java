@@ -5,6 +5,7 @@ import java.util.concurrent.TimeUnit;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,6 +18,13 @@ record Farewell(Loop loop, Maps maps, ArchiveSettings left, ClusterArchive forme
     private static final Logger LOG = LoggerFactory.getLogger(Farewell.class);
     private static final long FIRST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long LONGEST_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+    /** For a node that starts, since every node may have restarted before the note could be left. */
+    static Farewell again(Loop loop, Maps maps, ClusterArchive former, String location) {
+        ClusterMap map = maps.current();
+        return new Farewell(loop, maps, new ArchiveSettings(location, 1), former,
+                new ClusterArchive.Move(map.version(), map.archive()));
+    }
 
     void leave() {
         leave(FIRST_PAUSE_NANOS);

@@ -54,6 +54,11 @@ final class OrderGuard implements Examination {
         }, host.loop());
     }
 
+    @Override
+    public boolean mayBeCountedOn() {
+        return guarded.mayBeCountedOn();
+    }
+
     /** No other shard counts on an order that its own examination has declined. */
     @Override
     public void close() {
@@ -69,15 +74,21 @@ final class OrderGuard implements Examination {
     private CompletableFuture<Optional<String>> objectionBy(ClusterMap map) {
         String location = terms.locationBy(map);
         if (location == null) return claim.makeIfAble(check.at(Objects.requireNonNull(map.archive()).location()));
-        return check.insist(() -> check.presentFrom(location).thenCompose(this::objectionOf))
+        return check.insist(() -> check.presentFrom(location).thenCompose(all -> all.size() == 1
+                ? objectionOf(all.getFirst())
+                : unreadyFor(all.getFirst()).thenCompose(orElse(() -> objectionOf(all.getLast())))))
                 .exceptionally(failure -> Optional.of(ArchiveCheck.refusal(host.number(), failure)));
     }
 
     /** It claims only for an order that looks sound, since a claim stops any other side. What counts is the log after that. */
     private CompletableFuture<Optional<String>> objectionOf(ArchiveCheck.Present present) {
+        return unreadyFor(present).thenCompose(orElse(() -> claim.make(present.archive())))
+                .thenCompose(orElse(() -> lackIn(present)));
+    }
+
+    private CompletableFuture<Optional<String>> unreadyFor(ArchiveCheck.Present present) {
         return check.silence().await(present.archive(), host.number())
                 .thenApply(silent -> Optional.of(Silence.refusal(host.number())).filter(_ -> !silent))
-                .thenCompose(orElse(() -> lackIn(present))).thenCompose(orElse(() -> claim.make(present.archive())))
                 .thenCompose(orElse(() -> lackIn(present)));
     }
 

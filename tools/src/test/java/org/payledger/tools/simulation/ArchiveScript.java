@@ -32,11 +32,15 @@ final class ArchiveScript implements AutoCloseable {
     private int deposits;
 
     ArchiveScript(Plan plan) {
+        this(plan, ClusterMap.FORMAT);
+    }
+
+    ArchiveScript(Plan plan, int clusterVersion) {
         script = new Script(1, plan);
         cluster = script.cluster;
         bucket = cluster.bucket;
         store = bucket.store;
-        script.change(0, map -> map.withArchive(Bucket.SETTINGS));
+        script.change(0, map -> map.atClusterVersion(clusterVersion).withArchive(Bucket.SETTINGS));
         script.callers.await(new OpenAccount("ann", "customer", "USD", 0, 0));
     }
 

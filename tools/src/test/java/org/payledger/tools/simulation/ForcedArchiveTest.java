@@ -1,6 +1,7 @@
 package org.payledger.tools.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
@@ -139,6 +140,49 @@ final class ForcedArchiveTest {
         assertRefused("origin is missing");
         script.terms = ArchiveTerms.WITHOUT;
         assertForcedWith(2);
+    }
+
+    @Test
+    void namingAFormerArchiveThatHasNoNoteDoesNotDropThePresentOne() throws IOException {
+        archive.setArchive(0, MOVED);
+        payAndLoseTheOthers();
+        archive.store.namesWith("/moves/").forEach(archive.store.objects::remove);
+        var mounted = new TreeMap<>(successor.objects);
+        successor.objects.clear();
+        archive.bucket.apart.put(Bucket.SETTINGS.location(), _ -> archive.store.failing(() -> {
+            archive.store.namesWith("/moves/").forEach(archive.store.objects::remove);
+            return SimulatedStore.Luck.ANSWERED;
+        }, Runnable::run));
+
+        script.terms = new ArchiveTerms(Bucket.SETTINGS.location(), null);
+        assertRefused("origin is missing");
+
+        successor.objects.putAll(mounted);
+        assertForcedWith(2);
+    }
+
+    @Test
+    void aFormerArchiveGetsItsNoteThoughEveryNodeHasRestartedSinceTheMove() {
+        archive.bucket.failing.putAll(Map.of(0, 1.0, 1, 1.0));
+        archive.setArchive(0, MOVED);
+        script.runFor(3);
+        script.kill(0, 1);
+        script.start(0, 1);
+        script.runFor(3);
+
+        archive.bucket.failing.clear();
+        script.runFor(10);
+
+        assertThat(archive.store.namesWith("/moves/")).isNotEmpty();
+    }
+
+    @Test
+    void anArchiveIsNotMovedBeforeAnUpgradeIsFinalized() {
+        try (var early = new ArchiveScript(Plan.beforeFinalizing(), 6)) {
+            assertThatThrownBy(() -> early.setArchive(0, MOVED)).hasMessageContaining("cluster finalize");
+            early.script.change(0, map -> map.atClusterVersion(7));
+            early.setArchive(0, MOVED);
+        }
     }
 
     @Test
