@@ -5,14 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Arbiter.History;
 import org.payledger.runtime.Loop;
-import org.payledger.server.archive.Chunk;
 import org.payledger.server.archive.Claims;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.Extent;
@@ -20,11 +18,7 @@ import org.payledger.server.cluster.Chore;
 
 /** One order's {@linkplain Claims claim} to its shard. Any loop may call it, and its work is done on the cluster's. */
 final class OrderClaim {
-    private record Found(Claims claims, List<Extent> extents) {
-        List<Chunk.Head> ends() {
-            return extents.stream().map(Extent::last).filter(Objects::nonNull).toList();
-        }
-    }
+    private record Found(Claims claims, List<Extent> extents) {}
 
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -53,7 +47,8 @@ final class OrderClaim {
             if (before.claims.successor().isPresent()) return completedFuture(objectionOf(before.claims, archive));
             return write(archive, before).thenCompose(_ -> loop.after(noticeNanos)).thenCompose(_ -> read(archive))
                     .thenApply(after -> {
-                        if (!after.ends().equals(before.ends())) return Optional.of(Silence.refusal(shard));
+                        if (Silence.reachOf(after.extents) > Silence.reachOf(before.extents))
+                            return Optional.of(Silence.refusal(shard));
                         boolean isAlone = after.claims.of(shard).stream()
                                 .allMatch(each -> each.equals(history) || before.claims.of(shard).contains(each));
                         return isAlone

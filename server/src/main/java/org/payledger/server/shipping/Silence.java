@@ -7,18 +7,20 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.Chunk;
 import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.archive.Extent;
 import org.payledger.server.archive.ShardArchive;
 import org.payledger.server.cluster.Chore;
 
 /** Tells whether anybody still uploads a shard's log, as even an idle leader does. It belongs to the cluster's loop. */
 final class Silence {
-    private record Seen(List<Chunk.Head> ends, long sinceNanos) {}
+    private record Seen(long reach, long sinceNanos) {}
 
     /** The first look counts as one, and the second may be a dead leader's write that has arrived late. */
     private static final int CHANGES_BORNE = 2;
@@ -39,6 +41,11 @@ final class Silence {
                 + " Repair the network, or stop those nodes and give the command again";
     }
 
+    /** A number that each upload raises, and damage can only lower. */
+    static long reachOf(List<Extent> extents) {
+        return extents.stream().map(Extent::last).filter(Objects::nonNull).mapToLong(Chunk.Head::last).sum();
+    }
+
     /** Looks at a shard that has no leader, so that an order need not wait for the whole period. */
     void watch(ClusterArchive archive, int shard) {
         if (watching.add(shard)) look(archive, shard).whenComplete((_, _) -> watching.remove(shard));
@@ -54,15 +61,15 @@ final class Silence {
         long askedNanos = loop.nanoTime();
         return look(archive, shard).thenCompose(now -> {
             long leftNanos = now.sinceNanos + periodNanos - askedNanos;
-            int left = now.equals(before) ? changesLeft : changesLeft - 1;
+            int left = before != null && before.sinceNanos == now.sinceNanos ? changesLeft : changesLeft - 1;
             if (leftNanos <= 0 || left < 0) return completedFuture(leftNanos <= 0);
             return loop.after(Math.min(leftNanos, periodNanos / 3)).thenCompose(_ -> await(archive, shard, now, left));
         });
     }
 
     private CompletableFuture<Seen> look(ClusterArchive archive, int shard) {
-        return loop.offload(Loop.Workers.URGENT, () -> archive.shard(shard).ends())
-                .thenApply(ends -> seen.merge(archive.shard(shard), new Seen(ends, loop.nanoTime()),
-                        (old, now) -> old.ends.equals(ends) ? old : now));
+        return loop.offload(Loop.Workers.URGENT, () -> reachOf(archive.shard(shard).survey()))
+                .thenApply(reach -> seen.merge(archive.shard(shard), new Seen(reach, loop.nanoTime()),
+                        (old, now) -> reach > old.reach ? now : new Seen(reach, old.sinceNanos)));
     }
 }

@@ -31,7 +31,8 @@ final class PartedClaimsTest {
 
         script.start(0, 1, 2);
 
-        assertThat(cluster.await(() -> !cluster.leadersOf(other).isEmpty(), Duration.ofSeconds(30))).as("a leader: %s", cluster).isFalse();
+        assertThat(cluster.await(() -> !cluster.leadersOf(other).isEmpty(), Duration.ofSeconds(30)))
+                .as("a leader: %s", cluster).isFalse();
         assertServesOnceForced(other);
     }
 

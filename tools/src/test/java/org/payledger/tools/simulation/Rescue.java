@@ -178,8 +178,10 @@ final class Rescue {
     }
 
     private List<Holder> rivalsAheadOf(Holder survivor) {
-        return orders.copiesOf(survivor.shard()).filter(copy -> !cluster.lineages.isOfTheLatest(copy)
-                && cluster.lineages.logOf(survivor).isBehind(cluster.lineages.logOf(copy))).toList();
+        return orders.copiesOf(survivor.shard())
+                .filter(copy -> (!cluster.lineages.isOfTheLatest(copy) || outdated.contains(copy))
+                        && cluster.lineages.logOf(survivor).isBehind(cluster.lineages.logOf(copy)))
+                .toList();
     }
 
     private void eraseRivals(int shard) {
