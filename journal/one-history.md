@@ -29,3 +29,10 @@ The design had been reviewed only by reading. These parts of it changed as it wa
 A survivor with no claim stops when it meets a rival's, until it is ordered again. Each leading node makes two listings every 4 s. Nothing is on a payment's path.
 
 **What remains.** A side that never stopped and cannot reach the archive, an operator's overruling, nodes of 0.6.0, and clusters with no archive. Only a lease would stop the first, and an outage of the archive would then stop every shard.
+
+**Waits that claims do not end.** These were reasoned out, and not built.
+
+- A lone survivor that reboots holds the latest claim, and perhaps the archive's last entry. Yet its disk may be from before others joined it and served during an outage of the archive. A mark in the archive before each first new
+  member would tell, but an outage would then keep the shard at one copy, which is worse than a second order.
+- A last copy that lacks a move of slots or a forced quorum, which the archive lacks too, is short of data. A claim holds none.
+- A new shard that has lost most of its founders has no log in the archive, whether it never served or served during an outage.

@@ -6,8 +6,9 @@
 
 **Cause.** Only nodes were asked whether another history existed.
 
-**Fix.** [Claims in the archive](../one-history.md). They also let a shard recover from a loss of power beside an earlier survivor that was forced more often.
+**Fix.** [Claims in the archive](../one-history.md). They also let a shard recover from a loss of power beside an earlier survivor that was forced more often. Where an old side did acknowledge, each of its replicas that returns replays its own
+set-aside files, and lists the transactions after the place where the journals part.
 
-**Tests.** `OneHistoryTest`. The seeds no longer erase a returning copy that a claim bars.
+**Tests.** `OneHistoryTest` and `OverruledTransactionsTest`. The seeds no longer erase a returning copy that a claim bars.
 
 **Cost.** See that entry.

@@ -7,7 +7,7 @@
 **Cause.** Nothing protected a copy between its examination and its own forced quorum.
 
 **Fix.** Its [claim](../one-history.md) stays, so the lost nodes elect nobody. That alone failed in the test: the survivor's process came back sure, and its vote spared the election from reading the archive. So it becomes unsure before it claims.
-Such a copy also gives way only to a lineage that has a leader, and takes another lineage from the archive only with `--prefer archive`.
+Such a copy also gives way only to a lineage that has a leader, and takes another lineage from the archive only with `--prefer archive`. No other replica fetches a lineage unasked either, if a later claim has given that up.
 
 **Tests.** `PartedClaimsTest`.
 

@@ -58,6 +58,11 @@ public interface Consensus {
         return new ReplicaDirectory(directory, group).hasLog();
     }
 
+    /** A node's former replicas of a group that held entries which a forced quorum has overruled. */
+    static List<SetAside> setAside(Path directory, int group) throws IOException {
+        return new ReplicaDirectory(directory, group).overruled();
+    }
+
     /** Whether an order lies ready for a node's replica. */
     static boolean hasOrder(Path directory, int group) {
         return new ReplicaDirectory(directory, group).orders().isGiven();

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ForceOrder;
+import org.payledger.consensus.SetAside;
 import org.payledger.consensus.checkpoint.Checkpoints;
 import org.payledger.consensus.checkpoint.Manifest;
 import org.payledger.consensus.core.Entry;
@@ -44,9 +45,13 @@ public final class ReplicaDirectory {
     private final OrderFiles orders;
 
     public ReplicaDirectory(Path directory, int group) {
+        this(group, directory.resolve("group-" + group), directory.resolve("set-aside"));
+    }
+
+    private ReplicaDirectory(int group, Path root, Path setAside) {
         this.group = group;
-        root = directory.resolve("group-" + group);
-        setAside = directory.resolve("set-aside");
+        this.root = root;
+        this.setAside = setAside;
         origin = new OriginFile(root.resolve("origin"));
         orders = new OrderFiles(root);
     }
@@ -202,6 +207,14 @@ public final class ReplicaDirectory {
         if (!Files.isDirectory(setAside)) return Optional.empty();
         return Disk.list(setAside).stream().filter(found -> Stream.of(WITH_LOSS, UNCHECKED)
                 .anyMatch(kind -> found.getFileName().toString().startsWith(root.getFileName() + kind))).findFirst();
+    }
+
+    public List<SetAside> overruled() throws IOException {
+        if (!Files.isDirectory(setAside)) return List.of();
+        return Disk.list(setAside).stream()
+                .filter(found -> found.getFileName().toString().startsWith(root.getFileName() + WITH_LOSS))
+                .<SetAside>map(found -> new OverruledReplica(found, new ReplicaDirectory(group, found, setAside)))
+                .toList();
     }
 
     /** Removes the log in one step, so that a crash leaves no part of it under its name, and then the rest. */

@@ -48,7 +48,8 @@ final class StatusBoard {
                     + directory + ". Delete that, unless a running machine was put back to a snapshot";
         } else {
             loss = "a forced quorum overruled entries that had been committed here. They are kept in " + directory
-                    + ". Move that away once their requests have been sent again";
+                    + ", where transactions.jsonl lists them once this replica has caught up. Move that directory away"
+                    + " once their requests have been sent again";
         }
     }
 

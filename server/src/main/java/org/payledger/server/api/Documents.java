@@ -24,7 +24,7 @@ import org.payledger.server.http.JsonWriter.Name;
 import org.payledger.server.http.Response;
 
 /** Writes journal records as the API's documents. */
-final class Documents {
+public final class Documents {
     // The names in a payment, encoded once.
     static final Name ID = new Name("id");
     private static final Name STATUS = new Name("status");
@@ -222,7 +222,7 @@ final class Documents {
         json.endObject();
     }
 
-    static void transaction(JsonWriter json, Ids ids, Recorded recorded) {
+    public static void transaction(JsonWriter json, Ids ids, Recorded recorded) {
         transaction(json, ids, new Tracked(recorded, null));
     }
 

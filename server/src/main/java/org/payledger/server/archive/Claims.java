@@ -76,6 +76,12 @@ public record Claims(Set<String> names) {
                 || (history.id() > latest.id() && history.forcedQuorums() > latest.forcedQuorums()));
     }
 
+    /** Whether a later order has gone to a copy that cannot descend from a lineage. */
+    public boolean haveGivenUp(int shard, History history) {
+        return of(shard).stream()
+                .anyMatch(later -> later.id() > history.id() && later.forcedQuorums() <= history.forcedQuorums());
+    }
+
     /** The cluster that a restore has put in this one's place. */
     public Optional<String> successor() {
         return successors().stream().findFirst();

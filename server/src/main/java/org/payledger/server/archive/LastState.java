@@ -61,6 +61,11 @@ public final class LastState {
         }).flatMap(each -> Stream.ofNullable(each.damage())).findFirst();
     }
 
+    /** See {@link Claims#haveGivenUp}. It blocks. */
+    public boolean isGivenUp() throws IOException {
+        return Claims.in(archive.cluster()).haveGivenUp(archive.shard(), extent.stretch().history());
+    }
+
     public long timeMicros() {
         return last.end().timeMicros();
     }

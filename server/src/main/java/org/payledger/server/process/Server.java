@@ -221,6 +221,8 @@ public final class Server implements AutoCloseable {
         ResendingRoutes.addTo(routes);
         TimeRoutes.addTo(routes, node.cluster().gossip()::requireDateMicros);
         auditor.addTo(routes);
+        keep(new Chore(loop, "list overruled transactions", Duration.ofSeconds(2),
+                new OverruledTransactions(loop, directory, node.cluster().maps(), node.hosts())::round));
         var cuts = new Cuts(directory.cuts());
         keep(new Chore(loop, "delete finished backups' links", Duration.ofSeconds(1),
                 () -> loop.offload(Loop.Workers.BACKGROUND, () -> {

@@ -111,7 +111,7 @@ final class Arbitration implements Arbiter {
             return objection.isPresent()
                     ? completedFuture(objection)
                     : objectionOfLog(group, history, settings, reading.extents);
-        }).exceptionallyComposeAsync(failure -> mayDoWithout(settings)
+        }).exceptionallyComposeAsync(failure -> mayDoWithout(group, settings)
                 .thenApply(may -> objectionSoFar(group, history, settings).or(() -> may
                         ? Optional.empty()
                         : Optional.of("it waits for the archive, which alone can show that the shard has not gone on"
@@ -238,9 +238,14 @@ final class Arbitration implements Arbiter {
         return all;
     }
 
-    /** An archive with no identity has yet to be begun, or its cluster is at a version that makes no claims. */
-    private CompletableFuture<Boolean> mayDoWithout(ArchiveSettings settings) {
-        if (settings.identity() == null || loop.nanoTime() - waivedUntilNanos < 0) return completedFuture(true);
+    /**
+     * An archive with no identity has yet to be begun, or its cluster is at a version that makes no claims. A shard with no slots
+     * acknowledges nothing.
+     */
+    private CompletableFuture<Boolean> mayDoWithout(int shard, ArchiveSettings settings) {
+        if (settings.identity() == null || shard >= maps.current().slotsAfterMove().shards()
+                || loop.nanoTime() - waivedUntilNanos < 0)
+            return completedFuture(true);
         long wallMicros = loop.wallMicros();
         return loop.offload(Loop.Workers.URGENT, () -> waiver.take(wallMicros)).handle((taken, _) -> {
             if (taken == null || !taken) return false;

@@ -184,6 +184,11 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
 
     /** A replica goes by the dates of orders, which a wrong clock can reverse. So the archive's own order counts first. */
     CompletableFuture<Need> needOf(ShardHost host, LastState state, ArchiveTerms terms) {
+        return loop.offload(Loop.Workers.URGENT, state::isGivenUp).thenCompose(givenUp -> needOf(host, state, terms,
+                givenUp && !host.replica().appliedLog().history().equals(state.end().history())));
+    }
+
+    private CompletableFuture<Need> needOf(ShardHost host, LastState state, ArchiveTerms terms, boolean isRival) {
         AppliedLog log = host.replica().appliedLog();
         Need choice = terms.preference() == Preference.REPLICA ? Need.NOTHING : Need.OPERATORS_CHOICE;
         return log.relationTo(state.end()).thenCompose(relation -> log.endIfForced().thenApplyAsync(forced -> {
@@ -192,7 +197,8 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
             return switch (relation) {
                 case LED -> throw new Unavailable("the shard has a leader", false);
                 case HOLDS -> Need.NOTHING;
-                case LACKS -> age == Age.UNKNOWN && terms.preference() != Preference.ARCHIVE ? choice : Need.FETCH;
+                case LACKS ->
+                    (isRival || age == Age.UNKNOWN) && terms.preference() != Preference.ARCHIVE ? choice : Need.FETCH;
                 case PLEDGED -> terms.preference() == Preference.ARCHIVE ? Need.FETCH : choice;
                 case OVERRULES -> age == Age.UNKNOWN ? Need.NOTHING : choice;
                 case DIFFERS -> choice;

@@ -64,9 +64,12 @@ final class ArchivedCopies {
                 if (answer == null) return false;
                 var copy = new Holder(open.node.id, shard);
                 if (answer.stage() == CopyRequest.Stage.UNDECIDED && termsFor(shard).preference() == null) {
-                    terms.put(shard, new ArchiveTerms(null, cluster.lineages.isOfTheLatest(copy)
-                            ? ArchiveTerms.Preference.REPLICA
-                            : ArchiveTerms.Preference.ARCHIVE));
+                    terms.put(shard, new ArchiveTerms(null,
+                            cluster.lineages.isOfTheLatest(copy) || furthest(shard)
+                                    .filter(extent -> cluster.lineages.wasGivenUp(shard, extent.stretch().lineageId()))
+                                    .isPresent()
+                                            ? ArchiveTerms.Preference.REPLICA
+                                            : ArchiveTerms.Preference.ARCHIVE));
                     open.request.make(cluster.map(), termsFor(shard));
                     return false;
                 }

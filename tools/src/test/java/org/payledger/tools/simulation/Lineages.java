@@ -255,6 +255,12 @@ final class Lineages {
         return Set.copyOf(parted);
     }
 
+    boolean wasGivenUp(int shard, long lineageId) {
+        Branch present = latest.get(shard);
+        return present != null && branches.entrySet().stream().anyMatch(each -> each.getKey().shard == shard
+                && each.getKey().lineage.id() == lineageId && !present.descendsFrom(each.getValue()));
+    }
+
     Optional<Lineage> latestOf(int shard) {
         return branches.keySet().stream()
                 .filter(name -> name.shard == shard && Objects.equals(branches.get(name), latest.get(shard)))

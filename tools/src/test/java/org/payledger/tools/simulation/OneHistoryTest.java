@@ -22,6 +22,7 @@ import org.payledger.server.objects.Location;
 import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.server.shipping.CopyRequest;
 import org.payledger.server.shipping.Waiver;
+import org.payledger.testkit.KnownIssue;
 
 /** The archive decides which history of a shard may serve. Node 2 is the survivor, and no payment is sent unless a test says so. */
 final class OneHistoryTest {
@@ -190,6 +191,22 @@ final class OneHistoryTest {
 
         assertThat(cluster.leadersOf(0)).hasSize(1).doesNotContain(0);
         assertThat(script.balance("ann")).isEqualTo(2);
+    }
+
+    /** Its disk may be from before others joined it, and they may have served while the archive was down. */
+    @Test
+    @KnownIssue(symptom = "the leaders.*not to be empty")
+    void aLoneSurvivorServesAgainAfterAReboot() throws IOException {
+        script.kill(0, 1);
+        archive.ask(2, 0);
+        script.forceWithMap(2, 0);
+        archive.depositAndShip();
+
+        cluster.machine(2).losePower();
+        script.start(2);
+        script.runFor(30);
+
+        assertThat(cluster.leadersOf(0)).as("the leaders").isNotEmpty();
     }
 
     @Test

@@ -52,8 +52,11 @@ final class PartedClaimsTest {
         script.start(1, 2);
         script.terms = ArchiveTerms.BY_THE_MAP;
 
-        archive.ask(1, other);
+        assertThat(archive.ask(1, other).stage()).isEqualTo(Stage.UNDECIDED);
+        script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.ARCHIVE);
+        assertThat(archive.ask(1, other).stage()).isEqualTo(Stage.DONE);
         script.runFor(5);
+        script.terms = ArchiveTerms.BY_THE_MAP;
 
         assertThat(archive.ask(2, other).stage()).isEqualTo(Stage.UNDECIDED);
         script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.REPLICA);

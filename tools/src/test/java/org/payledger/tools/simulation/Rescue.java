@@ -170,7 +170,8 @@ final class Rescue {
         else if (fate != Fate.OBEYED && fate != Fate.VOID) retryLater(copy.shard());
         if (fate == Fate.NODE_IS_SILENT) heal();
         if (fate == Fate.RIVAL_RUNS) atOdds.add(copy.shard());
-        if (fate == Fate.PEER_HAS_MORE && cluster.lineages.isOfTheLatest(copy)
+        if (fate == Fate.PEER_HAS_MORE
+                && (cluster.lineages.isOfTheLatest(copy) || cluster.lineages.latestOf(copy.shard()).isEmpty())
                 && rivalsAheadOf(copy).stream().anyMatch(
                         rival -> outdated.contains(rival) || (cluster.lineages.logOf(rival).last().index() == 0
                                 && cluster.lineages.logOf(copy).lineage().forcedQuorums() == 0)))
