@@ -18,12 +18,12 @@ The design had been reviewed only by reading. These parts of it changed as it wa
 | Sealing the old log | No seal | 0.6.0 would read a seal as damage. It would also keep a newly elected old leader's payments out of the archive, and their upload is what declines the order |
 | When to claim | After a period of silence | Claiming first lets a mistaken order stop a live shard, for good if its node then dies. The watch overlaps the order's own 5 s, since a replica with no leader keeps looking |
 | Withdrawing | A second name, and then a deletion | A deletion alone is undone by a write that arrives late |
-| An order that ends unobeyed | Its claim stays if its node died, or another shard's order has seen it | Always withdrawing lets the lost nodes serve beside a shard that was checked against the survivor, which [strands](checking-an-order.md#copies-that-are-parted) that one |
+| An order that ends unobeyed | Its claim stays if its node died, or it has passed its check beside another shard's order | Always withdrawing lets the lost nodes serve beside a shard that was checked against the survivor, which [strands](checking-an-order.md#copies-that-are-parted) that one |
 | An order with `--archive none` | It claims if it can within 2 s. Otherwise its leader claims later, but only if it may descend from the latest claim | Going by the dates of two rivals is how [a survivor was lost](bugs/archived-rival-replaces-the-survivor.md). Taking over once the rival is silent would replace it during a mere restart |
 | Moving the archive | Each forced leader claims again in the new one, and readers follow the notes | Copying the claims needs the former archive, which may be down. So claims replace neither the notes nor the map's `former`: they say who may serve, and not where the log is |
 | Overruling the wait | `skip-archive`, for a minute | `force-quorum --archive none` needs no new command, but rebuilds every replica and turns the API keys off after a plain loss of power |
 
-**Wrong guesses.** The watch first compared a shard's log across two archives, and took a move for an upload. On real processes, its two callers hid each upload from each other, so an order beside a live shard was neither declined nor obeyed. The file of `skip-archive` came back after a second loss of power, since its deletion was not synced.
+**Wrong guesses.** The watch first compared a shard's log across two archives, and took a move for an upload. On real processes, its two callers hid each upload from each other, so an order beside a live shard was neither declined nor obeyed. A claim first stayed once another order had merely seen it, and a seed of the losses then ran out of time, with every lost node back and barred. The file of `skip-archive` came back after a second loss of power, since its deletion was not synced.
 
 **Cost.** After a full stop, a shard is down for as long as its archive is, or until `skip-archive`. An order takes 5 s longer. If a survivor dies between its claim and its first entry, the shard needs another order even if all nodes return.
 A survivor with no claim stops when it meets a rival's, until it is ordered again. Each leading node makes two listings every 4 s. Nothing is on a payment's path.

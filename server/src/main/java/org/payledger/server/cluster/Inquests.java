@@ -65,9 +65,9 @@ public final class Inquests implements Survivor.Examiner {
 
     /** Starts to answer, once the node's replicas have been opened. */
     public void serve() {
-        network.serve(Service.ORDERS, (from, request, responder) -> {
+        network.serve(Service.ORDERS, (_, request, responder) -> {
             switch (Codec.of(Summons.class).decode(request)) {
-                case Appear _ -> responder.reply(Codec.of(Stances.class).encode(stances(from)));
+                case Appear _ -> responder.reply(Codec.of(Stances.class).encode(stances()));
                 case Answer asked -> answer(asked, responder);
             }
         });
@@ -129,11 +129,10 @@ public final class Inquests implements Survivor.Examiner {
                 .thenApply(_ -> asked.stream().flatMap(answer -> answer.join().stream()).toList());
     }
 
-    private Stances stances(int asker) {
+    private Stances stances() {
         return new Stances(node.self(), hosts.all().stream().map(host -> {
             boolean leads = host.leads();
             OrderHearing hearing = open.get(host.number());
-            if (hearing != null && (asker != node.self() || open.size() > 1)) hearing.isKnown = true;
             return new Stance(host.number(), node.self(), leads, leads || hearing == null ? null : hearing.candidacy());
         }).toList());
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.payledger.consensus.Examination;
 import org.payledger.ledger.gateway.Gateway;
@@ -25,9 +26,6 @@ final class OrderHearing implements Examination {
     private final CompletableFuture<Inquest> inquest;
     private Map<Integer, Stance> speakers = Map.of();
     private volatile boolean closed;
-
-    /** Whether another order's hearing has been told of this one. */
-    volatile boolean isKnown;
 
     OrderHearing(ClusterContext node, Inquests inquests, Survivor survivor) {
         this.node = node;
@@ -53,7 +51,7 @@ final class OrderHearing implements Examination {
 
     @Override
     public boolean mayBeCountedOn() {
-        return isKnown;
+        return inquest.state() == Future.State.SUCCESS && inquest.resultNow().hasAccepted();
     }
 
     @Override

@@ -154,6 +154,24 @@ final class OneHistoryTest {
     }
 
     @Test
+    void ordersThatOnlyWaitedLeaveNoClaimAgainstReturningNodes() throws IOException {
+        try (var three = new ArchiveScript(Plan.calm(3, 3, 3))) {
+            three.depositAndShip();
+            three.script.runFor(2);
+            three.script.kill(0, 1);
+            three.ask(2, 0);
+            three.ask(2, 1);
+            three.script.orderWithMap(2, 0, 1);
+            three.script.runFor(20);
+            assertThat(three.store.namesWith("/claims/")).hasSize(2);
+
+            three.script.start(0, 1);
+
+            three.script.awaitWell();
+        }
+    }
+
+    @Test
     void aClaimWhoseOrderWasVoidedIsMadeGoodByAnother() throws IOException {
         script.kill(0, 1);
         archive.ask(2, 0);

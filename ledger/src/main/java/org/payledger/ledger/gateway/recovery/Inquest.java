@@ -52,6 +52,7 @@ public final class Inquest {
     private final TailCheck check;
     private final BitSet fenced = new BitSet();
     private volatile Candidacy candidacy;
+    private volatile boolean hasAccepted;
 
     /** @param gateway its reads of a shard that has no leader must reach the committed rows of that shard's copy */
     public Inquest(Gateway gateway, Tail tail) {
@@ -64,6 +65,11 @@ public final class Inquest {
     /** This copy's answer to the other orders. Any thread may ask. */
     public Candidacy candidacy() {
         return candidacy;
+    }
+
+    /** Whether it has ever passed beside another copy, which may then have obeyed. Any thread may ask. */
+    public boolean hasAccepted() {
+        return hasAccepted;
     }
 
     /**
@@ -150,6 +156,7 @@ public final class Inquest {
         }
 
         private Finding accept(int kept, Verdict.Obey verdict) {
+            if (!copies.isEmpty()) hasAccepted = true;
             candidacy = candidacy(tail, candidacy.kept(), copies.stream().map(Candidacy::order).toList());
             List<Integer> undecided = shardsOf(copy -> !copy.accepted().contains(tail.order()));
             if (!undecided.isEmpty()) return waitFor(undecided);
