@@ -50,3 +50,5 @@ Our first check of uses took a slot to be whole unless a move had noted that it 
 ## Cost
 
 Nothing while a second source answers. A real survivor with 4.3 million payments took 15 s over its pass, in one run on a machine with twice as much work as cores. Every seed of the simulation demands that the pass finds nothing.
+
+With the keys, a shard of 400,000 payments took 1.0 s, in one run. No large shard has been timed, and one of a billion payments would be down for about 40 minutes at that rate.

@@ -20,4 +20,13 @@ A leader whose own disk stalls goes by a majority of followers that have applied
 ## Cost
 
 It is on the payments' path: a second fsync before each answer, and reads wait behind the entries before them. Three nodes and `payledger bench --rate 3000 --batch 100` shared three cores and a disk that others
-were loading. In two runs each, the median went from 6.9 and 7.1 ms to 19.2 and 14.8 ms, and p99 from 23 and 22 ms to 55 and 98 ms. A build ran beside the first of the later two. The CPU for a payment stayed at 500-590 µs.
+were loading.
+
+| Pair of runs | Median before and after, ms | p99 before and after, ms |
+|---|---|---|
+| First, with a build beside the later run | 6.9, 19.2 | 23, 55 |
+| Second | 7.1, 14.8 | 22, 98 |
+| Third, with a longer warm-up and the release's other fixes | 4.5, 8.0 | 17, 26 |
+| Fourth, likewise | 5.6, 7.6 | 23, 23 |
+
+The CPU for a payment stayed at 490-600 µs. The highest rate was not measured.
