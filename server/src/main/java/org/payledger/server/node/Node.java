@@ -73,7 +73,17 @@ public final class Node {
     public record Environment(Loops loops, Network network, NodeDirectory directory, Maps maps, MapChart chart,
             ConsensusOptions consensus, Storage storage, Duration rebuildAfter, MeterRegistry registry,
             LongSupplier compilingMillis, LongSupplier probeNanos, HindranceMeter.Core core, FailedCharges charges,
-            Archiving archiving) {}
+            Archiving archiving, KeptSightings sightings) {
+        /** Reads a file, so call it on no loop. */
+        public Environment(Loops loops, Network network, NodeDirectory directory, Maps maps, MapChart chart,
+                ConsensusOptions consensus, Storage storage, Duration rebuildAfter, MeterRegistry registry,
+                LongSupplier compilingMillis, LongSupplier probeNanos, HindranceMeter.Core core, FailedCharges charges,
+                Archiving archiving) {
+            this(loops, network, directory, maps, chart, consensus, storage, rebuildAfter, registry, compilingMillis,
+                    probeNanos, core, charges, archiving,
+                    new KeptSightings(directory.stopwatches(), consensus.bootId()));
+        }
+    }
 
     private final Maps maps;
     private final Loop loop;
@@ -111,7 +121,7 @@ public final class Node {
                                 this::archiver)),
                 environment.storage(), new NodeClock(clock, maps, firstTime),
                 maps::clusterVersion, loops, digests, RowProof::new,
-                new KeptSightings(environment.directory().stopwatches(), environment.consensus().bootId()),
+                environment.sightings(),
                 environment.registry());
         digests.serve(hosts);
         maps.belongTo(network.self());
