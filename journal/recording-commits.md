@@ -30,3 +30,16 @@ were loading.
 | Fourth, likewise | 5.6, 7.6 | 23, 23 |
 
 The CPU for a payment stayed at 490-600 µs. The highest rate was not measured.
+
+The commit was then timed against its parent on a quiet machine of 32 cores, in turn, with
+`payledger bench --client --rate 25000,50000,100000,150000 --warm-up 4 --seconds 8 --customers 200000 --merchants 5000`.
+Each cell has the three runs' p50 / p99 in ms. The host was busy during the first pair, and the first rate runs on cold code.
+
+| Payments a second | Before (8aa51afe) | After (0895bb89) |
+|---|---|---|
+| 25,000 | 87 / 434, 14.8 / 42, 8.5 / 32 | 82 / 1,717, 13.7 / 41, 11.8 / 38 |
+| 50,000 | 12.4 / 59, 8.3 / 22, 6.8 / 18 | 23 / 56, 11.6 / 25, 10.5 / 28 |
+| 100,000 | 34 / 150, 8.7 / 23, 8.2 / 20 | 25 / 53, 12.5 / 27, 11.6 / 28 |
+| 150,000 | 411 / 1,172, 12.1 / 29, 11.4 / 28 | 45 / 85, 18.2 / 41, 16.7 / 36 |
+
+So it adds 3 to 6 ms to the median, which is 40 to 55%, and no CPU. It is kept, as every fix is that costs speed.
