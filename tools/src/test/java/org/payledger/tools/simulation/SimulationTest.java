@@ -113,6 +113,18 @@ final class SimulationTest {
     }
 
     @Test
+    void keepsEveryPromiseWhenSellersRefundsRaceTheirLabelledNotices() {
+        Set<Integer> statuses = ConcurrentHashMap.newKeySet();
+        LongStream.range(0, 3).parallel().forEach(number -> Run.of(Acquirers.FIRST_SEED_WITH_LABELLED_CARTS + number, _ -> {},
+                history -> history.exchanges().forEach(exchange -> {
+                    if (exchange.operation() instanceof Notify notify && notify.channel() instanceof Channel.Stripe event
+                            && "own1".equals(event.label()))
+                        statuses.add(exchange.reply().status());
+                })));
+        assertThat(statuses).contains(200);
+    }
+
+    @Test
     void aSeedReplaysExactly() {
         List<Run.Result> results = LongStream.of(4, 5, 4, 5).parallel().mapToObj(Run::of).toList();
         assertThat(results.subList(0, 2)).isEqualTo(results.subList(2, 4));

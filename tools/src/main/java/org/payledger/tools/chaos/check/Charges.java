@@ -78,6 +78,8 @@ final class Charges {
     private final List<Long> requests = new ArrayList<>();
     /** The clients give a request with an id an amount that no other has. */
     private final Set<Long> namedAmounts = new HashSet<>();
+    /** The splits that such requests name, by those amounts. */
+    private final Map<Long, String> sellers = new HashMap<>();
     private final Map<Operation, Window> sent = new HashMap<>();
 
     Charges(Terms terms) {
@@ -107,6 +109,7 @@ final class Charges {
     void add(Refund request, Window window) {
         requests.add(request.amount());
         if (request.refund() != null) namedAmounts.add(request.amount());
+        if (request.merchant() != null) sellers.put(request.amount(), request.merchant());
         sent.put(request, window);
     }
 
@@ -156,11 +159,16 @@ final class Charges {
                 if (fact.equals(Fact.PROCESSING)) continue;
                 state.join(new Fact(fact.type(), fact.refund(), fact.dispute(),
                         fact.amount() - bound.reinstated.getOrDefault(fact.dispute(), 0L)));
+                if (fact.refund() != null && sellers.containsKey(fact.amount())) state.join(request(fact.refund(), fact.amount()));
             }
         }
         for (int i = 0; i < unpaired.size(); i++)
-            state.join(Fact.ofRefund("requested", "request " + i, unpaired.get(i)));
+            state.join(request("request " + i, unpaired.get(i)));
         return state;
+    }
+
+    private Fact request(String id, long amount) {
+        return new Fact("refund.requested", id, null, amount, sellers.get(amount));
     }
 
     /** How many refunds stand in for requests with no id. */

@@ -7,8 +7,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.payledger.tools.chaos.history.Fact;
+import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.Capture;
 import org.payledger.tools.chaos.history.Operation.Channel;
 import org.payledger.tools.chaos.history.Operation.Notify;
@@ -16,6 +19,7 @@ import org.payledger.tools.chaos.history.Operation.Pay;
 import org.payledger.tools.chaos.history.Operation.PlaceHold;
 import org.payledger.tools.chaos.history.Operation.ReadPayment;
 import org.payledger.tools.chaos.history.Operation.Refund;
+import org.payledger.tools.chaos.history.Views;
 
 /**
  * Stories of charges in the ledger's own notices, and of Stripe's disputes that turn. They need cluster version 6.
@@ -28,6 +32,9 @@ public record Acquirers(Caller caller, Population people, RandomGenerator random
     public static final long FIRST_SEED_WITH_APPEALS = 20_000_000_000L;
     /** The same for charges that name a card's hold. */
     public static final long FIRST_SEED_WITH_HELD_CHARGES = 70_000_000_000L;
+
+    /** The same for carts whose refunds are labelled. */
+    public static final long FIRST_SEED_WITH_LABELLED_CARTS = 90_000_000_000L;
 
     private static final long PRICE = 1000;
     private static final int LONGEST_WAIT_MILLIS = 3000;
@@ -45,6 +52,10 @@ public record Acquirers(Caller caller, Population people, RandomGenerator random
 
     /** The charges may be those of a cart, which are reported for two payments. */
     private void ownCharges() {
+        if (seed >= FIRST_SEED_WITH_LABELLED_CARTS && random.nextBoolean()) {
+            labelledCart();
+            return;
+        }
         List<Event> events = charges();
         for (int payments = random.nextInt(4) == 0 ? 2 : 1; payments > 0; payments--) {
             caller.whenApplied(sale(random.nextBoolean()), id -> {
@@ -81,6 +92,24 @@ public record Acquirers(Caller caller, Population people, RandomGenerator random
                     () -> caller.send(new Notify(newId(random), id, null, event.fact, event.channel))));
             caller.soon(random, () -> caller.whenApplied(new Capture(newId(random), id, PRICE, random.nextLong(100)),
                     paid -> caller.later(LONGEST_WAIT_MILLIS, () -> caller.send(new ReadPayment(paid)))));
+        });
+    }
+
+    /** Each seller's refund races its labelled notice, which gives no captured total, a partial capture and a payout. */
+    private void labelledCart() {
+        List<String> sellers = Stream.generate(() -> people.smallMerchant(random)).limit(2).distinct().toList();
+        List<Views.Split> splits = sellers.stream().map(seller -> new Views.Split(seller, PRICE / sellers.size(), 10)).toList();
+        caller.whenApplied(new Pay(newId(random), "", "", PRICE, 10L * splits.size(), CONTENDED, null, Cards.PROCESSOR, splits), id -> {
+            BiFunction<Long, String, Channel> charge = (captured, label) -> new Channel.Stripe("ch_" + id, Cards.CHARGED_AT,
+                    PRICE, captured, 0, CONTENDED, label);
+            if (random.nextInt(4) > 0) report(id, new Event(Fact.SUCCEEDED, charge.apply(PRICE / 4 * random.nextInt(2, 5), "")));
+            for (int number = 0; number < sellers.size(); number++) {
+                var request = new Refund(newId(random), id, "own" + number, 70L + number, Operation.Funds.OWE, sellers.get(number));
+                caller.soon(random, () -> caller.send(request));
+                for (String outcome : List.of("succeeded", "failed").subList(0, random.nextInt(4) == 0 ? 2 : 1))
+                    report(id, new Event(Fact.ofRefund(outcome, "re_" + number + id, request.amount()), charge.apply(0L, "own" + number)));
+            }
+            caller.soon(random, () -> caller.send(new Operation.Transfer(newId(random), sellers.getFirst(), "funding:" + CONTENDED, PRICE, CONTENDED, Operation.Funds.UP_TO)));
         });
     }
 
