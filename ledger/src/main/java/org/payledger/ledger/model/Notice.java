@@ -55,6 +55,15 @@ public sealed interface Notice {
     /** The notice in a few words, for an operator. */
     String describe();
 
+    /** The same, with the sums that it leaves out of a refund or a dispute in the ledger's own format. */
+    default String describeFully() {
+        Charge charge = chargeOf(this);
+        if (charge == null || !charge.hasOwnFormat() || !(this instanceof Refund || this instanceof Dispute))
+            return describe();
+        return describe() + ", with " + charge.captured() + " captured"
+                + (this instanceof Dispute dispute ? " and " + dispute.reinstated + " reinstated" : "");
+    }
+
     /** A notice in the ledger's own format. It names no charge, and speaks of the payment's whole amount. */
     @Tag(1)
     record Plain(Fact fact, long time) implements Notice {

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
 import org.payledger.ledger.gateway.calls.Unavailable;
@@ -16,6 +17,7 @@ import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Case;
+import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Notice;
@@ -68,6 +70,25 @@ final class MovedNoticesTest extends LedgerScript {
         sweepAfter(0);
         assertThat(world.await(gateway.cases(true, null, 10)).data()).extracting(listed -> listed.raised().detail())
                 .containsExactlyInAnyOrder(other.describe(), lost.describe());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, 30", "100, 0"})
+    void aNoticeStaysListedUntilOneWithAllItsSumsIsApplied(long captured, long reinstated) {
+        lose(100, 30);
+        sweepAfter(2 * DAY);
+        submit(key, payment(ann, shop, 100, 0));
+        lose(captured, reinstated);
+        sweepAfter(0);
+        assertThat(openCases()).containsExactly(Case.Kind.UNMATCHED);
+        lose(100, 30);
+        sweepAfter(0);
+        assertThat(openCases()).isEmpty();
+    }
+
+    private void lose(long captured, long reinstated) {
+        world.await(gateway.notifyByKey(key, new Notice.Dispute(Charge.own("c", captured),
+                new Fact(Fact.Type.DISPUTE_LOST, "d", 50), reinstated, 0), () -> true));
     }
 
     @Test

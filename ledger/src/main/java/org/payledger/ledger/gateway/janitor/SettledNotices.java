@@ -15,7 +15,9 @@ import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Page;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Sequel;
@@ -114,7 +116,10 @@ final class SettledNotices {
     private static Stream<String> describe(Recorded later) {
         String told = switch (later.cause()) {
             case Cause.Notification notification -> notification.fact().describe();
-            case Cause.Reported reported -> reported.notice().describe();
+            // An adapter withdraws its own, whose texts leave sums out.
+            case Cause.Reported(_, Notice notice, _) when Stream.ofNullable(Notice.chargeOf(notice))
+                    .allMatch(Charge::hasOwnFormat) ->
+                notice.describeFully();
             default -> "";
         };
         return Stream.concat(Stream.of(told),

@@ -109,7 +109,8 @@ public final class Cases {
     }
 
     public Reply unmatched(int slot, String key, Notice notice) {
-        return flag(slot, new Command.Flag(Case.Kind.UNMATCHED, key, notice.describe()));
+        return flag(slot, new Command.Flag(Case.Kind.UNMATCHED, key,
+                header.follows(RuleVersion.V0_7) ? notice.describeFully() : notice.describe()));
     }
 
     public Reply flag(Command.Flag flag) {
