@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.server.healing.EventList;
 import org.payledger.server.healing.FakeProcessor;
+import org.payledger.testkit.KnownIssue;
 
 class UnreadAccountsTest {
     @ParameterizedTest
@@ -46,7 +47,17 @@ class UnreadAccountsTest {
 
     @Test
     void eachIsLookedAtInTurnAndHealedIfAChargeNamesAPayment(@TempDir Path dir) throws IOException {
-        try (var rig = new StripeRig(dir, true, false)) {
+        healTheLastOfThirty(dir, 0);
+    }
+
+    @Test
+    @KnownIssue(symptom = "pending 500")
+    void oneThatAnotherSystemKeepsBusyIsHealedToo(@TempDir Path dir) throws IOException {
+        healTheLastOfThirty(dir, 50);
+    }
+
+    private static void healTheLastOfThirty(Path dir, int laterSalesOfOthers) throws IOException {
+        try (var rig = new StripeRig(dir, true, laterSalesOfOthers > 0)) {
             List<String> ids = IntStream.range(0, 30).mapToObj(number -> "acct_" + number).toList();
             rig.answers = query -> query.path().equals("/v1/accounts")
                     ? ids.stream().skip(ids.indexOf(FakeProcessor.parameter(query, "starting_after", "")) + 1L)
@@ -56,6 +67,8 @@ class UnreadAccountsTest {
             new Sale(rig.account, 700, "usd", Map.of()).pay();
             rig.account.connected = "acct_29";
             new Sale(rig.account, 500, "usd", Map.of("payledger_payment", rig.pay("k", 500))).pay().refund(300);
+            for (int i = 0; i < laterSalesOfOthers; i++)
+                new Sale(rig.account, 700, "usd", Map.of()).pay();
 
             EventList list = rig.stripe.eventLists(rig.background).getLast();
             for (long from = 0; from < 4 * 90_000; from += 90_000) {

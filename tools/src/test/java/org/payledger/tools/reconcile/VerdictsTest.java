@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.reconcile.Clue.Category;
 import org.payledger.tools.reconcile.Clue.Learned;
 import org.payledger.tools.reconcile.Clue.Made;
@@ -254,5 +255,13 @@ class VerdictsTest {
         books.edges[1] = books.edges[2] - LATENESS;
         assertThat(books.rows.removeLast().category()).isEqualTo(Category.DISPUTE_REVERSAL);
         assertThat(books.withAdjacentReports(books.rows)).isNotEmpty();
+    }
+
+    @Test
+    @KnownIssue(symptom = "right reports that stay excused")
+    void theAdjacentReportsSettleEveryExcuse() {
+        assertThat(histories().limit(200).filter(books -> books.withAdjacentReports(books.rows)
+                .anyMatch(one -> one.finding() == Difference.Finding.EXCUSED)).count())
+                .as("right reports that stay excused").isZero();
     }
 }
