@@ -35,5 +35,17 @@ refusal, and it has one merchant.
 
 `SellersOrderTest` starts from what happened at the processor, and computes each seller's share from that. It delivers
 the requests and facts in eight orders, with repeats, wrong labels, second tries, a failed charge and a payout. It sends
-a request again only where the manual allows a refusal. It passed 15,000 stories once, and runs 500. The simulation's
-stories were not extended.
+a request again only where the manual allows a refusal. It passed 15,000 stories once, and runs 500.
+
+`StripeOrdersTest` does the same through HTTP and the real adapter, with a payout after every step. Its first stories
+passed, since they too kept the features apart. With fourteen more twists, such as late payments, late labels, second
+tries and thin events, it found [a label that could not be corrected](bugs/mistyped-id-cannot-become-unpaid-key.md) and
+[a debit that lost its payment](bugs/early-debit-loses-its-payment.md). It missed
+[a labelled release](bugs/labelled-release-is-taken-at-its-next-event.md) that a tester found, until it had an event after
+the edit. A wrong guess: payouts were first bounded by the capture less the known refunds. But a request may move a refund
+to a seller who has been paid out, so that bound holds only net of debts.
+
+The simulation's seeds from 90,000,000,000 have carts whose sellers' refunds race their labelled notices, and the model
+knows those sellers. Its three seeds in the build caught both bugs that were planted: a refund that confirms a charge with
+no total, and a reported refund that stays on all sellers. Its labels never change, and it has no releases, since it runs
+without the adapter.

@@ -8,7 +8,7 @@ merchant had 20.00, and nothing was listed.
 **Cause.** A label was taken as proof that a caller had made the refund. A fetched object has its present labels, and no
 event shows it without them.
 
-**Fix.** The label of a fetched refund proves nothing if it has a balance transaction, which then decides.
+**Fix.** The label of a fetched refund proves nothing if it has a balance transaction, which then decides. [A later fix](labelled-release-is-taken-at-its-next-event.md) widens that.
 
 **Test.** `StripeCapturesTest.aReleaseThatIsLabelledBeforeItsThinEventComesStaysARelease`. `StripeOrdersTest` now has
 thin events too.

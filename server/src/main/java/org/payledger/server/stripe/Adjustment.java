@@ -80,7 +80,7 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
         String request = PaymentName.label(refund, OWN_REFUND);
         Nature nature = Nature.of(refund.path("balance_transaction"));
         String reason = refund.path("reason").stringValue("");
-        boolean mayBeLabelledLate = event.editsLabels() || (event.mayBeFetched() && !transaction.isEmpty());
+        boolean mayBeLabelledLate = event.editsLabels() || (!event.is("refund.created") && !transaction.isEmpty());
         if (reason.equals("expired_uncaptured_charge")) {
             nature = Nature.RELEASE;
         } else if (nature == Nature.UNKNOWN && (!reason.isEmpty()
@@ -225,6 +225,13 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
                 origin.apiRequest.isEmpty() ? more.apiRequest : origin.apiRequest,
                 origin.transaction.isEmpty() ? more.transaction : origin.transaction);
         return new Adjustment(id, type, amount, currency, reinstated, request, time, known, booked);
+    }
+
+    /** Its balance transaction outweighs a label, which release 0.6.0 took for proof in any event. */
+    Adjustment bookedAs(Nature nature) {
+        if (nature == Nature.UNKNOWN || origin.nature == Nature.RELEASE) return this;
+        return new Adjustment(id, type, amount, currency, reinstated, request, time,
+                new Origin(nature, origin.created, origin.apiRequest, origin.transaction), booked);
     }
 
     /** What takes a refund back that turns out to be none. */

@@ -96,6 +96,13 @@ final class Adjustments {
                 && charge.release() != Release.NONE_AFTER_SEVERAL_CAPTURES;
     }
 
+    /** Whether it seems to be a caller's refund, and is the only sign of a release that may have been made. */
+    boolean mayHideRelease(Adjustment one) {
+        return release.isEmpty() && one.type() == Fact.Type.REFUND_SUCCEEDED && one.amount() == charge.rest()
+                && natures.get(one.id()) == Nature.GENUINE
+                && (charge.restWasRefunded() || charge.release() == Release.UNKNOWN);
+    }
+
     Verdict of(Adjustment one) {
         return awaitsOutcome(one) ? Verdict.WAITS : byItself(one);
     }

@@ -81,11 +81,6 @@ record Envelope(String name, String type, String account, String context, boolea
         return new Envelope(name, type, "", context, live, time, request, before);
     }
 
-    /** Whether its object may show a state from long after the event, of which no other event will tell. */
-    boolean mayBeFetched() {
-        return type.isEmpty() || KEPT_TYPES.contains(type);
-    }
-
     boolean editsLabels() {
         return before.has("metadata");
     }

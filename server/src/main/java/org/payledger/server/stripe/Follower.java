@@ -143,9 +143,10 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         }
         Adjustments adjustments = file.adjustments();
         for (Adjustment refund : file.all()) {
-            if (!adjustments.mayBeRelease(refund)) continue;
+            if (!adjustments.mayBeRelease(refund) && !adjustments.mayHideRelease(refund)) continue;
             api.balanceTransaction(refund.origin().transaction(), file.account)
-                    .ifPresent(json -> file.learn(refund.id(), Nature.of(json)));
+                    .ifPresent(json -> file
+                            .change(one -> one.id().equals(refund.id()) ? one.bookedAs(Nature.of(json)) : one));
         }
         return agrees;
     }

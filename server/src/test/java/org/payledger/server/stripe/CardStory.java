@@ -36,6 +36,10 @@ final class CardStory {
         LOOKALIKES,
         /** A refund's label is added late, mistyped or another's at first. */
         EDITED_LABELS,
+        /** A refund is pending at first. */
+        SLOW_REFUNDS,
+        /** A refund is made in the second of the event before it. */
+        SHARED_SECONDS,
         /** A refund that failed is made again. */
         SECOND_TRIES,
         /** A refund is recorded under Stripe's id as well as its label. */
@@ -171,12 +175,19 @@ final class CardStory {
             case 3 -> sale.authorize().capture(part);
             case 4, 5 -> {
                 Refund release = sale.authorize().captureWithOldSdk(part).lastRefund;
-                if (has(Twist.LABELLED_RELEASES)) sale.label(release, "rest");
+                if (has(Twist.LABELLED_RELEASES)) label(release);
                 if (random.nextBoolean()) record(idOf(release), AMOUNT - part, "");
             }
             case 6 -> sale.authorize().captureSome(UNIT).capture(part - UNIT);
             default -> sale.pay();
         }
+    }
+
+    private void label(Refund release) {
+        if (random.nextBoolean()) sale.label(release, "rest");
+        else
+            release.setMetadata(anyName());
+        if (random.nextBoolean()) sale.finish(release, true);
     }
 
     private void adjust(int number) {
@@ -210,8 +221,11 @@ final class CardStory {
             // A label that is only removed may still count.
             if (!labels.containsKey(OWN)) first.replace(OWN, "typo");
         }
-        Refund refund = sale.refund(amount, "succeeded", first);
+        boolean slow = has(Twist.SLOW_REFUNDS);
+        if (!rig.account.namesRequests && has(Twist.SHARED_SECONDS)) rig.account.second--;
+        Refund refund = sale.refund(amount, slow ? "pending" : "succeeded", first);
         if (!first.equals(labels)) sale.label(refund, labels.getOrDefault(OWN, ""));
+        if (slow) sale.finish(refund, true);
         refunds.add(refund);
         return refund;
     }

@@ -252,6 +252,31 @@ class StripeCapturesTest extends StripeScript {
         expectCard("succeeded", 2000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, false"})
+    void aReleaseThatIsGivenItsPaymentsLabelStaysOneAtItsNextEvent(boolean withApi, boolean inOrder)
+            throws IOException {
+        Sale sale = cardSale(withApi).authorize().captureWithOldSdk(6000);
+        sale.lastRefund.setMetadata(Map.of("payledger_key", CARD));
+        rig.account.emit("refund.updated", sale.lastRefund);
+        rig.send(inOrder ? rig.account.take() : rig.account.take().reversed());
+        expectCard("succeeded", 6000);
+    }
+
+    @Test
+    void aReleaseThatAnEarlierVersionFiledAsARefundIsPutRightByTheNextEvent() throws IOException {
+        Sale sale = cardSale(true).authorize().captureWithOldSdk(6000);
+        pushOnly("charge.captured");
+        sale.lastRefund.setMetadata(Map.of("payledger_key", CARD));
+        rig.account.emit("refund.created", sale.lastRefund);
+        rig.answers = _ -> "404";
+        rig.push();
+        assertThat(rig.available(CARD)).isEqualTo(2000);
+        rig.answers = rig.account::answer;
+        rig.thin("charge.updated", sale.charge.getId());
+        expectCard("succeeded", 6000);
+    }
+
     /** Sends the new events, of which those of one type name an API request. */
     private void pushAs(String cause, String type) {
         var request = new Event.Request();

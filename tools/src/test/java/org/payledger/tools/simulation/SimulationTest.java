@@ -115,12 +115,14 @@ final class SimulationTest {
     @Test
     void keepsEveryPromiseWhenSellersRefundsRaceTheirLabelledNotices() {
         Set<Integer> statuses = ConcurrentHashMap.newKeySet();
-        LongStream.range(0, 3).parallel().forEach(number -> Run.of(Acquirers.FIRST_SEED_WITH_LABELLED_CARTS + number, _ -> {},
-                history -> history.exchanges().forEach(exchange -> {
-                    if (exchange.operation() instanceof Notify notify && notify.channel() instanceof Channel.Stripe event
-                            && "own1".equals(event.label()))
-                        statuses.add(exchange.reply().status());
-                })));
+        LongStream.range(0, 3).parallel()
+                .forEach(number -> Run.of(Acquirers.FIRST_SEED_WITH_LABELLED_CARTS + number, _ -> {},
+                        history -> history.exchanges().forEach(exchange -> {
+                            if (exchange.operation() instanceof Notify notify
+                                    && notify.channel() instanceof Channel.Stripe event
+                                    && "own1".equals(event.label()))
+                                statuses.add(exchange.reply().status());
+                        })));
         assertThat(statuses).contains(200);
     }
 

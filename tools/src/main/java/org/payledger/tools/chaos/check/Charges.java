@@ -159,7 +159,8 @@ final class Charges {
                 if (fact.equals(Fact.PROCESSING)) continue;
                 state.join(new Fact(fact.type(), fact.refund(), fact.dispute(),
                         fact.amount() - bound.reinstated.getOrDefault(fact.dispute(), 0L)));
-                if (fact.refund() != null && sellers.containsKey(fact.amount())) state.join(request(fact.refund(), fact.amount()));
+                if (fact.refund() != null && sellers.containsKey(fact.amount()))
+                    state.join(request(fact.refund(), fact.amount()));
             }
         }
         for (int i = 0; i < unpaired.size(); i++)

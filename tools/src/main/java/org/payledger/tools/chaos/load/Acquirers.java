@@ -98,19 +98,27 @@ public record Acquirers(Caller caller, Population people, RandomGenerator random
     /** Each seller's refund races its labelled notice, which gives no captured total, a partial capture and a payout. */
     private void labelledCart() {
         List<String> sellers = Stream.generate(() -> people.smallMerchant(random)).limit(2).distinct().toList();
-        List<Views.Split> splits = sellers.stream().map(seller -> new Views.Split(seller, PRICE / sellers.size(), 10)).toList();
-        caller.whenApplied(new Pay(newId(random), "", "", PRICE, 10L * splits.size(), CONTENDED, null, Cards.PROCESSOR, splits), id -> {
-            BiFunction<Long, String, Channel> charge = (captured, label) -> new Channel.Stripe("ch_" + id, Cards.CHARGED_AT,
-                    PRICE, captured, 0, CONTENDED, label);
-            if (random.nextInt(4) > 0) report(id, new Event(Fact.SUCCEEDED, charge.apply(PRICE / 4 * random.nextInt(2, 5), "")));
-            for (int number = 0; number < sellers.size(); number++) {
-                var request = new Refund(newId(random), id, "own" + number, 70L + number, Operation.Funds.OWE, sellers.get(number));
-                caller.soon(random, () -> caller.send(request));
-                for (String outcome : List.of("succeeded", "failed").subList(0, random.nextInt(4) == 0 ? 2 : 1))
-                    report(id, new Event(Fact.ofRefund(outcome, "re_" + number + id, request.amount()), charge.apply(0L, "own" + number)));
-            }
-            caller.soon(random, () -> caller.send(new Operation.Transfer(newId(random), sellers.getFirst(), "funding:" + CONTENDED, PRICE, CONTENDED, Operation.Funds.UP_TO)));
-        });
+        List<Views.Split> splits = sellers.stream().map(seller -> new Views.Split(seller, PRICE / sellers.size(), 10))
+                .toList();
+        caller.whenApplied(
+                new Pay(newId(random), "", "", PRICE, 10L * splits.size(), CONTENDED, null, Cards.PROCESSOR, splits),
+                id -> {
+                    BiFunction<Long, String, Channel> charge = (captured, label) -> new Channel.Stripe("ch_" + id,
+                            Cards.CHARGED_AT,
+                            PRICE, captured, 0, CONTENDED, label);
+                    if (random.nextInt(4) > 0)
+                        report(id, new Event(Fact.SUCCEEDED, charge.apply(PRICE / 4 * random.nextInt(2, 5), "")));
+                    for (int number = 0; number < sellers.size(); number++) {
+                        var request = new Refund(newId(random), id, "own" + number, 70L + number, Operation.Funds.OWE,
+                                sellers.get(number));
+                        caller.soon(random, () -> caller.send(request));
+                        for (String outcome : List.of("succeeded", "failed").subList(0, random.nextInt(4) == 0 ? 2 : 1))
+                            report(id, new Event(Fact.ofRefund(outcome, "re_" + number + id, request.amount()),
+                                    charge.apply(0L, "own" + number)));
+                    }
+                    caller.soon(random, () -> caller.send(new Operation.Transfer(newId(random), sellers.getFirst(),
+                            "funding:" + CONTENDED, PRICE, CONTENDED, Operation.Funds.UP_TO)));
+                });
     }
 
     /** A success with no charge speaks of the whole amount, but a card's charge overrules it. */
