@@ -26,7 +26,7 @@ public class Pay {
                 new PaymentRequest().customer("java-ann").merchant("java-shop").amount(amount).fee(0L).currency("USD"));
         System.out.println("paid " + payment.getAmount());
         api.createRefund("java-refund", new RefundRequest().payment(payment.getId()).amount(5_000_000_000L));
-        Payment found = api.findPayments("java-order", null, null, null, null, null, null, null, null, null).getPayment();
+        Payment found = api.findPayments("java-order", null, null, null, null, null, null, null, null, null, null).getPayment();
         System.out.println("refunded " + found.getRefunds().get(0).getAmount());
         System.out.println("balance " + api.getAccount("rich", null).getBalanceText());
         System.out.println("exceptions " + api.listExceptions(null, null, null, null).getData().size());
