@@ -9,6 +9,10 @@ took over 3 s, and the longest 13 s. Java's longest took 0.7 s.
 
 **Fix.** They are then copied to a new connection to the same URL, once in each period of silence, within the same budget.
 
+**A second fix.** Another tester, a model, sent a burst up a line of 100 kB/s. Streams that were still being uploaded looked
+silent, and their copies made 729 of 1,000 payments time out. So calls are copied only while the URL answers nothing, and only
+if they are under 64 KiB together. A busier client still waits for its attempts to end. Only that tester's script shows this.
+
 **Cost.** With one URL, a call that takes over 250 ms on an otherwise quiet stream is sent up to three times.
 
 **Test.** `NetworkScenariosTest.aClientBehindABalancerCopiesACallPastASilentNode`. Java copies only among the streams that

@@ -25,6 +25,8 @@ _FULL_PACKET_BYTES = 512 * 1024
 _MOST_STREAMS = 5
 # Cold nodes fall silent in turn, and would otherwise pass the same backlog round and round.
 _MOST_COPIES = 2
+# More than this may be unanswered merely because it is still on its way up a slow line.
+_MOST_BYPASS_BYTES = 64 * 1024
 
 
 class LinkOwner(Protocol):
@@ -121,9 +123,12 @@ class Link:
 
     def bypass(self, may_copy: Callable[[], bool]) -> None:
         """Copies the calls of silent streams to a new one, which a load balancer may give to another node."""
-        if self._ticks % self._silence_ticks:
+        if self._ticks % self._silence_ticks or self._quiet_ticks < self._silence_ticks:
             return
         silent = [stream for stream in self._streams if stream.is_silent(self._silence_ticks)]
+        if sum(call.size for stream in silent for number, call in stream.attempts.items()
+               if number not in stream.superseded) > _MOST_BYPASS_BYTES:
+            return
         for stream in silent:
             is_spent = not stream.lasting and stream.superseded.issuperset(stream.attempts)
             if is_spent and len(self._streams) >= _MOST_STREAMS:

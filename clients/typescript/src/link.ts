@@ -21,6 +21,8 @@ const FULL_PACKET_BYTES = 512 * 1024;
 const MOST_STREAMS = 5;
 /** Cold nodes fall silent in turn, and would otherwise pass the same backlog round and round. */
 const MOST_COPIES = 2;
+/** More than this may be unanswered merely because it is still on its way up a slow line. */
+const MOST_BYPASS_BYTES = 64 * 1024;
 
 export interface LinkOwner {
   settled(): void;
@@ -160,8 +162,10 @@ export class Link implements StreamOwner {
 
   /** Copies the calls of silent streams to a new one, which a load balancer may give to another node. */
   bypass(mayCopy: () => boolean): void {
-    if (this.#ticks % this.#silenceTicks > 0) return;
+    if (this.#ticks % this.#silenceTicks > 0 || this.#quietTicks < this.#silenceTicks) return;
     const silent = [...this.#streams].filter((stream) => stream.isSilent(this.#silenceTicks));
+    const waiting = silent.flatMap((stream) => [...stream.attempts.values()]).filter((attempt) => !attempt.superseded);
+    if (waiting.reduce((bytes, { call }) => bytes + call.bytes, 0) > MOST_BYPASS_BYTES) return;
     for (const stream of silent) {
       const isSpent = !stream.lasting && [...stream.attempts.values()].every((attempt) => attempt.superseded);
       if (isSpent && this.#streams.size >= MOST_STREAMS) this.#close([stream]);
