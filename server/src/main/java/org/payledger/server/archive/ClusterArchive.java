@@ -81,6 +81,12 @@ public record ClusterArchive(ObjectStore store, String cluster) {
         store.create(folder() + stampOf(identity), new byte[]{'\n'});
     }
 
+    /** Takes back the beginning of an archive whose cluster was never written. */
+    public void abandon(long identity) throws IOException {
+        store.delete(folder() + stampOf(identity));
+        store.delete(folder() + ORIGIN);
+    }
+
     public boolean hasStamp(long identity) throws IOException {
         return store.list(folder()).stream().anyMatch(each -> each.name().equals(stampOf(identity)));
     }

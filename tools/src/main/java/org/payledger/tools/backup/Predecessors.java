@@ -1,7 +1,11 @@
 package org.payledger.tools.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,14 +26,17 @@ import org.payledger.tools.cli.CommandFailure;
 /** Stops every cluster that a restored one takes over from, or refuses the restore. */
 final class Predecessors implements AutoCloseable {
     private final RestoreSource.Found source;
+    private final ClusterMap successor;
     private final @Nullable Location archive;
     private final List<String> unreached = new ArrayList<>();
     private final TakeOver takeOver;
+    private boolean hasBegunArchive;
 
-    /** @param archive the new cluster's */
-    Predecessors(RestoreSource.Found source, @Nullable Location archive) {
+    /** @param successor the new cluster, whose archive has an identity and is begun before the claim */
+    Predecessors(RestoreSource.Found source, ClusterMap successor) {
         this.source = source;
-        this.archive = archive;
+        this.successor = successor;
+        archive = successor.archive() == null ? null : new Location(successor.archive().location());
         takeOver = TakeOver.from(find(), Location::open);
         unreached.addAll(takeOver.unreached());
     }
@@ -38,19 +45,26 @@ final class Predecessors implements AutoCloseable {
      * @param wantsLatest whether anything later than the source refuses the restore
      * @param isOldClusterGone the operator's word, which stands in for an archive that cannot be claimed
      */
-    void claim(String cluster, boolean wantsLatest, boolean isOldClusterGone, Consumer<String> say) throws IOException {
+    void claim(boolean wantsLatest, boolean isOldClusterGone, Consumer<String> say) throws IOException {
         if (!isOldClusterGone && !unreached.isEmpty()) throw unclaimed(String.join("; ", unreached));
         List<Place> rivals = wantsLatest ? notReplaced() : List.of();
         requireNothingLater(rivals);
-        if (takeOver.places().isEmpty()) return;
+        if (takeOver.places().isEmpty()) {
+            beginArchive();
+            return;
+        }
         say.accept("Making sure that the old cluster has stopped...");
         try {
-            takeOver.claim(cluster, archive, Predecessors::waitOutUploads);
+            takeOver.claim(successor.cluster(), archive, () -> {
+                waitOutUploads();
+                beginArchive();
+            });
         } catch (TakeOver.Declined e) {
             throw new CommandFailure(CommandFailure.describe(e) + ". For a drill, give --copy instead");
         } catch (IOException e) {
             if (!isOldClusterGone) throw unclaimed(CommandFailure.describe(e));
             say.accept("The old cluster's archive could not be claimed: " + CommandFailure.describe(e));
+            beginArchive();
         }
         requireNothingLater(rivals);
     }
@@ -59,6 +73,10 @@ final class Predecessors implements AutoCloseable {
     void withdraw(Consumer<String> say) {
         try {
             takeOver.withdraw();
+            if (archive == null || !hasBegunArchive) return;
+            try (ObjectStore store = archive.open()) {
+                new ClusterArchive(store, successor.cluster()).abandon(identity());
+            }
         } catch (IOException e) {
             say.accept("A claim may be left, which keeps the old cluster from serving: " + CommandFailure.describe(e));
         }
@@ -67,6 +85,24 @@ final class Predecessors implements AutoCloseable {
     @Override
     public void close() {
         takeOver.close();
+    }
+
+    /** The new nodes must then read their claims before they first serve, and a later restore can tell that they never did. */
+    private void beginArchive() {
+        if (archive == null || hasBegunArchive) return;
+        try (ObjectStore store = archive.open()) {
+            var own = new ClusterArchive(store, successor.cluster());
+            own.begin(new ClusterArchive.Origin(identity(), ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
+                    successor.rules(), successor.genesis()));
+            hasBegunArchive = true;
+            own.stamp(identity());
+        } catch (IOException e) {
+            throw new CommandFailure("the new cluster's archive cannot be begun: " + CommandFailure.describe(e));
+        }
+    }
+
+    private long identity() {
+        return requireNonNull(requireNonNull(successor.archive()).identityAsNumber());
     }
 
     /**
@@ -120,7 +156,7 @@ final class Predecessors implements AutoCloseable {
 
     private void requireNothingLater(List<Place> places) {
         long timeMicros = source.point().timeMicros();
-        List<String> later = Sequels.among(places, source.places().getFirst(), timeMicros);
+        List<String> later = Sequels.among(places, timeMicros);
         if (!later.isEmpty()) throw RestoreSource.notLatest(RestoreSource.goesOnIn(later), timeMicros);
     }
 

@@ -86,6 +86,7 @@ public final class RestoreCommand implements Callable<Integer> {
         archive.requireChoiceFor(sites);
         requirePurposeFor(sites);
         ArchiveSettings settings = archive.settings(null);
+        if (takesOver && settings != null) settings = settings.withIdentity(new SecureRandom().nextLong());
         RestoreSource.Found found = RestoreSource.find(from, asOf == null ? null : microsOf(asOf), takesOver,
                 err::println);
         RestorePoint point = found.point();
@@ -96,9 +97,9 @@ public final class RestoreCommand implements Callable<Integer> {
         if (!takesOver) return write(found, directory, empty, sites);
 
         if (directory.holdsCluster()) throw new CommandFailure(dir + " already holds a cluster");
-        try (var predecessors = new Predecessors(found, settings == null ? null : new Location(settings.location()))) {
+        try (var predecessors = new Predecessors(found, empty)) {
             try {
-                predecessors.claim(empty.cluster(), asOf == null, isOldClusterGone, err::println);
+                predecessors.claim(asOf == null, isOldClusterGone, err::println);
                 return write(found, directory, empty, sites);
             } finally {
                 if (!directory.holdsCluster()) predecessors.withdraw(err::println);

@@ -103,7 +103,7 @@ final class RestoreSource {
                 throw undecided(CommandFailure.describe(Objects.requireNonNull(backup.failure())), archives, backups);
         }
         if (histories.size() > 1 && asOf == null) {
-            histories.removeAll(replacedAmong(archives));
+            histories.removeAll(outrankedAmong(archives, backups));
             if (histories.size() == 1) {
                 archives.removeIf(archive -> !histories.contains(archive.cluster()));
                 backups.removeIf(backup -> backup.point() != null && !histories.contains(backup.point().history()));
@@ -134,13 +134,18 @@ final class RestoreSource {
         return planned(archives.getFirst().cluster(), planner);
     }
 
-    /** The clusters that another has taken over from, if that one can be restored from here. */
-    private Set<String> replacedAmong(List<ClusterArchive> archives) throws IOException {
-        Set<String> replaced = new HashSet<>();
+    /** The clusters that another has taken over from, if that one can be restored from here, and those that took over and never ran. */
+    private Set<String> outrankedAmong(List<ClusterArchive> archives, List<Vault.Listed> backups) throws IOException {
+        Set<String> outranked = new HashSet<>();
         for (ClusterArchive archive : archives) {
-            if (Claims.in(archive).successors().stream().anyMatch(this::isRestorable)) replaced.add(archive.cluster());
+            for (String successor : Claims.in(archive).successors()) {
+                if (isRestorable(successor)) outranked.add(archive.cluster());
+                else if (new ClusterArchive(vault.store, successor).lastShard() < 0
+                        && backups.stream().noneMatch(backup -> backup.isOf(successor)))
+                    outranked.add(successor);
+            }
         }
-        return replaced;
+        return outranked;
     }
 
     private boolean isRestorable(String cluster) {

@@ -25,25 +25,20 @@ final class Sequels {
     static List<String> of(Place source, long timeMicros) {
         try (TakeOver reach = TakeOver.from(List.of(source), Location::open)) {
             List<Place> others = reach.places().stream().filter(place -> !place.equals(source)).toList();
-            return Stream.concat(among(others, source.location(), timeMicros).stream(), reach.unreached().stream())
+            return Stream.concat(among(others, timeMicros).stream(), reach.unreached().stream())
                     .toList();
         }
     }
 
-    /**
-     * Describes each place that reaches beyond the time, or cannot be read.
-     *
-     * @param sound a location that is known not to be a bare mount point
-     */
-    static List<String> among(List<Place> places, Location sound, long timeMicros) {
-        return places.stream().flatMap(place -> describe(place, sound, timeMicros).stream()).toList();
+    /** Describes each place that reaches beyond the time, or cannot be read. */
+    static List<String> among(List<Place> places, long timeMicros) {
+        return places.stream().flatMap(place -> describe(place, timeMicros).stream()).toList();
     }
 
-    private static Optional<String> describe(Place place, Location sound, long timeMicros) {
+    private static Optional<String> describe(Place place, long timeMicros) {
         try (ObjectStore store = place.location().open();
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             var archive = new ClusterArchive(store, place.cluster());
-            if (place.location().equals(sound) && archive.lastShard() < 0) return Optional.empty();
             var planner = new RestorePlanner(archive, threads, _ -> {});
             return planner.spans().stream().anyMatch(span -> span.untilMicros() > timeMicros)
                     ? Optional.of(planner.describe())

@@ -1,14 +1,18 @@
 package org.payledger.tools.backup;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.payledger.client.LedgerClient;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.TestCluster;
@@ -119,8 +123,29 @@ class RestorePurposeTest {
         assertRefused(run, "Making sure that the old cluster has stopped");
         assertThat(SmallLedgers.find(archive, "withdrawn")).hasSize(1);
         assertThat(claims()).isEmpty();
+        assertThat(SmallLedgers.find(archive, "origin")).hasSize(1);
         try (TestCluster old = ledgers.start("old")) {
             SmallLedgers.open(old, "bob");
+        }
+    }
+
+    @Test
+    void aTakeoverThatNeverRanBarsNoOtherAndCannotStartWithoutItsArchive() throws Exception {
+        stoppedCluster();
+        Path elsewhere = ledgers.root().resolve("elsewhere");
+        assertThat(ledgers.restore("first", "--take-over", "--from", archive, "--archive", elsewhere).status())
+                .isZero();
+        for (String name : List.of("second", "third")) {
+            TestCluster.Run run = takeOver(name, archive);
+            assertThat(run.status()).as("%s", run).isZero();
+        }
+        Disk.deleteTree(elsewhere);
+        try (var nodes = new LocalCluster(ledgers.root().resolve("first"))) {
+            nodes.start(0);
+            LedgerClient ledger = new TestCluster(nodes).client().timeout(Duration.ofSeconds(5)).build();
+            String refusal = "";
+            while (!refusal.contains("skip-archive"))
+                refusal = requireNonNull(catchThrowable(() -> ledger.account("ann")), "it serves").toString();
         }
     }
 
