@@ -86,6 +86,19 @@ final class MovedNoticesTest extends LedgerScript {
         assertThat(openCases()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 0", "60, 0", "80, 0", "90, 1"})
+    void aSuccessIsWithdrawnOnceARefundImpliesIt(long captured, int left) {
+        Notice success = captured == 0 ? Notice.of(Fact.SUCCEEDED) : new Notice.Captured(Charge.own("c", captured));
+        world.await(gateway.notifyByKey(key, success, () -> true));
+        sweepAfter(2 * DAY);
+        submit(key, payment(ann, shop, 100, 0));
+        world.await(gateway.notifyByKey(key,
+                captured == 0 ? Notice.of(REFUND) : new Notice.Refund(Charge.own("c", 80), REFUND, "", 0), () -> true));
+        sweepAfter(0);
+        assertThat(openCases()).hasSize(left);
+    }
+
     private void lose(long captured, long reinstated) {
         world.await(gateway.notifyByKey(key, new Notice.Dispute(Charge.own("c", captured),
                 new Fact(Fact.Type.DISPUTE_LOST, "d", 50), reinstated, 0), () -> true));

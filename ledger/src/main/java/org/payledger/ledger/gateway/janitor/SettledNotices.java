@@ -2,12 +2,15 @@ package org.payledger.ledger.gateway.janitor;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.payledger.ledger.gateway.Gateway;
@@ -40,9 +43,10 @@ final class SettledNotices {
     /** A case that a key's claim raised may take this long to reach its shard. */
     private static final long REFERRAL_MICROS = 60_000_000;
     /** The types whose notices add nothing once another has come, and so leave no record. */
-    private static final Map<Fact.Type, List<Fact.Type>> SUPERSEDED = Map.of(Fact.Type.REFUND_FAILED,
-            List.of(Fact.Type.REFUND_SUCCEEDED), Fact.Type.DISPUTE_LOST, List.of(Fact.Type.DISPUTE_OPENED),
-            Fact.Type.DISPUTE_WON, List.of(Fact.Type.DISPUTE_OPENED));
+    private static final Map<Fact.Type, Fact.Type> SUPERSEDED = Map.of(Fact.Type.REFUND_FAILED,
+            Fact.Type.REFUND_SUCCEEDED,
+            Fact.Type.DISPUTE_LOST, Fact.Type.DISPUTE_OPENED, Fact.Type.DISPUTE_WON, Fact.Type.DISPUTE_OPENED);
+    private static final Pattern CAPTURE = Pattern.compile("payment\\.succeeded for (\\d+) by (.*)");
 
     private final Gateway gateway;
     private final int shard;
@@ -83,7 +87,7 @@ final class SettledNotices {
             return factsOf(
                     made.sequel() instanceof Sequel.Captured(TransactionId capture) ? capture : made.recorded().id())
                     .thenCompose(
-                            facts -> Futures.all(ofOneKey.stream().filter(one -> facts.contains(one.detail())).toList(),
+                            facts -> Futures.all(ofOneKey.stream().filter(one -> isAmong(one.detail(), facts)).toList(),
                                     one -> withdraw(one, made.recorded())))
                     .thenApply(_ -> true);
         });
@@ -113,18 +117,31 @@ final class SettledNotices {
                 })).thenApply(_ -> facts);
     }
 
+    /** A record's notice, and those that it makes needless. An adapter withdraws its own, whose texts leave sums out. */
     private static Stream<String> describe(Recorded later) {
-        String told = switch (later.cause()) {
-            case Cause.Notification notification -> notification.fact().describe();
-            // An adapter withdraws its own, whose texts leave sums out.
-            case Cause.Reported(_, Notice notice, _) when Stream.ofNullable(Notice.chargeOf(notice))
-                    .allMatch(Charge::hasOwnFormat) ->
-                notice.describeFully();
-            default -> "";
+        Notice notice = switch (later.cause()) {
+            case Cause.Notification notification -> Notice.of(notification.fact());
+            case Cause.Reported reported -> reported.notice();
+            default -> null;
         };
-        return Stream.concat(Stream.of(told),
-                Stream.of(Fact.Type.values()).filter(type -> told.startsWith(type.apiName()))
-                        .flatMap(type -> SUPERSEDED.getOrDefault(type, List.of()).stream()
-                                .map(earlier -> earlier.apiName() + told.substring(type.apiName().length()))));
+        Charge charge = notice == null ? null : Notice.chargeOf(notice);
+        if (notice == null || (charge != null && !charge.hasOwnFormat())) return Stream.empty();
+        String told = notice.describeFully();
+        List<String> all = new ArrayList<>(List.of(told));
+        if (notice.collects())
+            all.add(charge == null ? Fact.SUCCEEDED.describe() : new Notice.Captured(charge).describe());
+        SUPERSEDED.forEach((type, earlier) -> {
+            if (told.startsWith(type.apiName())) all.add(earlier.apiName() + told.substring(type.apiName().length()));
+        });
+        return all.stream();
+    }
+
+    /** A charge's captured total includes any smaller one. */
+    private static boolean isAmong(String notice, Set<String> facts) {
+        Matcher capture = CAPTURE.matcher(notice);
+        if (!capture.matches()) return facts.contains(notice);
+        return facts.stream().map(CAPTURE::matcher)
+                .anyMatch(known -> known.matches() && known.group(2).equals(capture.group(2))
+                        && Long.parseLong(known.group(1)) >= Long.parseLong(capture.group(1)));
     }
 }

@@ -22,6 +22,7 @@ public record Fact(String type, @Nullable String refund, @Nullable String disput
 
     /** Whether another adds nothing once this is known. */
     public boolean implies(Fact other) {
+        if (other.equals(SUCCEEDED)) return confirms() && !equals(PROCESSING);
         boolean isFirstState = other.type.equals("refund.succeeded") || other.type.equals("dispute.opened");
         return equals(isFirstState ? new Fact(type, other.refund, other.dispute, other.amount) : other);
     }
