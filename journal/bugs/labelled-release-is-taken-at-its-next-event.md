@@ -14,5 +14,5 @@ amount is also looked up for as long as no release is known, and its balance tra
 **Test.** `StripeCapturesTest.aReleaseThatIsGivenItsPaymentsLabelStaysOneAtItsNextEvent` and the test after it, and
 `StripeOrdersTest`.
 
-**Cost.** One look-up for each event of such a charge. What 0.6.0 took in this way is not listed, since in the ledger it
-looks like a true refund. `reconcile` shows it.
+**Cost.** One look-up for each event of such a charge. What 0.6.0 took in this way looks like a true refund in
+the ledger, so the upgrade lists every reported refund of the uncaptured amount (`OldRefundsTest`).

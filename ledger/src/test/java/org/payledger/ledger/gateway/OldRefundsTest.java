@@ -3,11 +3,14 @@ package org.payledger.ledger.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.Case;
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.Tracked;
@@ -50,6 +53,16 @@ final class OldRefundsTest {
         assertThat(ledger.openKinds()).containsExactly(Case.Kind.CONTRADICTION);
         Story.play(ledger, payment, "unrefund charge=c id=re_1 amount=400");
         assertThat(ledger.balance("shop")).isEqualTo(600);
+        assertThat(ledger.open()).isEmpty();
+    }
+
+    @Test
+    void aReportedRefundThatMayBeTheReleaseIsListedUntilItsChargeIsHeardOfAgain() {
+        Recorded payment = upgradeAfter(PARTIAL + "; refund charge=c id=re_1 amount=400");
+        ledger.sweepAfter(0);
+        assertThat(ledger.openKinds()).containsExactly(Case.Kind.CONTRADICTION);
+        Charge charge = Objects.requireNonNull(ledger.view(payment).charge());
+        ledger.notify(payment, new Notice.Captured(charge.with(Charge.Release.NONE_KNOWN)));
         assertThat(ledger.open()).isEmpty();
     }
 

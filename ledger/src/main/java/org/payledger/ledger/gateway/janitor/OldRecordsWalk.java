@@ -12,6 +12,8 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.RefundIds;
@@ -43,6 +45,10 @@ record OldRecordsWalk(Gateway gateway, int shard) {
                 if (rows.size() + more.size() > Command.IndexOldRecords.MOST) break;
                 rows.addAll(more);
                 if (next.cause() instanceof Cause.Refund request) refunded.add(next.resolve(request.payment()));
+                if (next.cause() instanceof Cause.Reported(Cause.Earlier payment, Notice.Refund refund, _)
+                        && (refund.charge().amount() == 0 || refund.charge().captured() < refund.charge().amount())
+                        && !refund.charge().hasOwnFormat())
+                    refunded.add(next.resolve(payment));
                 upTo = next.position();
             }
             Command index = new Command.Dated(since, new Command.IndexOldRecords(rows, after, upTo));
@@ -72,12 +78,18 @@ record OldRecordsWalk(Gateway gateway, int shard) {
         });
     }
 
-    /** A command would bring an evicted payment back, so it is sent only if a request still waits beside a charge. */
+    /** A command would bring an evicted payment back, so it is sent only for a request that waits, or a refund of the rest. */
     private CompletableFuture<Reply> review(TransactionId payment) {
         return gateway.find(payment).thenCompose(found -> found.map(Tracked::view)
-                .filter(view -> view.charge() != null && view.lines().stream().anyMatch(PaymentView.Line::isWaiting))
+                .filter(OldRecordsWalk::isInDoubt)
                 .isPresent()
                         ? gateway.calls.writeUntilDone(shard, new Command.ReviewRefunds(payment))
                         : completedFuture(Reply.OK));
+    }
+
+    private static boolean isInDoubt(PaymentView view) {
+        Charge charge = view.charge();
+        return charge != null && view.lines().stream()
+                .anyMatch(line -> line.isWaiting() || line.fact().amount() == charge.amount() - charge.captured());
     }
 }

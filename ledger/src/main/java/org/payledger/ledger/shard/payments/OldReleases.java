@@ -23,8 +23,17 @@ record OldReleases(PaymentRows rows, Cases cases) {
 
     /** Takes note of news of a payment, whose rows have been saved. */
     void follow(Recorded payment, PaymentState state, Binding before, Binding after) {
+        judge(payment, state, before, after, false);
+    }
+
+    /** Once, after the upgrade. Release 0.6.0 also reported a release as a refund if it had been labelled. */
+    void review(Recorded payment, PaymentState state, Binding binding) {
+        judge(payment, state, binding, binding, true);
+    }
+
+    private void judge(Recorded payment, PaymentState state, Binding before, Binding after, boolean isReview) {
         Charge charge = before.charge();
-        if (charge == null || !mayHideRelease(charge) || state.requests() == 0 || state.parts() > MOST_PARTS) return;
+        if (charge == null || !mayHideRelease(charge) || state.parts() == 0 || state.parts() > MOST_PARTS) return;
         Charge now = after.charge();
         boolean unheard = now != null && now.isSameAs(charge) && mayHideRelease(now);
         List<PaymentPart> parts = rows.parts(payment.position());
@@ -36,6 +45,13 @@ record OldReleases(PaymentRows rows, Cases cases) {
                         + " counts, but may be only the release of what " + charge.describe()
                         + " did not capture; have one of that charge's events sent again"),
                         unheard && waiting.contains(refund.id()));
+            }
+            if (part instanceof PaymentPart.Refund refund && refund.noticed() == charge.amount() - charge.captured()) {
+                var matter = new PaymentCase(Case.Kind.CONTRADICTION, "the reported refund " + refund.id()
+                        + " counts, but may be only a labelled release of what " + charge.describe()
+                        + " did not capture; look it up, or have one of that charge's events sent again");
+                boolean holds = unheard && !refund.failed();
+                if (isReview || !holds) cases.state(payment, matter, holds);
             }
         }
     }

@@ -303,7 +303,7 @@ public final class Payments {
         Recorded made = payment.recorded();
         Binding binding = new Binding(state, PaymentTerms.of(made));
         OldDoubles.among(rows.parts(made.position()), binding).forEach(matter -> cases.raise(made, matter));
-        oldReleases.follow(made, state, binding, binding);
+        oldReleases.review(made, state, binding);
         return Reply.OK;
     }
 
