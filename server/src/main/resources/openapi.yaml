@@ -1128,8 +1128,9 @@ paths:
       summary: Move ledger time forward, as it does not by itself follow clocks that are over seven days ahead (admin)
       description: >-
         It cannot be undone, and ages no key and no hold. A time that has passed changes nothing. One that is over a
-        minute ahead of the answering node's clock is 400. If a shard waits for a check of the clocks, send the present
-        time. That ends the wait, or is 400 if it is over a second ahead of the nodes' clocks or a minute behind them.
+        minute ahead of the answering node's clock is 400. To end a shard's wait for a check of the clocks, send a past
+        time first, and then that answer's `clock` with the present time. That is 400 if `to` is over a second after
+        `clock`, or a minute before it.
       requestBody:
         required: true
         content:
@@ -1140,6 +1141,7 @@ paths:
               additionalProperties: false
               properties:
                 to: {type: string, format: date-time}
+                clock: {type: string, format: date-time, description: From an answer that came before `to` was read.}
       responses:
         '200':
           description: Every shard has reached the time.
@@ -1150,6 +1152,7 @@ paths:
                 required: [time]
                 properties:
                   time: {type: string, format: date-time, description: Ledger time now.}
+                  clock: {type: string, format: date-time, description: The nodes' clocks now.}
   /v1/cluster/resending:
     delete:
       operationId: endResending

@@ -1,5 +1,7 @@
 package org.payledger.server.api;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -20,23 +22,28 @@ public final class TimeRoutes {
     /** @param dateMicros the nodes' clocks, which must agree with the operator's, since the move cannot be undone */
     public static void addTo(Routes routes, LongSupplier dateMicros) {
         routes.post("/v1/cluster/time", Permission.ADMIN, request -> {
-            Fields body = request.fields("to");
+            Fields body = request.fields("to", "clock");
             long to = Times.parse(body.string("to"), "to");
             long date = dateMicros.getAsLong();
             if (to > date + TOLERANCE_MICROS) throw body.invalid("to", "is ahead of the nodes' clocks");
             Gateway gateway = request.gateway();
-            return check(gateway, to - date, body).thenCompose(_ -> gateway.advanceTime(Math.min(to, date)))
-                    .thenApply(time -> Response.json(200,
-                            json -> json.startObject().field("time", Times.format(time)).endObject()));
+            return (body.has("clock") ? confirm(gateway, to, date, body) : completedFuture(false))
+                    .thenCompose(_ -> gateway.advanceTime(Math.min(to, date))).thenApply(time -> {
+                        String clock = Times.format(dateMicros.getAsLong());
+                        return Response.json(200, json -> json.startObject().field("time", Times.format(time))
+                                .field("clock", clock).endObject());
+                    });
         });
     }
 
-    private static CompletableFuture<?> check(Gateway gateway, long aheadMicros, Fields body) {
-        if (aheadMicros <= CHECKED_MICROS && aheadMicros >= -TOLERANCE_MICROS) return gateway.confirmClocks();
-        return gateway.statuses().thenAccept(shards -> {
-            if (shards.stream().allMatch(shard -> shard.uncheckedLeapMicros() == null)) return;
-            throw body.invalid("to", "is " + TimeUnit.MICROSECONDS.toSeconds(Math.abs(aheadMicros)) + " s "
-                    + (aheadMicros > 0 ? "ahead of" : "behind") + " the nodes' clocks; correct whichever is wrong");
+    /** The caller read its own clock after it was told the nodes', so no delay can hide that those are behind. */
+    private static CompletableFuture<Boolean> confirm(Gateway gateway, long to, long date, Fields body) {
+        long ahead = to - Math.min(date, Times.parse(body.string("clock"), "clock"));
+        if (ahead <= CHECKED_MICROS && ahead >= -TOLERANCE_MICROS) return gateway.confirmClocks();
+        return gateway.statuses().thenApply(shards -> {
+            if (shards.stream().allMatch(shard -> shard.uncheckedLeapMicros() == null)) return false;
+            throw body.invalid("to", "is " + TimeUnit.MICROSECONDS.toSeconds(Math.abs(ahead)) + " s "
+                    + (ahead > 0 ? "ahead of" : "behind") + " the nodes' clocks; correct whichever is wrong");
         });
     }
 }

@@ -45,6 +45,8 @@ import tools.jackson.databind.JsonNode;
 public final class ClusterCommand {
     private static final long POLL_MILLIS = 250;
     private static final int POLLS_PER_LINE = 20;
+    private static final int CLOCK_READINGS = 5;
+    private static final String LONG_AGO = "2000-01-01T00:00:00Z";
 
     @Spec
     private CommandSpec spec;
@@ -194,7 +196,19 @@ public final class ClusterCommand {
             "If the nodes agree, ledger time moves forward to it, and holds from before the stop can be captured.",
             "Check the clocks first, since ledger time can never be moved back."})
     void advanceTime(@Mixin ClusterOptions cluster) {
-        JsonNode moved = cluster.client().post("/v1/cluster/time", Map.of("to", Instant.now().toString()), "time");
+        LedgerClient client = cluster.client();
+        // The nodes' clocks are read first, and again if a slow answer may have made them look behind.
+        Map<String, String> body = new HashMap<>();
+        for (int tries = 0; tries < CLOCK_READINGS; tries++) {
+            JsonNode clock = client.post("/v1/cluster/time", Map.of("to", LONG_AGO), "time").path("clock");
+            Instant now = Instant.now();
+            body.put("to", now.toString());
+            // Release 0.6.0 tells none.
+            if (clock.isMissingNode()) break;
+            body.put("clock", clock.asString());
+            if (Instant.parse(clock.asString()).plusSeconds(1).isAfter(now)) break;
+        }
+        JsonNode moved = client.post("/v1/cluster/time", body, "time");
         say("Ledger time is now " + moved.path("time").asString() + ".");
     }
 

@@ -74,8 +74,12 @@ class BackupTest {
     }
 
     private static void aCaptureWaitsForACheckOfTheClocks(TestCluster restored, LedgerClient ledger, String hold) {
-        assertThatThrownBy(
-                () -> ledger.post("/v1/cluster/time", Map.of("to", Instant.now().plusSeconds(40).toString()), "time"))
+        // A time alone proves nothing, since it may have been on its way for as long as the clocks are behind.
+        String clock = ledger.post("/v1/cluster/time", Map.of("to", Instant.now().toString()), "time").path("clock")
+                .asString("");
+        assertThat(ledger.get("/v1/status", "to_do").path("to_do").toString()).contains("cluster advance-time");
+        var slow = Map.of("to", clock, "clock", Instant.parse(clock).minusSeconds(15).toString());
+        assertThatThrownBy(() -> ledger.post("/v1/cluster/time", slow, "time"))
                 .hasMessageContaining("correct whichever is wrong");
         assertThat(ledger.get("/v1/status", "to_do").path("to_do").toString()).contains("cluster advance-time");
         restored.run("cluster", "advance-time");

@@ -104,10 +104,22 @@ final class Losses {
         runFor(random.nextInt(8) == 0 ? random.nextInt(2000, 6000) : 1300);
         int forcings = cluster.lineages.forcings();
         boolean cutShort = !isLast && random.nextInt(6) == 0;
-        rescue.force(() -> cutShort && cluster.lineages.forcings() > forcings);
+        long since = cluster.scheduler.nowNanos();
+        rescue.force(() -> {
+            correctTiedClocks(since);
+            return cutShort && cluster.lineages.forcings() > forcings;
+        });
         List<Integer> forcedNow = cluster.lineages.forcedShards().stream().skip(forcings).toList();
         if (!forcedNow.isEmpty()) circumstances.noteForced(forcedBefore, forcedNow, clocks);
         if (!cutShort) goOnAfter(isLast);
+    }
+
+    /** Does what {@code status} asks, once the orders have long waited beside two clocks between which nothing decides. */
+    private void correctTiedClocks(long sinceNanos) {
+        if (cluster.scheduler.nowNanos() - sinceNanos > Duration.ofSeconds(20).toNanos() && clocks.any(_ -> true)
+                && cluster.running().stream().anyMatch(node -> node.node().cluster().gossip().isTied())) {
+            clocks.putRight();
+        }
     }
 
     private void loseEverything() {
