@@ -17,6 +17,7 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Query;
+import org.payledger.testkit.KnownIssue;
 
 /** A busy tag's slot moves without a long pause for others, and without starting again. The slots go from shard 1 to 3. */
 final class MovePauseTest extends LedgerScript {
@@ -42,6 +43,13 @@ final class MovePauseTest extends LedgerScript {
         release.run();
         world.await(move);
         assertThat(world.shard(3).status().parkedKeys()).isEqualTo(3000);
+    }
+
+    @Test
+    @KnownIssue(symptom = "rows that pass over in the pause")
+    void aSlotsOwnPauseDoesNotGrowWithItsWaitingNotices() {
+        each(3000, i -> gateway.notifyByKey(tag + i, Fact.SUCCEEDED));
+        assertThat(world.await(moveTheSlot()).rows()).as("rows that pass over in the pause").isLessThan(1100);
     }
 
     @Test
