@@ -6,9 +6,12 @@
 
 **Cause.** A slew changes the monotonic clock's rate too, and the stopwatch went by the leader's alone.
 
-**Fix.** Pings carry each node's monotonic clock, and the stopwatch runs at the median pace (`MedianPace`). Only a difference that no delay of the answers explains counts, so right clocks get no correction. Of two, the slower counts, so no hold ends early, and its `expires` still bars a late capture.
+**Fix.** Pings carry each node's monotonic clock, and the stopwatch runs at the median pace (`MedianPace`). Only a difference that no delay of the answers explains counts, so right clocks get no correction. Of two that nothing tells apart, the slower counts, so no hold ends early, and its `expires` still bars a late capture.
 The raw monotonic clock would have been simpler, but Java cannot read it portably, and it does nothing for a clock that is simply fast.
 
 **Test.** `OneWrongClockTest`, in which ledger time was 6.4 s ahead.
 
 **Cost.** A few bytes in each ping. Nodes of 0.6.0 do not send them, and so have no vote.
+
+**What the first fix left,** as another tester, a model, showed. Beside a dead node, a follower that was slewed back slowed the right leader, and a hold ended 7 s late. So of two clocks, the one whose date was last wrong now has no say.
+And a clock that gained during an outage was never set back, so a hold ended 2 s early. Peers are now remembered through it, and no replica takes over another's count of an outage.

@@ -41,7 +41,7 @@ public final class MedianClock {
     }
 
     final TieBreak tieBreak;
-    final MedianPace pace = new MedianPace();
+    final MedianPace pace;
 
     private final int self;
     private final LongSupplier wallMicros;
@@ -55,6 +55,7 @@ public final class MedianClock {
         this.self = self;
         this.wallMicros = wallMicros;
         this.nanos = nanos;
+        pace = new MedianPace(self);
         tieBreak = new TieBreak(nanos);
         steady = new SteadyClock(wallMicros.getAsLong(), nanos.getAsLong() / 1000);
     }
@@ -168,7 +169,21 @@ public final class MedianClock {
         long[] times = known(nodes, own);
         if (times.length > 1 && (!isTie(times) || tieBreak.memoryOf(self) == null))
             decide(nodes, times, own).ifPresent(micros -> tieBreak.remember(self, micros));
-        if (times.length > 1 && aheadMicros > 0) decide(nodes, times, own).ifPresent(this::believeCorrection);
+        if (times.length > 1) {
+            decide(nodes, times, own).ifPresent(agreed -> {
+                if (aheadMicros > 0) believeCorrection(agreed);
+                suspectWrongClock(nodes, own, agreed);
+            });
+        }
+    }
+
+    private void suspectWrongClock(List<Integer> nodes, long own, long agreedMicros) {
+        long now = nanos.getAsLong();
+        for (int node : heardAmong(nodes)) {
+            Reading peer = readings.get(node);
+            long error = Math.abs((peer == null ? own : peer.dateAt(now)) - agreedMicros);
+            if (error > TieBreak.AGREEMENT_MICROS + (peer == null ? 0 : peer.delayMicros)) pace.suspect(node);
+        }
     }
 
     /** A jump to the time that the clocks agree on without it needs no probation. */

@@ -3,17 +3,19 @@ package org.payledger.server.cluster;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
 
 /**
  * What to add to this node's monotonic clock, so that it runs at the median pace of its neighbours'. A time daemon that slews
- * the date changes that clock's rate too, by as much as a tenth. Of two clocks, the slower sets the pace. It reads no clock
+ * the date changes that clock's rate too, by as much as a tenth. Of two clocks, the one whose date was last wrong
+ * has no say, or else the slower sets the pace. It reads no clock
  * itself. Thread-safe.
  */
 final class MedianPace {
     /** No clock counts as further from the median, or one that had been slewed would side with the next. */
     private static final long SLACK_MICROS = 100_000;
     private static final long VOTE_MICROS = TimeUnit.MILLISECONDS.toMicros(1500);
+    /** What clocks gain on each other during an outage counts once they meet. A longer one has rules of its own. */
+    private static final long MEMORY_MICROS = TimeUnit.SECONDS.toMicros(70);
     /** A clock that gains or loses more than this part of the time has been rebooted or suspended. */
     private static final int STEEPEST = 4;
 
@@ -24,6 +26,17 @@ final class MedianPace {
     /** What this node's clock has gained on the corrected one. A peer's gain is counted in the same way. */
     private long ownGainMicros;
     private volatile long correctionMicros;
+    private final int self;
+    private int suspect = -1;
+
+    MedianPace(int self) {
+        this.self = self;
+    }
+
+    /** Names a node whose date is wrong, and so is likely to be slewed. */
+    synchronized void suspect(int node) {
+        suspect = node;
+    }
 
     long correctionMicros() {
         return correctionMicros;
@@ -36,18 +49,24 @@ final class MedianPace {
         Peer old = peers.get(node);
         long gain = old == null ? 0 : Math.max(0, least - old.most) + Math.min(0, most - old.least);
         peers.put(node, old == null || Math.abs(gain) > (heardMicros - old.heardMicros) / STEEPEST
-                || heardMicros - old.heardMicros > VOTE_MICROS
+                || heardMicros - old.heardMicros > MEMORY_MICROS
                         ? new Peer(least, most, heardMicros, 0)
                         : new Peer(Math.max(least, old.least + gain), Math.min(most, old.most + gain), heardMicros,
                                 old.gainedMicros + gain));
-        peers.values().removeIf(peer -> heardMicros - peer.heardMicros > VOTE_MICROS);
-        long[] gains = LongStream.concat(LongStream.of(ownGainMicros),
-                peers.values().stream().mapToLong(Peer::gainedMicros)).sorted().toArray();
+        peers.values().removeIf(peer -> heardMicros - peer.heardMicros > MEMORY_MICROS);
+        Map<Integer, Long> votes = new TreeMap<>(Map.of(self, ownGainMicros));
+        peers.forEach((id, peer) -> {
+            if (heardMicros - peer.heardMicros <= VOTE_MICROS) votes.put(id, peer.gainedMicros);
+        });
+        if (votes.size() == 2) votes.remove(suspect);
+        long[] gains = votes.values().stream().mapToLong(Long::longValue).sorted().toArray();
         long median = gains[(gains.length - 1) / 2];
         correctionMicros += median;
         ownGainMicros = withinSlack(ownGainMicros - median);
         peers.replaceAll((_, peer) -> new Peer(peer.least, peer.most, peer.heardMicros,
-                withinSlack(peer.gainedMicros - median)));
+                heardMicros - peer.heardMicros > VOTE_MICROS
+                        ? peer.gainedMicros - median
+                        : withinSlack(peer.gainedMicros - median)));
     }
 
     private static long withinSlack(long micros) {

@@ -36,6 +36,7 @@ final class Callers implements Caller {
         final long due = recorder.now();
         int attempts;
         boolean single;
+        String lastAnswer = "";
 
         Call(Operation operation, Consumer<Reply> done) {
             this.operation = operation;
@@ -85,6 +86,7 @@ final class Callers implements Caller {
                 return;
             }
             if (reply.unknown() && !call.single) {
+                call.lastAnswer = new String(reply.body(), StandardCharsets.UTF_8);
                 voidIfInDoubt(call, reply);
                 if (call.attempts >= ATTEMPTS_BEFORE_THE_OPERATOR) callOperatorIfAsked(reply);
                 long ceilingMillis = Math.min(1000, 20L << Math.min(call.attempts, 10));
@@ -161,7 +163,8 @@ final class Callers implements Caller {
             ledger.demand("every answer", () -> open.isEmpty() && stepsToCome == 0);
         } catch (AssertionError e) {
             open.stream().limit(3)
-                    .forEach(call -> e.addSuppressed(new AssertionError("unanswered: " + call.operation)));
+                    .forEach(call -> e.addSuppressed(
+                            new AssertionError("unanswered: " + call.operation + ", after " + call.lastAnswer)));
             throw e;
         }
     }

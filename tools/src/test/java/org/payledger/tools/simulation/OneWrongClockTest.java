@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clocks are put right one at a time, while the nodes run. */
 final class OneWrongClockTest extends LedgerTimeScript {
@@ -15,16 +16,37 @@ final class OneWrongClockTest extends LedgerTimeScript {
     void aLeadersClockThatIsSlewedChangesNeitherAHoldsLifeNorLedgerTime(int behindSeconds, boolean besideADeadNode) {
         Cluster cluster = started(Plan.calm());
         int leader = cluster.leadersOf(0).getFirst();
-        cluster.machine(leader).shiftClock(Duration.ofSeconds(-behindSeconds));
+        // A step ahead would look like a pause, and cost it the lead.
+        slew(cluster, leader, -behindSeconds);
         long expiry = placeHold(cluster);
         if (besideADeadNode) cluster.machine((leader + 2) % 3).kill();
-        for (int step = 0; step < 8000; step++) {
-            cluster.scheduler.runFor(Duration.ofMillis(12));
-            cluster.machine(leader).slewClocks(Duration.ofMillis(Integer.signum(behindSeconds)));
-        }
+        slew(cluster, leader, behindSeconds);
         assertThat(cluster.leadersOf(0)).containsExactly(leader);
         long time = call(cluster, gateway -> gateway.tick(0));
         assertThat(cluster.machine((leader + 1) % 3).wallMicros() - time).isBetween(-200_000L, 200_000L);
+        assertHoldEndsAt(cluster, expiry);
+    }
+
+    @Test
+    void besideADeadNodeAFollowerThatIsSlewedBackLengthensNoHold() {
+        Cluster cluster = started(Plan.calm());
+        int follower = (cluster.leadersOf(0).getFirst() + 1) % 3;
+        slew(cluster, follower, 7);
+        long expiry = placeHold(cluster);
+        cluster.machine((follower + 1) % 3).kill();
+        slew(cluster, follower, -7);
+        assertHoldEndsAt(cluster, expiry);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aClockThatIsSlewedDuringAnOutageShortensNoHold(int id) {
+        Cluster cluster = started(Plan.calm());
+        cluster.machine(id).shiftClock(Duration.ofSeconds(-4));
+        long expiry = placeHold(cluster);
+        List.of(0, 1, 2).forEach(each -> simulation.network().cut(each, (each + 1) % 3));
+        slew(cluster, id, 4);
+        simulation.network().heal();
         assertHoldEndsAt(cluster, expiry);
     }
 
@@ -38,6 +60,14 @@ final class OneWrongClockTest extends LedgerTimeScript {
             assertAllKnowTheTime(cluster);
             cluster.machine(id).shiftClock(Duration.ofHours(1));
             assertAllKnowTheTime(cluster);
+        }
+    }
+
+    /** By a twelfth, as chrony does. */
+    private static void slew(Cluster cluster, int id, int seconds) {
+        for (int step = 0; step < 1000 * Math.abs(seconds); step++) {
+            cluster.scheduler.runFor(Duration.ofMillis(12));
+            cluster.machine(id).slewClocks(Duration.ofMillis(Integer.signum(seconds)));
         }
     }
 

@@ -118,7 +118,11 @@ public final class Timekeeper {
             if (isOld || (known.own && beyond <= 0)) return;
             // The latest leader's stopwatch is the shard's, so its word also takes back what has run ahead.
             long most = !theirs.isSecondHand() && beyond >= 0 ? least + roundTripMicros : Long.MAX_VALUE;
-            step = known.with(reading, theirs.dateMicros(), Math.max(least, Math.min(known.microsAt(nowMicros), most)),
+            // Across an outage, another's count rests on its own clock alone, and may only make up for the drift.
+            long raised = theirs.ageMicros() <= 2 * RECENT_MICROS
+                    ? least
+                    : Math.clamp(known.microsAt(nowMicros) + 2 * theirs.ageMicros() / DRIFT, reading.micros(), least);
+            step = known.with(reading, theirs.dateMicros(), Math.max(raised, Math.min(known.microsAt(nowMicros), most)),
                     nowMicros);
         } else if (!isOld && roundTripMicros <= PROMPT_MICROS
                 && (known == null || !(known.own || isOfTheLog(known.written)))) {
