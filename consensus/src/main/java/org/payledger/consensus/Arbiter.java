@@ -33,8 +33,12 @@ public interface Arbiter {
         return Claim.NOT_KEPT;
     }
 
-    /** Why this node's replica must not be elected, as part of a sentence for an operator. It does not fail. */
-    default CompletableFuture<Optional<String>> objectionToElecting(int group, History history) {
+    /**
+     * Why this node's replica must not be elected, as part of a sentence for an operator. It does not fail.
+     *
+     * @param hasSureVoter whether a voter has run all along, so that a record which cannot be read is no objection
+     */
+    default CompletableFuture<Optional<String>> objectionToElecting(int group, History history, boolean hasSureVoter) {
         return CompletableFuture.completedFuture(Optional.empty());
     }
 

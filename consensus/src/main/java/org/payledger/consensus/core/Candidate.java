@@ -52,17 +52,24 @@ final class Candidate implements Role {
         });
         // Only the pre-vote waits, since no vote that is not sure counts without one.
         awaitsLookout = hasQuorum && roster == null && !raft.allowsUnsureVotes()
-                && (raft.isSuspended() || !hasSureVoter());
+                && (raft.isSuspended() || !hasSureMajority());
         if (!hasQuorum || awaitsLookout) return;
         if (roster == null) raft.stand(granted);
         else
             raft.lead(roster, granted);
     }
 
+    /** Short of that, the sure voters may all be behind, and the others' disks may have gone back. */
+    private boolean hasSureMajority() {
+        Membership members = raft.log.members();
+        return sureVoters() > 0 && sureVoters() + members.away().size() > members.voters().size() / 2;
+    }
+
     /** One shows that no quorum has been forced, since an order leaves each voter stopped or unsure. */
-    private boolean hasSureVoter() {
-        return granted.entrySet().stream().anyMatch(
-                vote -> vote.getValue().trust() == Trust.SURE && raft.log.members().voters().contains(vote.getKey()));
+    long sureVoters() {
+        return granted.entrySet().stream().filter(
+                vote -> vote.getValue().trust() == Trust.SURE && raft.log.members().voters().contains(vote.getKey()))
+                .count();
     }
 
     @Override

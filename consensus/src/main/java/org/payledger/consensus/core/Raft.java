@@ -56,6 +56,7 @@ public final class Raft {
     private long lastOverheardAt;
     private long unsureVotesAllowedUntil;
     private long suspendedUntil;
+    private long glancedUntil;
 
     /** Starts as a follower, at time 0. */
     public Raft(Settings settings, HardState state, RaftLog log, boolean sure) {
@@ -164,6 +165,16 @@ public final class Raft {
     public void allowUnsureVotes() {
         unsureVotesAllowedUntil = now + 2 * timing.solitude();
         suspendedUntil = 0;
+    }
+
+    /** Whether such an election has a sure voter, so that {@link #glanced} will do. */
+    public boolean needsOnlyAGlance() {
+        return role instanceof Candidate candidate && candidate.sureVoters() > 0 && !isSuspended();
+    }
+
+    /** Says that nothing shows the log to have lost entries, so that for a moment a minority of sure voters is enough. */
+    public void glanced() {
+        glancedUntil = now + 2 * timing.solitude();
     }
 
     /** Stops leading. It stands again only after {@link #allowUnsureVotes}, or once it has followed a leader for a while. */
@@ -318,12 +329,12 @@ public final class Raft {
         return hasSoleVoter() && now >= soleVoterTrustedUntil;
     }
 
-    boolean isSuspended() {
+    public boolean isSuspended() {
         return now < suspendedUntil;
     }
 
     boolean allowsUnsureVotes() {
-        return now < unsureVotesAllowedUntil;
+        return now < unsureVotesAllowedUntil || (now < glancedUntil && needsOnlyAGlance());
     }
 
     /** Whether the disk has the term, the vote and the mark of damage as they are now. */

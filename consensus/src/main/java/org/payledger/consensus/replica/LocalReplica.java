@@ -325,6 +325,7 @@ final class LocalReplica<A> implements Replica<A> {
             origin = opened.origin();
             lookedAtMicros = clock.wallMicros();
             order.reopened(opened.hadOrders());
+            begun.lookout.recall(opened.bars(), begun.raft);
             if (chosen instanceof Plan.Begin(ForceOrder given))
                 order.order(given, begun.raft.log().last(), clock.wallMicros() - opening.nowMicros(), now);
             tendRun(begun, now);

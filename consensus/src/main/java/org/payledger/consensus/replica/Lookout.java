@@ -1,7 +1,9 @@
 package org.payledger.consensus.replica;
 
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -10,24 +12,34 @@ import org.payledger.codec.Decoder;
 import org.payledger.consensus.Arbiter;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Raft;
+import org.payledger.runtime.Loop;
 
 /**
  * Asks every node for its lineage before an election in which no voter is sure. Nodes that an order took for gone
  * come back unsure, so that is their only way to serve beside the survivor. A node that does not answer is passed over, or
- * one dead node would keep the cluster down after a loss of power. The {@link Arbiter} is asked too, and is never passed over.
+ * one dead node would keep the cluster down after a loss of power. The {@link Arbiter} is asked too, and is never passed over. It alone is asked if some voter is sure, but too few to vouch for the log.
  */
 final class Lookout {
     /** The nodes that were added while this one was away call it twice a second, and it cannot ask them until then. */
     private static final long INTRODUCTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final String ADOPTED = "it holds the archive's copy, which serves only by an order. Run"
+            + " `payledger cluster force-quorum` again, or bring the lost nodes back";
+
     private final Site site;
+    private final Jobs jobs;
+
+    /** Those on the disk. */
+    private final Set<Bar> bars = EnumSet.noneOf(Bar.class);
+    private boolean storing;
     private List<Integer> rivals = List.of();
     private @Nullable String objection;
     private boolean asking;
     private long askAt = INTRODUCTION_NANOS;
 
-    Lookout(Site site, boolean isNew) {
+    Lookout(Site site, Jobs jobs, boolean isNew) {
         this.site = site;
+        this.jobs = jobs;
         if (isNew || site.roster().replicas() == 1) askAt = 0;
     }
 
@@ -51,35 +63,57 @@ final class Lookout {
         return rivals;
     }
 
+    void recall(Set<Bar> stored, Raft raft) {
+        bars.addAll(stored);
+        if (!bars.isEmpty()) raft.suspend();
+    }
+
     void tend(Run<?> run, long now) {
         Raft raft = run.raft;
         if (raft.leader() != Raft.NOBODY) {
             rivals = List.of();
             objection = null;
             askAt = now + INTRODUCTION_NANOS;
+            store(Bar.ADOPTED, false);
         }
-        if (asking || now < askAt || !raft.awaitsLookout()) return;
+        store(Bar.SUSPENDED, raft.isSuspended());
+        boolean isBrief = raft.needsOnlyAGlance();
+        if (asking || !raft.awaitsLookout() || (now < askAt && (!isBrief || objection != null))) return;
         asking = true;
         askAt = now + site.timing().solitude() / 2;
         int generation = site.witness().generation();
-        List<Integer> asked = audience(run);
+        List<Integer> asked = isBrief ? List.of() : audience(run);
         Map<Integer, Lineage> found = new TreeMap<>();
         CompletableFuture<?> answers = CompletableFuture.allOf(asked.stream()
                 .map(node -> site.ask(node, new Request.Compare())
                         .thenAccept(answer -> found.put(node, Wire.LINEAGES.read(new Decoder(answer)))))
                 .toArray(CompletableFuture<?>[]::new)).exceptionally(_ -> null);
-        answers.thenCompose(_ -> site.roster().arbiter().objectionToElecting(site.group(), historyOf(run.lineage)))
+        answers.thenCompose(
+                _ -> site.roster().arbiter().objectionToElecting(site.group(), historyOf(run.lineage), isBrief))
                 .thenAcceptAsync(objected -> run.handle(() -> {
                     asking = false;
-                    objection = objected.orElse(null);
+                    objection = objected.orElse(bars.contains(Bar.ADOPTED) ? ADOPTED : null);
                     if (objection != null) askAt = now + site.timing().solitude();
                     found.values().removeIf(theirs -> !isRival(theirs, run.lineage));
                     rivals = List.copyOf(found.keySet());
-                    if (objection == null && rivals.isEmpty() && generation == site.witness().generation()
+                    if (isBrief) {
+                        if (objection == null) raft.glanced();
+                    } else if (objection == null && rivals.isEmpty() && generation == site.witness().generation()
                             && asked.containsAll(audience(run))) {
                         raft.allowUnsureVotes();
                     }
                 }), site.loop());
+    }
+
+    private void store(Bar bar, boolean holds) {
+        if (storing || bars.contains(bar) == holds) return;
+        storing = true;
+        jobs.perform(Loop.Workers.URGENT, () -> bar.set(site.directory(), holds), () -> {
+            storing = false;
+            if (holds) bars.add(bar);
+            else
+                bars.remove(bar);
+        });
     }
 
     /** Only a group that is meant to have several voters can have been forced without them. */

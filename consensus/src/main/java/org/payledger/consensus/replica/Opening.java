@@ -3,6 +3,7 @@ package org.payledger.consensus.replica;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.LogMark;
 import org.payledger.consensus.Origin;
@@ -59,7 +60,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
     }
 
     /** Files whose checkpoint the state machine has loaded. */
-    record Opened(ReplicaFiles files, boolean sure, Origin origin, boolean hadOrders) {}
+    record Opened(ReplicaFiles files, boolean sure, Origin origin, boolean hadOrders, Set<Bar> bars) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Opening.class);
 
@@ -75,6 +76,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         ReplicaDirectory directory = site.directory();
         if (plan instanceof Plan.Adopt(Plan first, LogMark mark, Path checkpoint)) {
             prepare(first);
+            Bar.ADOPTED.set(directory, true);
             LOG.warn("Group {} goes on from a copy of its log, which ends with entry {}", site.group(), mark.index());
             directory.origin().write(new Origin(site.self(), nonce | 1));
             directory.link(checkpoint, Manifest.of(LogReader.positionOf(mark), Membership.decode(mark.members())),
@@ -119,6 +121,8 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
                 directory.setAside(files.log().read(lastKept.index() + 1, files.last().index()));
                 files.forceQuorum(lineageId, lastKept, entries);
                 directory.orders().forgetIds();
+                for (Bar bar : Bar.values())
+                    bar.set(directory, false);
                 // The order has made this log the whole truth.
                 site.witness().vouch(files.log(), generation, nowMicros);
                 sure = true;
@@ -130,7 +134,8 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
                 LOG.error("Group {} declines to force a quorum: the order was given before it started", site.group());
                 directory.orders().answer(ForceOrder.VOID);
             }
-            return new Opened(files, sure, directory.origin().read(site.self()), directory.orders().hasIds());
+            return new Opened(files, sure, directory.origin().read(site.self()), directory.orders().hasIds(),
+                    Bar.in(directory));
         } catch (IOException | RuntimeException e) {
             files.close();
             throw e;

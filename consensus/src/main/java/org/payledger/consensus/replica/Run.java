@@ -35,6 +35,7 @@ final class Run<A> {
     final Checkpointer checkpointer;
     final SelfCheck selfCheck;
     final Tail tail;
+    final Lookout lookout;
     final LogWriter writer;
     final LogReader reader;
 
@@ -49,7 +50,6 @@ final class Run<A> {
     private final Reads reads;
     private final CheckpointCopy copy;
     private final SoleVoter soleVoter;
-    private final Lookout lookout;
     private final RunStatus status;
     private final long origin;
     private @Nullable Leadership leadership;
@@ -85,7 +85,7 @@ final class Run<A> {
         selfCheck = new SelfCheck(site, jobs, log, disk, checkpointer, damage);
         copy = new CheckpointCopy(site, jobs, raft, checkpointer, applier, machine);
         soleVoter = new SoleVoter(site);
-        lookout = new Lookout(site, log.last().isFounding());
+        lookout = new Lookout(site, jobs, log.last().isFounding());
         status = new RunStatus(site.self(), raft, soleVoter, lookout, lineage.forcedQuorums());
     }
 

@@ -44,7 +44,7 @@ final class Arbitration implements Arbiter {
     private static final Logger LOG = LoggerFactory.getLogger(Arbitration.class);
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    private static final String WENT_BACK = "the archive held entries that no replica had, so the shard's disks have gone"
+    private static final String WENT_BACK = "the archive holds entries that no replica has, so the shard's disks have gone"
             + " back in time. Bring the later disks back, or run `payledger cluster force-quorum` on this node, which"
             + " fetches those entries";
 
@@ -56,9 +56,6 @@ final class Arbitration implements Arbiter {
     private final Waiver waiver;
     private final Duration chunkEvery;
     private final Map<Integer, CompletableFuture<Reading>> readings = new HashMap<>();
-
-    /** Fetching the archive does not end that, since the entries after its end are lost too, and only an order mends those. */
-    private final Map<Integer, History> wentBack = new HashMap<>();
 
     /** The claims that this node's replicas have held, which count even if the archive loses them or is moved. */
     private final Set<String> held = new HashSet<>();
@@ -101,18 +98,18 @@ final class Arbitration implements Arbiter {
     }
 
     @Override
-    public CompletableFuture<Optional<String>> objectionToElecting(int group, History history) {
+    public CompletableFuture<Optional<String>> objectionToElecting(int group, History history, boolean hasSureVoter) {
         ClusterMap map = maps.current();
         ArchiveSettings settings = map.archive();
         if (settings == null) return completedFuture(Optional.empty());
         return Chore.DONE.thenComposeAsync(_ -> read(group, settings, map), loop).thenCompose(reading -> {
             learn(reading.claims);
-            Optional<String> objection = objectionSoFar(group, history, settings);
+            Optional<String> objection = objectionOfClaims(group, history, settings);
             return objection.isPresent()
                     ? completedFuture(objection)
-                    : objectionOfLog(group, history, settings, reading.extents);
-        }).exceptionallyComposeAsync(failure -> mayDoWithout(group, settings)
-                .thenApply(may -> objectionSoFar(group, history, settings).or(() -> may
+                    : objectionOfLog(group, history, reading.extents);
+        }).exceptionallyComposeAsync(failure -> (hasSureVoter ? completedFuture(true) : mayDoWithout(group, settings))
+                .thenApply(may -> objectionOfClaims(group, history, settings).or(() -> may
                         ? Optional.empty()
                         : Optional.of("it waits for the archive, which alone can show that the shard has not gone on"
                                 + " elsewhere: " + Destination.reasonOf(failure) + ". Put that right. If no quorum was"
@@ -125,7 +122,6 @@ final class Arbitration implements Arbiter {
     void round(Destination destination) {
         List<ShardHost> leaderless = hosts.all().stream()
                 .filter(host -> host.replica().status().leader() == ReplicaStatus.NO_LEADER).toList();
-        wentBack.keySet().retainAll(leaderless.stream().map(ShardHost::number).toList());
         if (polling || loop.nanoTime() - pollNanos < 0
                 || (leaderless.isEmpty() && hosts.all().stream().noneMatch(ShardHost::leads)))
             return;
@@ -189,8 +185,8 @@ final class Arbitration implements Arbiter {
         return maps.clusterVersion() >= Gateway.VERSION_7;
     }
 
-    private Optional<String> objectionSoFar(int shard, History history, ArchiveSettings settings) {
-        if (known.admit(shard, history)) return Optional.of(WENT_BACK).filter(_ -> history.equals(wentBack.get(shard)));
+    private Optional<String> objectionOfClaims(int shard, History history, ArchiveSettings settings) {
+        if (known.admit(shard, history)) return Optional.empty();
         return Optional.of("the archive shows that " + known.successor()
                 .map(cluster -> takenOver(check.at(settings.location()), cluster))
                 .orElse("a forced quorum has claimed the shard for another copy. Let this node reach that survivor."
@@ -198,17 +194,13 @@ final class Arbitration implements Arbiter {
                         + " `payledger cluster force-quorum` again"));
     }
 
-    private CompletableFuture<Optional<String>> objectionOfLog(int shard, History history, ArchiveSettings settings,
-            List<Extent> extents) {
+    private CompletableFuture<Optional<String>> objectionOfLog(int shard, History history, List<Extent> extents) {
         ShardHost host = hosts.get(shard);
         Optional<Chunk.Head> end = extents.stream().filter(extent -> extent.stretch().history().equals(history))
                 .map(Extent::last).filter(Objects::nonNull).max(Comparator.comparingLong(Chunk.Head::last));
         if (host == null || end.isEmpty()) return completedFuture(Optional.empty());
         return host.replica().appliedLog().lacks(history, end.get().last(), end.get().lastHash())
-                .thenApplyAsync(lacks -> {
-                    if (lacks) wentBack.put(shard, history);
-                    return objectionSoFar(shard, history, settings);
-                }, loop);
+                .thenApply(lacks -> Optional.of(WENT_BACK).filter(_ -> lacks));
     }
 
     /** A reading that hangs is not begun again, and its result still counts when it comes. */

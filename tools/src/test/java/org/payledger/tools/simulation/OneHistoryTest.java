@@ -290,6 +290,59 @@ final class OneHistoryTest {
         assertThat(archive.balanceAfterADeposit()).isEqualTo(2);
     }
 
+    @Test
+    void aQuickRestartDoesNotUndoAClaimThatHasBeenRead() throws IOException {
+        Claims.make(stored, Claims.ofTakeOver("new"));
+        script.runFor(6);
+        cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
+
+        script.kill(0, 1, 2);
+        script.start(0, 1, 2);
+
+        assertNeverLed();
+    }
+
+    @Test
+    void aLaggardThatKeptRunningDoesNotServeBesideDisksThatWentBack() {
+        putTheOthersBackAfterADeposit();
+
+        assertNeverLed();
+        assertThat(problems()).contains("have gone back in time");
+    }
+
+    @Test
+    void aCopyFromTheArchiveServesOnlyByAnOrder() throws IOException {
+        putTheOthersBackAfterADeposit();
+        cluster.machine(2).losePower();
+        script.start(2);
+        assertThat(archive.fetchCopy(2, 0).toString()).contains("now has");
+
+        losePower();
+        assertNeverLed();
+
+        script.forceWithMap(2, 0);
+        assertThat(script.balance("ann")).isEqualTo(2);
+    }
+
+    private void putTheOthersBackAfterADeposit() {
+        cluster.isolate(2);
+        var copies = List.of(cluster.machine(0).disk().snapshot(), cluster.machine(1).disk().snapshot());
+        archive.depositAndShip();
+        for (int id = 0; id < 2; id++) {
+            cluster.machine(id).losePower();
+            cluster.machine(id).disk().restore(copies.get(id));
+            cluster.invariants.excuseLoss(id);
+        }
+        cluster.simulation.network().reset(2);
+        cluster.simulation.network().heal();
+        script.start(0, 1);
+    }
+
+    private void assertNeverLed() {
+        assertThat(cluster.await(() -> !cluster.leadersOf(0).isEmpty(), Duration.ofSeconds(30))).as("a leader")
+                .isFalse();
+    }
+
     private void cutTheSurvivorOff() {
         cluster.isolate(2);
         script.runFor(8);
