@@ -1,6 +1,7 @@
 package org.payledger.server.http;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
@@ -73,6 +74,10 @@ final class Arrivals {
     /** When the bytes that the parser was last given had arrived. */
     long fedNanos() {
         return fedNanos;
+    }
+
+    void appendTo(StringBuilder text) {
+        pieces.forEach(piece -> text.append(new String(piece.bytes, StandardCharsets.ISO_8859_1)));
     }
 
     int heldBytes() {

@@ -16,6 +16,11 @@ final class Connection implements Transport.Receiver {
     private static final Response BUSY = Problem
             .overloaded("this node has too many requests")
             .response();
+    private static final Response IN_THE_WAY = Problem
+            .overloaded("this list found no room, and a write is pipelined behind it")
+            .response();
+    /** How long a page may wait for room while it holds up a write. */
+    private static final int IN_THE_WAY_MILLIS = 100;
     private static final Response FULL = Problem.overloaded("this node has no memory left for requests").response();
     private static final Response CROWDED = Problem.overloaded("this node has too many connections open").response();
     /** The cost of requests under way, and the size of unsent answers, at which a connection starts no more. */
@@ -45,6 +50,7 @@ final class Connection implements Transport.Receiver {
     private boolean inputEnded;
     private boolean lingering;
     private boolean ready;
+    private boolean watchesPage;
     private long underWayBytes;
     private int lastReadBytes = Exchange.FIRST_READ_BYTES;
     private long heldBytes;
@@ -350,7 +356,24 @@ final class Connection implements Transport.Receiver {
             if (outbox.isEmpty()) close();
         } else if (!inputEnded) {
             transport.setReading(intake.wantsBytes());
+            watchPage();
         }
+    }
+
+    /** Answers leave in order, so a write cannot pass a page as it does on a stream. */
+    private void watchPage() {
+        Exchange page = watchesPage ? null : intake.pageBeforeFew();
+        if (page == null) return;
+        watchesPage = true;
+        loop.eventLoop().schedule(() -> {
+            watchesPage = false;
+            if (!page.equals(intake.pageBeforeFew())) {
+                watchPage();
+            } else if (intake.hasWriteBehind()) {
+                loop.readClock();
+                answer(page, IN_THE_WAY);
+            }
+        }, IN_THE_WAY_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Closing with unread input would reset the connection and could destroy the answer, so it then waits a little. */

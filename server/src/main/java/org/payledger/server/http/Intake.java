@@ -128,6 +128,22 @@ final class Intake implements RequestReader.Sink {
         return stream == null && unparsedBytes() > UNPARSED_BYTES / 4;
     }
 
+    /** The request that waits, if it is for a page and a few others are pipelined behind it. */
+    @Nullable
+    Exchange pageBeforeFew() {
+        return stream == null && waiting != null && waiting.lane.hasPages() && unparsedBytes() > 0 && !hasBacklog()
+                ? waiting
+                : null;
+    }
+
+    /** Whether a write is among the requests that have not been parsed. Those before it have no bodies. */
+    boolean hasWriteBehind() {
+        var text = new StringBuilder("\n");
+        reader.appendTo(text);
+        arrivals.appendTo(text);
+        return text.indexOf("\nPOST ") >= 0;
+    }
+
     boolean isFarBehind() {
         return unparsedBytes() + (stream == null ? 0 : stream.unparsedBytes()) > UNPARSED_BYTES;
     }
@@ -145,7 +161,7 @@ final class Intake implements RequestReader.Sink {
             boolean readsAhead = !outbox.isBlocked() && connection.loop.occupancy().hasPlenty();
             return unparsedBytes() < (readsAhead ? Arrivals.AHEAD_BYTES : 8 * UNPARSED_BYTES);
         }
-        if (waiting != null && unparsedBytes() > 0) {
+        if (waiting != null && unparsedBytes() > 0 && pageBeforeFew() == null) {
             arrivals.paused(connection.loop.nowNanos());
             return false;
         }

@@ -1,6 +1,7 @@
 package org.payledger.server.http;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
@@ -44,6 +45,10 @@ abstract class Unparsed {
 
     final int heldBytes() {
         return bytes.length;
+    }
+
+    final void appendTo(StringBuilder text) {
+        text.append(new String(bytes, start, end - start, StandardCharsets.ISO_8859_1));
     }
 
     /** Moves {@link #searched} to the next line feed, and returns whether there is one. */

@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.calls.Unavailable;
 
 /** Callers that ask for too much, read too little or stop halfway, and what the others get meanwhile. */
@@ -46,6 +48,25 @@ class GreedyCallersTest extends ServerFixture {
         Wire late = connect(server).send(PAGE);
         assertThat(late.read().status()).isEqualTo(429);
         assertThat(waiting).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPageThatFindsNoRoomMakesWayForAWriteBehindIt(boolean together) throws InterruptedException {
+        HttpServer server = start(new Limits(10, MEMORY, 1, LONG, LONG, LONG));
+        connect(server).send(PAGE);
+        await(() -> waiting.size() == 1);
+        Wire mixed = connect(server);
+        List<String> parts = List.of(PAGE, "GET /names/x/text HTTP/1.1\r\nHost: t\r\n\r\n",
+                "POST /upload HTTP/1.1\r\nHost: t\r\nContent-Length: 0\r\n" + ADMIN + "\r\n\r\n");
+        for (String part : together ? List.of(String.join("", parts)) : parts) {
+            mixed.send(part);
+            Thread.sleep(20);
+        }
+
+        Wire.Answer page = mixed.read();
+        assertThat(page.body()).contains("a write is pipelined behind it");
+        assertThat(List.of(page.status(), mixed.read().status(), mixed.read().status())).containsExactly(429, 200, 200);
     }
 
     @Test
