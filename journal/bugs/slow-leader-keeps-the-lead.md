@@ -20,6 +20,9 @@ Three real nodes had a core each, under 4,000 payments a second. Four busy proce
 | The leader | This one | It left after 0.33 s, and came back 12 s after the end. One second had a p99 of 234 ms |
 | All three | This one | It stayed |
 
+**On shared cores.** A fault run with all nodes on four full cores then made 71 hand-overs in seven minutes, and nodes sent their callers away for a second at a time. A neighbour told only of its last second, and a node whose compilers are
+busy measures no stalls at all. A node now tells of its worst second in the last twelve (`aNeighboursCalmMomentDoesNotMakeItBetterOff`), and a cold neighbour is no evidence. The simulation has no compilers, so that last part has no test.
+
 **Cost.** One loop reads a file of the kernel's about 40 times a second. A node that sends its callers elsewhere cuts their streams.
 
 **What is left.** A processor that is simply slower withholds nothing, and is judged by a median of 15 s.

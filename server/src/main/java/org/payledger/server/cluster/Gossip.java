@@ -274,7 +274,7 @@ public final class Gossip {
     boolean isHindered(int node, int comparedWith) {
         Hindrance own = hindranceOf(node);
         Hindrance other = hindranceOf(comparedWith);
-        return own != null && other != null && own.isFarWorseThan(other);
+        return own != null && other != null && own.isFarWorseThan(other) && !hidesStalls(comparedWith);
     }
 
     /** A sentence for an operator, if this node's machine is far worse than that of a neighbour. */
@@ -291,8 +291,13 @@ public final class Gossip {
     public boolean isTooSlowForCallers() {
         if (!warmth.isSeasoned()) return false;
         List<Integer> others = neighbours;
-        return 2 * others.stream().map(this::hindranceOf)
+        return 2 * others.stream().filter(other -> !hidesStalls(other)).map(this::hindranceOf)
                 .filter(other -> other != null && hindrance.get().stallsFarMoreThan(other)).count() > others.size();
+    }
+
+    /** A cold node's compilers get more time than its loop is denied, so it looks well on any machine. */
+    private boolean hidesStalls(int node) {
+        return node != network.self() && isColder(node);
     }
 
     private @Nullable Hindrance hindranceOf(int node) {

@@ -140,7 +140,7 @@ public final class HindranceMeter {
         // Only present stalls prolong the harm, or it would last as long as the neighbours' memory of theirs.
         boolean harms = excessNanos == HARMFUL_NANOS || (harmed && lately.percent() >= Hindrance.HARMFUL_PERCENT);
         if (harms) harmEndsNanos = sampledNanos + REMEMBERED_NANOS;
-        int worstPercent = stalls.with(harms ? presentPercent : 0, sampledNanos);
+        int worstPercent = stalls.with(harms ? presentPercent : lately.percent(), sampledNanos);
         hindrance = new Hindrance(Math.max(worstPercent, presentPercent),
                 writes.with((int) NANOSECONDS.toMillis(writeNanos.getAsLong()), sampledNanos),
                 harmEndsNanos - sampledNanos > 0);

@@ -109,6 +109,25 @@ final class SlowMachineTest {
         }
     }
 
+    /** Followers want their shared cores less often, so they are denied them only in short spells. */
+    @Test
+    void aNeighboursCalmMomentDoesNotMakeItBetterOff() {
+        try (var script = new Script(1)) {
+            Cluster cluster = script.cluster;
+            int usual = cluster.map().preferredLeaderOf(0);
+            script.runFor(40);
+            for (int spell = 0; spell < 5; spell++) {
+                for (int i = 0; i < 8; i++) {
+                    starve(cluster, cluster.ids(), 120);
+                    cluster.scheduler.runFor(Duration.ofMillis(280));
+                }
+                starve(cluster, List.of(usual), 3000);
+                assertThat(cluster.leadersOf(0)).containsExactly(usual);
+                assertThat(tooSlowForCallers(cluster)).isEmpty();
+            }
+        }
+    }
+
     @Test
     @KnownIssue(symptom = "the leaders after five seconds")
     void aLeaderWhoseProcessorSlowsHandsOverWithinFiveSeconds() {
@@ -212,7 +231,11 @@ final class SlowMachineTest {
     }
 
     private static void starveForASecond(Cluster cluster, List<Integer> nodes) {
-        for (int turn = 0; turn < 333; turn++) {
+        starve(cluster, nodes, 1000);
+    }
+
+    private static void starve(Cluster cluster, List<Integer> nodes, int millis) {
+        for (int turn = 0; turn < millis / 3; turn++) {
             nodes.forEach(id -> requireNonNull(cluster.machine(id).process()).starve(Duration.ofMillis(2)));
             cluster.scheduler.runFor(Duration.ofMillis(3));
         }
