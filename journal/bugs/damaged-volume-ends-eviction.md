@@ -12,3 +12,6 @@ volumes, a check from before archives had identities.
 begun. One that has lost all that it was given still gets no more, since a bucket that expires objects looks like that.
 
 **Test.** `ArchiveRepairTest.laterHistoryLeavesTheNodesThoughEarlierHistoryIsLost`.
+
+**A second fix.** `ReadBackTest` then showed a volume leaving for a store that had just been emptied, since the archive's
+identity was known only from the last upload of the log. It is now read again before history leaves the nodes.

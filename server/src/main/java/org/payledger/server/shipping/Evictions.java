@@ -234,6 +234,8 @@ final class Evictions {
                 var volume = new Volume(host.number(), era, settings.location(), digest);
                 return readBacks.confirm(host, volume, sums)
                         .thenCompose(_ -> requireSameArchive(host, archive, identity))
+                        // The mount may have gone since the last upload of the log looked at it.
+                        .thenCompose(_ -> archive.write(found -> found))
                         .thenCompose(_ -> keepOn(settings)).thenApplyAsync(latest -> {
                             if (!settings.withHistory().equals(latest.archive()) || archive.ageMicros(identity) < 0)
                                 throw new Unavailable("the archive has changed", false);
