@@ -17,3 +17,6 @@ if they are under 64 KiB together. A busier client still waits for its attempts 
 
 **Test.** `NetworkScenariosTest.aClientBehindABalancerCopiesACallPastASilentNode`. Java copies only among the streams that
 it already has, so it still waits for its attempt to end if all of those are silent.
+
+**Still open.** The script's longest waits are now 1.3 and 4.2 s, so it still fails. A balancer can give both copies to the
+paused node as well. With HAProxy in HTTP mode, the second tester saw 5 to 13 s in all three clients.

@@ -15,9 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.everyday.Programs;
 
@@ -76,6 +78,12 @@ class NetworkScenariosTest extends Scenarios {
             assertThat(verdict(client.start(Duration.ofSeconds(20), "pay", key("past"), order(5)).join()))
                     .isEqualTo("applied");
         }
+    }
+
+    @Test
+    @KnownIssue(symptom = "unknown timeout")
+    void theJavaClientCopiesACallThoughAllItsStreamsAreSilent() throws Exception {
+        aClientBehindABalancerCopiesACallPastASilentNode(Language.JAVA);
     }
 
     @ParameterizedTest
