@@ -39,6 +39,7 @@ final class Predecessors implements AutoCloseable {
         archive = successor.archive() == null ? null : new Location(successor.archive().location());
         takeOver = TakeOver.from(find(), Location::open);
         unreached.addAll(takeOver.unreached());
+        if (unreached.isEmpty() && takeOver.places().isEmpty()) unreached.add("the backup names no archive");
     }
 
     /**

@@ -58,7 +58,7 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--copy", description = "Make a copy, as for a drill, and leave the ledger as it is. This is the default on loopback.")
     private boolean copies;
 
-    @Option(names = "--old-cluster-is-gone", description = "Take over even if the old cluster's archive cannot be read or written.")
+    @Option(names = "--old-cluster-is-gone", description = "Take over even if no archive of the old cluster can be claimed.")
     private boolean isOldClusterGone;
 
     @Option(names = "--fetch-on-nodes", negatable = true, description = "Have each node fetch its own part when it first starts. Default: on, unless the nodes are on loopback or the source is a copied backup in a directory.")

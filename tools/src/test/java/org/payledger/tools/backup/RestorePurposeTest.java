@@ -149,6 +149,17 @@ class RestorePurposeTest {
         }
     }
 
+    @Test
+    void aBackupThatNamesNoArchiveTakesOverOnlyOnTheOperatorsWord() throws Exception {
+        TestCluster.command("init", "--dir", ledgers.root().resolve("old").toString(),
+                "127.0.0.1:" + LocalCluster.freePorts(2));
+        try (TestCluster old = ledgers.start("old")) {
+            SmallLedgers.backupOf(old, backups);
+            assertRefused(takeOver("new", backups), "names no archive", "--old-cluster-is-gone");
+        }
+        assertThat(ledgers.restore("new", "--take-over", "--from", backups, "--old-cluster-is-gone").status()).isZero();
+    }
+
     /** Returns its folder in the archive. */
     private Path stoppedCluster() throws IOException, InterruptedException {
         try (LocalCluster nodes = ledgers.startNew("old").nodes()) {
