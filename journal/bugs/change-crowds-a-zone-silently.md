@@ -11,3 +11,6 @@ though losing zone a could then lose payments.
 need a third replica anywhere. So the status also lists a missing zone, however it came about.
 
 **Test.** `ZoneSpreadTest`. It tests a new class, so only the tester's script was seen to fail.
+
+**A second fix.** Another tester, a model, added a node in the zone and drained the old one before the new one had started.
+The check had counted every joining node. It now counts only a replacement, since that alone is waited for.

@@ -2,6 +2,7 @@ package org.payledger.server.cluster;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Whether a cluster has enough zones that none needs to hold a majority of a shard. */
@@ -16,11 +17,14 @@ final class ZoneSpread {
      */
     static ClusterMap checked(ClusterMap before, ClusterMap after, int leaving, List<NodeReport> reports) {
         ClusterMap done = after;
-        for (Member node : after.members())
-            done = node.state() == Member.State.JOINING ? done.started(node.id()) : done;
+        for (Member node : after.members()) {
+            if (node.state() == Member.State.JOINING && Objects.equals(node.replaces(), leaving)
+                    && after.member(leaving).state() == Member.State.ACTIVE)
+                done = done.started(node.id());
+        }
         if (isEnough(before) && !isEnough(done) && reports.stream().anyMatch(report -> report.node() == leaving)) {
             throw new IllegalArgumentException("without node " + leaving + ", one zone would hold most of a shard's"
-                    + " replicas: add a node in its zone or in a new one first. To accept that instead, stop the node first");
+                    + " replicas: start a node in its zone or in a new one first. To accept that instead, stop the node first");
         }
         return after;
     }

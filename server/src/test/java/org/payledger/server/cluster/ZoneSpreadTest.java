@@ -18,6 +18,9 @@ class ZoneSpreadTest {
                 .hasMessageContaining("one zone would hold most");
         assertThatThrownBy(() -> ZoneSpread.checked(map, Clusters.adding(map, "zone-0", 2), 2, reports))
                 .hasMessageContaining("one zone would hold most");
+        ClusterMap unstarted = Clusters.adding(map, "zone-2", null);
+        assertThatThrownBy(() -> ZoneSpread.checked(unstarted, unstarted.draining(2), 2, reports))
+                .hasMessageContaining("one zone would hold most");
         assertAllowed(map, map.draining(3), 3, reports);
         assertAllowed(map, Clusters.adding(map, "zone-9", 2), 2, reports);
         assertAllowed(map, map.draining(2), 2, List.of());
