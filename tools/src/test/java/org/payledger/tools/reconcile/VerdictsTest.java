@@ -248,11 +248,10 @@ class VerdictsTest {
                 .isLessThan(75);
     }
 
-    /** Its dispute is booked at 33, heard of at 42, and won at 70. */
+    /** Its dispute is booked at 33, heard of at 42, and won at 70. The last period begins at 46. */
     @Test
     void aShortReportBeforeDoesNotShowThatADisputeWasNeverBooked() {
         var books = new Books(2014);
-        books.edges[1] = books.edges[2] - LATENESS;
         assertThat(books.rows.removeLast().category()).isEqualTo(Category.DISPUTE_REVERSAL);
         assertThat(books.withAdjacentReports(books.rows)).isNotEmpty();
     }
