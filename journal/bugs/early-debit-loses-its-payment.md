@@ -9,7 +9,8 @@ debit's success or failure was `unmatched`.
 **Cause.** The adapter never learns the id of such a payment, and finds it by a search for the charge. Only charges that
 had collected were indexed.
 
-**Fix.** From cluster version 7, each charge whose notice had waited is indexed. The adapter takes a payment that it
+**Fix.** From cluster version 7, each charge whose notice had waited is indexed. The walk over old records adds
+the earlier ones, which a tester, a model, found missing (`OldRefundsTest`). The adapter takes a payment that it
 finds so if its id shows the key.
 
 **What did not work.** A charge that was only authorised sends no notice, so it leaves nothing to find. Sending a notice

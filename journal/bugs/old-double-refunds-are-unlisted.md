@@ -12,8 +12,8 @@ one of Stripe's form. A retry of a recorded key gets its answer. Afterwards the 
 which also covers 0.6.0's nodes and a request that raced the events. The charge's next event puts the money right, and
 withdraws the exception.
 
-**What did not work.** Moving the money in the walk was rejected, since an operator may have made up for it with a
-transfer.
+**What did not work.** Moving the money in the walk was rejected, since an operator may have made up for it with a transfer. The first walk looked only at the one label that a row had kept, so a tester, a model, showed it to miss a
+label that was corrected within its second.
 
 **Test.** `OldRefundsTest`, and
 `StripeCapturesTest.aReleaseCannotBeRecordedBeforeTheUpgradeIsFinalizedButARefundOfItsAmountCan`.

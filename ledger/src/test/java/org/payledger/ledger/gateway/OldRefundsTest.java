@@ -32,9 +32,10 @@ final class OldRefundsTest {
         return payment;
     }
 
-    @Test
-    void aRefundThatWasRecordedUnderBothIdsIsListedUntilItsNoticeComesAgain() {
-        Recorded payment = upgradeAfter("ask id=own amount=300; ask id=re_1 amount=300;" + LABELLED);
+    @ParameterizedTest
+    @ValueSource(strings = {"", "; refund charge=c id=re_1 for=typo amount=300"})
+    void aRefundThatWasRecordedUnderBothIdsIsListedUntilItsNoticeComesAgain(String formerLabel) {
+        Recorded payment = upgradeAfter("ask id=own amount=300; ask id=re_1 amount=300;" + LABELLED + formerLabel);
         ledger.sweepAfter(0);
         assertThat(ledger.openKinds()).containsExactly(Case.Kind.CONTRADICTION);
         Story.play(ledger, payment, "refund charge=c id=other amount=1");
@@ -88,6 +89,17 @@ final class OldRefundsTest {
             assertThat(find(id)).as(id).map(found -> found.recorded().id()).containsExactly(payment.id());
         }
         assertThat(find("c")).isEmpty();
+    }
+
+    @Test
+    void aDebitThatHadWaitedForItsPaymentLeadsToIt() {
+        ledger.version = RuleVersion.V0_4;
+        var debit = new Notice.Processing(new Charge("", "c", "USD", 1000, 0, 0, true));
+        ledger.await(ledger.gateway.notifyByKey("order", debit, () -> true));
+        Recorded payment = upgradeAfter("ask id=own amount=1");
+        ledger.sweepAfter(0);
+        assertThat(ledger.await(ledger.gateway.searches().paymentsToldOf("c", null, 10)).page().data())
+                .map(found -> found.recorded().id()).containsExactly(payment.id());
     }
 
     private List<Tracked> find(String refund) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Unavailable;
@@ -63,6 +64,14 @@ record OldRecordsWalk(Gateway gateway, int shard) {
         String reference = old.cause().reference();
         if (old.cause() instanceof Cause.HoldEnd && reference != null)
             return List.of(new Row(SearchBy.REFERENCE, reference, old.time(), old.position()));
+        // A notice that had waited has the time of its payment.
+        if (old.cause() instanceof Cause.Reported(Cause.Earlier payment, Notice notice, _) && payment.micros() == 0
+                && (notice instanceof Notice.Processing || notice instanceof Notice.Failed)) {
+            return Stream.ofNullable(Notice.chargeOf(notice)).filter(charge -> !charge.id().isEmpty())
+                    .map(charge -> new Row(SearchBy.CHARGE, charge.id(), old.time(),
+                            old.position() - payment.positions()))
+                    .toList();
+        }
         return RefundIds.in(old.cause()).stream()
                 .flatMap(refund -> refund.ids().stream().map(id -> new Row(SearchBy.REFUND, id,
                         old.time() - refund.payment().micros(), old.position() - refund.payment().positions())))

@@ -3,7 +3,9 @@ package org.payledger.ledger.shard.payments;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.shard.cases.PaymentCase;
@@ -22,12 +24,16 @@ final class OldDoubles {
         for (PaymentPart part : parts) {
             if (part instanceof Refund refund) refunds.put(refund.id(), refund);
         }
-        return refunds.values().stream().filter(refund -> {
-            Refund label = refunds.get(refund.alias().id());
-            return label != null && label.asked() == refund.asked()
-                    && refund.attempts().stream().anyMatch(binding::counts)
-                    && RefundLabels.areOfOneSeller(refund, label);
-        }).flatMap(refund -> matterOf(refund).stream());
+        // That version kept one label of a refund, which may be one that was replaced within its second.
+        Set<String> kept = refunds.values().stream().map(refund -> refund.alias().id()).collect(Collectors.toSet());
+        List<Refund> lost = refunds.values().stream()
+                .filter(label -> label.asked() > 0 && label.cited() > 0 && !kept.contains(label.id())).toList();
+        return refunds.values().stream()
+                .filter(refund -> refund.asked() > 0 && refund.attempts().stream().anyMatch(binding::counts))
+                .filter(refund -> Stream.concat(Stream.ofNullable(refunds.get(refund.alias().id())), lost.stream())
+                        .anyMatch(
+                                label -> label.asked() == refund.asked() && RefundLabels.areOfOneSeller(refund, label)))
+                .flatMap(refund -> matterOf(refund).stream());
     }
 
     /** What may be listed of a refund, for as long as version 7 has not matched it with its requests. */
@@ -35,8 +41,7 @@ final class OldDoubles {
         if (refund.storedLabels() != null || refund.asked() == 0 || refund.alias().id().isEmpty())
             return Optional.empty();
         return Optional.of(new PaymentCase(Case.Kind.CONTRADICTION,
-                "the refund " + refund.id() + " was also recorded as "
-                        + refund.alias().id()
-                        + ", which counts by itself; have one of its charge's events sent again"));
+                "the refund " + refund.id() + " was also recorded under its label,"
+                        + " which counts by itself; have one of its charge's events sent again"));
     }
 }
