@@ -15,3 +15,5 @@ The raw monotonic clock would have been simpler, but Java cannot read it portabl
 
 **What the first fix left,** as another tester, a model, showed. Beside a dead node, a follower that was slewed back slowed the right leader, and a hold ended 7 s late. So of two clocks, the one whose date was last wrong now has no say.
 And a clock that gained during an outage was never set back, so a hold ended 2 s early. Peers are now remembered through it, and no replica takes over another's count of an outage.
+That still left 0.6 s on real processes. A correction that came after the first new entry was dropped, so the stopwatch now stands still for as long (`TimekeeperTest`).
+In two further runs no hold ended early, but ledger time was still 0.3 s ahead, for a reason that was not found.

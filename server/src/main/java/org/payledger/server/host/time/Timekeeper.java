@@ -155,10 +155,12 @@ public final class Timekeeper {
 
     public synchronized Stopwatch read(long nowMicros, long dateMicros) {
         Step known = stepAt(nowMicros);
+        long micros = known == null ? 0 : known.microsAt(nowMicros);
         Stopwatch next = known == null
                 ? new Stopwatch(random.getAsLong(), 0)
-                : new Stopwatch(known.written.run(), Math.max(known.written.micros(), known.microsAt(nowMicros)));
-        step = new Step(next, dateMicros, next.micros(), nowMicros, true);
+                : new Stopwatch(known.written.run(), Math.max(known.written.micros(), micros));
+        // If the clock has been corrected backwards, the stopwatch stands still until that has caught up.
+        step = new Step(next, dateMicros, micros, nowMicros, true);
         return next;
     }
 

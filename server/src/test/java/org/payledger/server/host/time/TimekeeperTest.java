@@ -22,6 +22,14 @@ class TimekeeperTest {
     }
 
     @Test
+    void aLeaderWhosePaceIsCorrectedStandsStillUntilItHasMadeUpForThat() {
+        keeper.read(0, 0);
+        keeper.read(900, 0);
+        assertThat(keeper.read(300, 0).micros()).isEqualTo(900);
+        assertThat(keeper.read(1000, 0).micros()).isEqualTo(1000);
+    }
+
+    @Test
     void aNewLeaderCarriesOnFromTheLastEntryThatItApplied() {
         keeper.heard(ofLeader(3, 0), 0, 4_900);
         apply(3, 900, 5_000);
