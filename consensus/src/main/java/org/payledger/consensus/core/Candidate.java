@@ -18,6 +18,7 @@ final class Candidate implements Role {
     private final long patience;
     private long since;
     private boolean due = true;
+    private boolean hasSuspendedVoter;
 
     Candidate(Raft raft, long ballot, @Nullable Map<Integer, Voice> roster) {
         this.raft = raft;
@@ -37,8 +38,14 @@ final class Candidate implements Role {
 
     void count(int from, Message.Vote vote) {
         if (vote.ballot() != ballot) return;
+        hasSuspendedVoter |= vote.suspended() != null;
         if (vote.granted()) granted.put(from, vote.voice());
         else if (roster == null) granted.remove(from);
+    }
+
+    /** Whether it or a voter has been told that this lineage must not serve. */
+    boolean isWarned() {
+        return hasSuspendedVoter || raft.isSuspended();
     }
 
     /** Moves on if it has a quorum. Its own vote counts only once it is synced. */
@@ -52,7 +59,7 @@ final class Candidate implements Role {
         });
         // Only the pre-vote waits, since no vote that is not sure counts without one.
         awaitsLookout = hasQuorum && roster == null && !raft.allowsUnsureVotes()
-                && (raft.isSuspended() || !hasSureMajority());
+                && (isWarned() || !hasSureMajority());
         if (!hasQuorum || awaitsLookout) return;
         if (roster == null) raft.stand(granted);
         else

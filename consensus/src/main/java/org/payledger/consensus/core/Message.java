@@ -69,9 +69,15 @@ public sealed interface Message {
     record VoteRequest(long term, long ballot, boolean binding, Position last,
             @Since(value = 5, ignorable = true) @Nullable List<Held> holdings) implements Message {}
 
+    /** @param suspended true if the voter is {@linkplain Raft#suspend suspended}, and otherwise null */
     @Tag(6)
     record Vote(long term, long ballot, Voice voice, boolean granted,
-            @Since(value = 5, ignorable = true) @Nullable List<Held> holdings) implements Message {}
+            @Since(value = 5, ignorable = true) @Nullable List<Held> holdings,
+            @Since(value = 7, ignorable = true) @Nullable Boolean suspended) implements Message {
+        public Vote(long term, long ballot, Voice voice, boolean granted, @Nullable List<Held> holdings) {
+            this(term, ballot, voice, granted, holdings, null);
+        }
+    }
 
     /** Tells a follower that is caught up to stand at once. */
     @Tag(7)

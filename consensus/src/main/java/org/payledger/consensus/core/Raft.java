@@ -169,7 +169,7 @@ public final class Raft {
 
     /** Whether such an election has a sure voter, so that {@link #glanced} will do. */
     public boolean needsOnlyAGlance() {
-        return role instanceof Candidate candidate && candidate.sureVoters() > 0 && !isSuspended();
+        return role instanceof Candidate candidate && candidate.sureVoters() > 0 && !candidate.isWarned();
     }
 
     /** Says that nothing shows the log to have lost entries, so that for a moment a minority of sure voters is enough. */
@@ -410,6 +410,7 @@ public final class Raft {
     }
 
     private Message.Vote answer(Message.VoteRequest request, boolean granted) {
-        return new Message.Vote(term, request.ballot(), voice(), granted, holdings.of(log.members()));
+        return new Message.Vote(term, request.ballot(), voice(), granted, holdings.of(log.members()),
+                isSuspended() ? true : null);
     }
 }

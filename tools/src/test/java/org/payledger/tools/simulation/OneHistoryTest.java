@@ -303,6 +303,22 @@ final class OneHistoryTest {
     }
 
     @Test
+    void aVoterThatHasReadAClaimElectsNoReturningNodeThatHasNot() throws IOException {
+        cluster.isolate(2);
+        archive.deposit();
+        List.of(0, 1).forEach(id -> cluster.machine(id).losePower());
+        cluster.simulation.network().reset(2);
+        cluster.simulation.network().heal();
+        Claims.make(stored, Claims.ofTakeOver("new"));
+        script.runFor(10);
+        cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
+
+        script.start(0, 1);
+
+        assertNeverLed();
+    }
+
+    @Test
     void aLaggardThatKeptRunningDoesNotServeBesideDisksThatWentBack() {
         putTheOthersBackAfterADeposit();
 
