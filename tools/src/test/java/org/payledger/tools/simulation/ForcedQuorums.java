@@ -64,14 +64,16 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
         traffic.burst(5000);
         // A leader that has lost its majority takes a second to notice.
         runFor(random.nextInt(2000, 6000));
+        boolean wasRefused = false;
         for (int tries = 0, voided = 0; tries - voided < 5 && tries < 20 && !leaderless().isEmpty(); tries++) {
             // At first the survivors may be out of each other's reach too.
             if (tries == 0 && random.nextBoolean())
                 cluster.isolate(cluster.running().get(random.nextInt(cluster.running().size())).id);
+            wasRefused |= cluster.toString().contains("The archive of shard");
             Map<Holder, NodeProcess> ordered = new HashMap<>();
             for (int shard : leaderless()) {
                 for (NodeProcess node : cluster.running()) {
-                    order(node.id, shard);
+                    order(node.id, shard, wasRefused);
                     var copy = new Holder(node.id, shard);
                     if (cluster.hasUnreadOrder(copy)) ordered.put(copy, node);
                 }
@@ -135,8 +137,13 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
     }
 
     private void order(int id, int shard) {
+        order(id, shard, false);
+    }
+
+    /** @param wasRefused whether an earlier order for this loss could not use the archive */
+    private void order(int id, int shard, boolean wasRefused) {
         List<Integer> gone = cluster.stopped();
-        boolean doesWithout = !cluster.bucket.failing.isEmpty()
+        boolean doesWithout = wasRefused || !cluster.bucket.failing.isEmpty()
                 || cluster.answerToOrder(new Holder(id, shard)).orElse("").contains("The archive of shard");
         // The operator's map may be out of date.
         cluster.order(id, shard, gone, id % 2 == 0 ? cluster.firstMapOf(id) : cluster.map(),

@@ -260,8 +260,12 @@ final class OneHistoryTest {
         }
     }
 
-    @Test
-    void aRunningLeaderStopsIfItsArchiveHoldsAnEntryThatItLacks() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRunningLeaderStopsIfItsArchiveHoldsAnEntryThatItLacks(boolean afterCheckpoints) throws IOException {
+        cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
+        if (afterCheckpoints) archive.takeCheckpoints();
+        archive.bucket.failing.clear();
         ShardArchive shard = stored.shard(0);
         Chunk.Head end = shard.ends().getLast();
         shard.append(shard.survey().getLast().stretch(), end.last() + 1, List.of(new LogEntry(9, 9, 0, new byte[0])),

@@ -30,6 +30,9 @@ final class Orders {
         final ArchiveTerms terms;
         /** How far the archive had the log of its lineage. */
         final long archivedIndex;
+
+        /** A rival may object, and give way a moment later. */
+        final boolean hadARival;
         final List<Integer> gone = cluster.gone();
         final long givenNanos = now();
         long takenNanos = Long.MAX_VALUE;
@@ -41,6 +44,7 @@ final class Orders {
             lineage = truth.logOf(copy).lineage();
             terms = archived.termsOfOrder(copy.shard(), withOldMap);
             archivedIndex = archived.lastIndexOf(copy.shard(), lineage);
+            hadARival = copiesOf(copy.shard()).anyMatch(peer -> truth.areAtOdds(copy, peer));
         }
 
         boolean isOpen() {
@@ -165,7 +169,7 @@ final class Orders {
             case SHARD_IS_GONE -> shardGoneNanos >= order.givenNanos || silentNanos > order.givenNanos;
             case HOLDS_NOTHING -> log.last().isFounding();
             case PEER_HAS_MORE -> peers.map(truth::logOf).anyMatch(log::isBehind);
-            case RIVAL_RUNS -> peers.anyMatch(peer -> truth.areAtOdds(copy, peer)
+            case RIVAL_RUNS -> order.hadARival || peers.anyMatch(peer -> truth.areAtOdds(copy, peer)
                     || (silentNanos > order.givenNanos && cluster.invariants.hasForgotten(peer.node())));
             case PEER_IS_REBUILT -> peers.anyMatch(peer -> cluster.invariants.hasForgotten(peer.node()));
             case PEER_HAS_THE_ORDER -> Stream
