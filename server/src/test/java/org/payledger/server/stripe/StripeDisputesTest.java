@@ -104,7 +104,6 @@ class StripeDisputesTest extends StripeScript {
         expect("succeeded 10000");
     }
 
-    /** Stripe withdraws 90.00 EUR, and states its rates or does not. Returns the dispute's id. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aDatedWinMakesUpForSuchAReturnThoughStripeTellsOfThatLater(boolean winComesFirst) {
@@ -125,6 +124,7 @@ class StripeDisputesTest extends StripeScript {
         expect("succeeded 10000");
     }
 
+    /** Stripe withdraws 90.00 EUR, and states its rates or does not. Returns the dispute's id. */
     private String closeInEuros(String closed, long back, @Nullable BigDecimal rate) {
         Sale sale = sale().pay();
         Dispute dispute = sale.inquire(10_000);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Outcomes.Outcome;
 import org.payledger.tools.chaos.history.Exchange;
@@ -46,11 +47,13 @@ final class Payments {
     private final Map<List<Object>, Instant> times = new HashMap<>();
     private final Set<String> inDoubt = new HashSet<>();
     private final Rules rules;
+    private final History history;
     private final Outcomes outcomes;
     private final RefundNames names;
 
     Payments(History history, Outcomes outcomes, Listed listed) {
         this.outcomes = outcomes;
+        this.history = history;
         rules = history.rules();
         names = new RefundNames(history.exchanges(), outcomes);
         outcomes.byTransaction().forEach((id, outcome) -> {
@@ -124,6 +127,14 @@ final class Payments {
                 : withKey(notify.paymentKey(), time);
     }
 
+    /** The other attempts that may have given a payment the same fact, or one that implies it. */
+    Stream<Exchange> repeatsOf(Exchange first, Notify notify, Known payment) {
+        return history.exchanges().stream().filter(other -> other.operation() instanceof Notify again
+                && again.fact().implies(notify.fact()) && !other.equals(first) && other.reply().status() != 404
+                && !(again.channel() instanceof Operation.Channel.Astray) && !isAmbiguous(again, other.sent())
+                && payment.equals(namedBy(again, other.sent())));
+    }
+
     /** Whether a fact names a key whose first life has ended. Such a key names no payment. */
     boolean isAmbiguous(Notify notify, long time) {
         String key = notify.paymentKey();
@@ -164,7 +175,8 @@ final class Payments {
             inDoubt.add(payment.id());
             window = new Window(window.start(), Long.MAX_VALUE);
         } else if (exchange.reply().status() != 200 && notify.paymentKey() != null
-                && rules.mayLapse(exchange.sent(), payment.made().end())) {
+                && rules.mayLapse(exchange.sent(), payment.made().end())
+                && repeatsOf(exchange, notify, payment).findAny().isPresent()) {
             // It may have been listed until a later copy was applied.
             if (rules.mustLapse(exchange.answered(), payment.made().start())) return;
             window = new Window(window.start(), Math.max(window.end(), listed.window.start()));

@@ -62,10 +62,8 @@ record UnmatchedCheck(History history, Listing.Exceptions listing, Listed listed
     /** Whether a fact that lapsed, or one that supersedes it, was sent again in time for its key's first payment. */
     private boolean cameAgain(Exchange lapsed, Notify first, Known payment) {
         if (lapsed.reply().status() != 202 || payments.isAmbiguous(first, lapsed.sent())) return false;
-        return history.exchanges().stream().anyMatch(other -> other.operation() instanceof Notify again
-                && again.fact().implies(first.fact()) && other.reply().status() != 404
-                && payment.equals(payments.namedBy(again, other.sent()))
-                && (other.reply().unknown() || !history.rules().mustLapse(other.answered(), payment.made().start())));
+        return payments.repeatsOf(lapsed, first, payment).anyMatch(other -> other.reply().succeeded()
+                && !history.rules().mustLapse(other.answered(), payment.made().start()));
     }
 
     /** A card's hold that has ended with no capture lists each fact that implies money, and an open one lists nothing. */
