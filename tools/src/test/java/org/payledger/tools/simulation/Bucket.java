@@ -73,8 +73,13 @@ final class Bucket {
     }
 
     private SimulatedStore.Luck luckOf(int node) {
+        SimulatedStore.Luck luck = draw(node);
+        if (luck != SimulatedStore.Luck.ANSWERED) failedNanos.put(node, scheduler.nowNanos());
+        return luck;
+    }
+
+    private SimulatedStore.Luck draw(int node) {
         double share = failing.getOrDefault(node, 0.0);
-        if (share > 0) failedNanos.put(node, scheduler.nowNanos());
         if (share == 1) return SimulatedStore.Luck.REFUSED;
         return share == 0 || random.nextDouble() >= share
                 ? SimulatedStore.Luck.ANSWERED

@@ -20,6 +20,7 @@ import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Position;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.host.ShardHost;
 import org.payledger.tools.chaos.history.Window;
 import org.payledger.tools.simulation.Durability.StoredLog;
@@ -235,7 +236,8 @@ final class Lineages {
 
     private boolean lacksAClaim(Holder copy) {
         StoredLog log = logOf(copy);
-        return cluster.process(copy.node()).map().archive() != null && log.last().index() > 0
+        ClusterMap map = cluster.process(copy.node()).map();
+        return map.archive() != null && map.format() == ClusterMap.FORMAT && log.last().index() > 0
                 && log.lineage().forcedQuorums() > 0
                 && (!isClaimed(copy.shard(), log.lineage()) || cluster.bucket.hasFailedLately(copy.node()));
     }
