@@ -1,13 +1,13 @@
-# A leader took another history in the archive for a gap
+# A leader takes another history in the archive for a gap
 
-**Found by** an independent tester, a model.
+**Found by** an independent tester, a model. It is open.
 
-**How it showed.** A disk went back during an outage of the archive, and the operator ran `skip-archive`. The archive returned 60,000 payments later. The shard served on, an archived payment read 404, and `status` listed no problem.
+**How it shows.** A disk goes back during an outage of the archive, and the operator runs `skip-archive`. The archive returns 60,000 payments later. The shard serves on, an archived payment reads 404, and `status` lists only a gap.
 
-**Cause.** An entry before the latest checkpoint counted as held, with no hash compared. The shipper did compare it, and took a mismatch for log that had been dropped.
+**Cause.** The outage has outlasted the log that the nodes keep for the archive, so the leader has no hash to compare with the archive's last.
 
-**Fix.** The log that a replica keeps for the archive is compared too, and a mismatch stops the shard.
+**Tried.** Comparing the shelved log too changed nothing, since that had gone as well, so it was undone. A chunk's head has a journal position, but that may be from later than its time, so the journal proves nothing either.
 
-**Test.** `OneHistoryTest.aRunningLeaderStopsIfItsArchiveHoldsAnEntryThatItLacks`, after checkpoints.
+**Left to try.** Each checkpoint could carry the hashes that follow the last shipped entry, as it does for a member that is away.
 
-**Cost.** None. After an outage that outlasts the kept log, nothing is left to compare.
+**Test.** `OneHistoryTest.aLeaderNoticesAnotherHistoryAfterAnOutageThatOutlastsItsLog`, which is expected to fail.

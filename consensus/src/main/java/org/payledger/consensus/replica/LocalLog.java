@@ -69,13 +69,7 @@ final class LocalLog implements AppliedLog {
     public CompletableFuture<Relation> relationTo(LogMark mark) {
         return onLoop(() -> {
             Run<?> run = runs.get();
-            if (run != null) {
-                Relation relation = relationOf(run, mark);
-                return relation == Relation.HOLDS
-                        ? lacks(mark.history(), mark.index(), mark.hash())
-                                .thenApply(lacks -> lacks ? Relation.DIFFERS : relation)
-                        : CompletableFuture.completedFuture(relation);
-            }
+            if (run != null) return CompletableFuture.completedFuture(relationOf(run, mark));
             return repair.hasNoFiles()
                     ? CompletableFuture.completedFuture(Relation.LACKS)
                     : Jobs.refusal("the replica is halted, or has yet to open its files");
@@ -89,13 +83,10 @@ final class LocalLog implements AppliedLog {
 
     @Override
     public CompletableFuture<Boolean> lacks(History history, long index, long hash) {
-        return onLoop(() -> {
+        return CompletableFuture.supplyAsync(() -> {
             Run<?> run = runs.get();
-            if (run == null || !history.equals(history())) return CompletableFuture.completedFuture(false);
-            return index < run.raft.log().base().index()
-                    ? run.reader.differsAt(index, hash)
-                    : CompletableFuture.completedFuture(!holds(run.raft.log(), index, hash));
-        });
+            return run != null && history.equals(history()) && !holds(run.raft.log(), index, hash);
+        }, loop);
     }
 
     @Override

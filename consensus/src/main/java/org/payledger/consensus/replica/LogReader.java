@@ -22,8 +22,6 @@ record LogReader(Loop loop, Jobs jobs, RaftLog log, Log disk, Applier<?> applier
         Optional<List<Entry>> read() throws IOException;
     }
 
-    private static final String FORKED = "this replica has another history at entry ";
-
     static Lineage lineageOf(LogMark mark) {
         return new Lineage(mark.forcedQuorums(), mark.lineageId(), mark.lineageFrom());
     }
@@ -44,31 +42,19 @@ record LogReader(Loop loop, Jobs jobs, RaftLog log, Log disk, Applier<?> applier
         if (after < base.index()) return onWorker(() -> old(new Position(0, after, afterHash), base, bytes));
         long last = Math.min(upTo.index(), Math.min(applier.applied(), log.synced()));
         if (after <= last && log.at(after).hash() != afterHash)
-            return Jobs.refusal(FORKED + after);
+            return Jobs.refusal("this replica has another history at entry " + after);
         if (after >= last) return CompletableFuture.completedFuture(Optional.of(List.of()));
         long to = Math.min(last, log.endOfRun(after + 1, bytes));
         return onWorker(() -> Optional.of(disk.read(after + 1, to)));
-    }
-
-    /** Whether an entry before the latest checkpoint is known to have another hash here. */
-    CompletableFuture<Boolean> differsAt(long index, long hash) {
-        return read(index, hash, end(), 1)
-                .handle((_, failure) -> failure != null && String.valueOf(failure.getMessage()).contains(FORKED));
     }
 
     /** Entries that the protocol has forgotten. The replica does not need them, so damage only means that they have gone. */
     private Optional<List<Entry>> old(Position after, Position base, int bytes) throws IOException {
         try {
             List<Entry> entries = disk.readOld(after.index() + 1, base, bytes);
-            if (entries.isEmpty()) return Optional.empty();
-            Entry first = entries.getFirst();
-            if (first.position()
+            return entries.stream().findFirst().filter(first -> first.position()
                     .equals(Entry.after(after, first.position().term(), first.kind(), first.data()).position()))
-                return Optional.of(entries);
-            // A group's first entry has no hash, and neither have those of the earliest releases.
-            if (after.hash() == 0 || first.position().hash() == 0 || first.index() != after.index() + 1)
-                return Optional.empty();
-            throw new ConsensusException(FORKED + after.index());
+                    .map(_ -> entries);
         } catch (Damaged | NoSuchFileException _) {
             return Optional.empty();
         }

@@ -67,12 +67,14 @@ class TwoHistoriesTest {
         Disk.deleteTree(node.witness(node.readConfig()));
         try (var cluster = new TestCluster(new LocalCluster(ledgers.root().resolve("only")))) {
             startUntilItSays(cluster, "have gone back in time");
+            assertThat(paysOut(cluster, "second", Duration.ofSeconds(5))).isFalse();
             TestCluster.Run order = TestCluster.command("cluster", "force-quorum", "--dir", node.root().toString(),
                     "--accept-data-loss", "0");
             assertThat(order.status()).as("%s", order).isZero();
             cluster.turnRootOn(TestCluster.keyIn(order.out()));
 
             assertThat(first).isTrue();
+            assertThat(paysOut(cluster, "second", Duration.ofSeconds(5))).isFalse();
             assertThat(cluster.client().build().account("ann").orElseThrow().balance()).isZero();
         }
     }

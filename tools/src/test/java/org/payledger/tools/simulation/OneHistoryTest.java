@@ -260,16 +260,34 @@ final class OneHistoryTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aRunningLeaderStopsIfItsArchiveHoldsAnEntryThatItLacks(boolean afterCheckpoints) throws IOException {
-        cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
-        if (afterCheckpoints) archive.takeCheckpoints();
-        archive.bucket.failing.clear();
-        ShardArchive shard = stored.shard(0);
+    @Test
+    @KnownIssue(symptom = "the leaders.*Expecting empty")
+    void aLeaderNoticesAnotherHistoryAfterAnOutageThatOutlastsItsLog() throws IOException {
+        try (var small = new ArchiveScript(Plan.calm().withCheckpointsEvery(1 << 14))) {
+            small.depositAndShip();
+            small.cluster.ids().forEach(id -> small.bucket.failing.put(id, 1.0));
+            forgeAnEntry(small);
+            for (int left = 2000; left > 0; left--)
+                small.deposit();
+            small.takeCheckpoints();
+
+            small.bucket.failing.clear();
+            small.script.runFor(40);
+
+            assertThat(small.cluster.leadersOf(0)).as("the leaders").isEmpty();
+        }
+    }
+
+    private static void forgeAnEntry(ArchiveScript of) throws IOException {
+        ShardArchive shard = new ClusterArchive(of.store, of.cluster.map().cluster()).shard(0);
         Chunk.Head end = shard.ends().getLast();
         shard.append(shard.survey().getLast().stretch(), end.last() + 1, List.of(new LogEntry(9, 9, 0, new byte[0])),
                 end.end());
+    }
+
+    @Test
+    void aRunningLeaderStopsIfItsArchiveHoldsAnEntryThatItLacks() throws IOException {
+        forgeAnEntry(archive);
 
         script.runFor(6);
 

@@ -173,7 +173,8 @@ final class Rescue {
         if (fate == Fate.PEER_HAS_MORE
                 && (cluster.lineages.isOfTheLatest(copy) || cluster.lineages.latestOf(copy.shard()).isEmpty())
                 && rivalsAheadOf(copy).stream().anyMatch(
-                        rival -> outdated.contains(rival) || (cluster.lineages.isOfTheLatest(copy) && cluster.lineages.logOf(rival).last().index() == 0
+                        rival -> outdated.contains(rival) || (cluster.lineages.isOfTheLatest(copy)
+                                && cluster.lineages.logOf(rival).last().index() == 0
                                 && cluster.lineages.logOf(copy).lineage().forcedQuorums() == 0)))
             hidden.put(copy.shard(), copy);
     }
