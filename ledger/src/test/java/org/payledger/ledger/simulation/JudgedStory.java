@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -12,10 +13,13 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Order;
@@ -141,7 +145,7 @@ final class JudgedStory extends LossStory {
         if (random.nextBoolean()) world.follow(RuleVersion.LATEST);
         // Until its lost moves have been done again the shard lacks milestones, and no copy of it can be forced.
         if (lacksMilestone) {
-            sweepUntil(this::areMovesRedone);
+            sweepUntil(this::areMovesRedone, 0);
         }
         if (random.nextBoolean()) sweep(random.nextInt(4));
         world.follow(RuleVersion.LATEST);
@@ -341,10 +345,12 @@ final class JudgedStory extends LossStory {
     private void settleAndCheck() {
         world.pass(World.LATEST_MICROS);
         sweep(2);
-        sweepUntil(this::isSettled);
+        int sweeps = sweepUntil(this::isSettled, 0);
         if (random.nextBoolean()) node.knownMap = world.map;
         openAccounts();
         latecomers.forEach(this::checkLatecomer);
+        if (!areReviewed()) sendAgainDuringTheReview();
+        sweepUntil(this::areReviewed, sweeps);
         checkKeys();
         sweep(2);
         checkRights();
@@ -353,11 +359,41 @@ final class JudgedStory extends LossStory {
         assertThat(isListed("STRANDED_SLOTS") || isListed("its key had")).as("a mending lists something").isFalse();
     }
 
-    private void sweepUntil(BooleanSupplier isMended) {
-        for (int sweeps = 0; !isMended.getAsBoolean(); sweeps++) {
+    /** Only the review may put a key off, and only one that has no result. */
+    private void sendAgainDuringTheReview() {
+        Set<Long> waiting = new TreeSet<>();
+        sent.forEach((key, order) -> Stream.concat(Stream.of(order), Stream.ofNullable(otherBodies.get(key)))
+                .forEach(body -> sendDuringTheReview(key, body, waiting)));
+        Order fresh = payment();
+        decided(remember(fresh), fresh);
+    }
+
+    /** @param waiting the prefixes of the keys that have been put off. A request about the lost transaction of one waits with it */
+    private void sendDuringTheReview(String key, Order order, Set<Long> waiting) {
+        try {
+            world.await(gateway.submit(key, order));
+        } catch (Unavailable putOff) {
+            boolean follows = putOff.namesLostId()
+                    && waiting.contains(Objects.requireNonNull(order.subject()).keyPrefix());
+            if (follows || String.valueOf(putOff.getMessage()).contains("reviewing its old keys")) {
+                waiting.add(KeyHash.of(Hashes.sha256(), key).prefix());
+                assertThat(world.await(gateway.findByKey(key))).as(key).isEmpty();
+                return;
+            }
+            assertThat(putOff).hasMessageContaining("cluster end-resending");
+            assertThat(world.await(gateway.endResending())).isTrue();
+            sendDuringTheReview(key, order, waiting);
+        }
+    }
+
+    /** Returns how many sweeps there have been, with the earlier ones. */
+    private int sweepUntil(BooleanSupplier isMended, int earlier) {
+        int sweeps = earlier;
+        for (; !isMended.getAsBoolean(); sweeps++) {
             assertThat(sweeps).as("the sweeps that a mending takes").isLessThan(MOST_SWEEPS);
             sweep(1);
         }
+        return sweeps;
     }
 
     private boolean areMovesRedone() {
@@ -367,8 +403,11 @@ final class JudgedStory extends LossStory {
 
     private boolean isSettled() {
         return world.shards.stream().map(SimulatedShard::shard)
-                .allMatch(shard -> shard.isSound() && shard.milestones().moves().leaving() == null)
-                && IntStream.range(0, shards).allMatch(this::isReviewed);
+                .allMatch(shard -> shard.isSound() && shard.milestones().moves().leaving() == null);
+    }
+
+    private boolean areReviewed() {
+        return IntStream.range(0, shards).allMatch(this::isReviewed);
     }
 
     private boolean isReviewed(int shard) {

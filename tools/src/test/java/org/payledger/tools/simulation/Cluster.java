@@ -347,12 +347,6 @@ final class Cluster {
         return everyShardHasALeader(host -> !host.replica().status().members().contains(id));
     }
 
-    /** Whether a shard asks for a stopped node, since those that run are copies of each other. It answers no order's questions. */
-    boolean lacksASecondSource() {
-        return !stopped().isEmpty() && running().stream().flatMap(node -> node.hosts().stream())
-                .anyMatch(host -> String.valueOf(host.fitness().problem()).contains("were never compared"));
-    }
-
     private boolean everyShardHasALeader(Predicate<ShardHost> such) {
         return running().stream().flatMap(node -> node.hosts().stream()).filter(ShardHost::leads).filter(such)
                 .map(ShardHost::number).distinct().count() == map().placements().size();

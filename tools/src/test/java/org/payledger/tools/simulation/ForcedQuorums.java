@@ -81,7 +81,6 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
             cluster.await(() -> leaderless().isEmpty(), Duration.ofSeconds(tries == 0 ? 7 : 12));
             cluster.simulation.network().heal();
             if (ordered.entrySet().stream().anyMatch(order -> isVoid(order.getKey(), order.getValue()))) voided++;
-            if (!leaderless().isEmpty() && cluster.lacksASecondSource()) lost.forEach(cluster::start);
         }
         cluster.demand("the forced quorums", () -> leaderless().isEmpty());
         cluster.diary.reached.add(Rare.QUORUM_FORCED);

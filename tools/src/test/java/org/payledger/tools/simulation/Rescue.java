@@ -62,7 +62,6 @@ final class Rescue {
         cluster.demand("the forced quorums", () -> {
             List<Integer> leaderless = orders.shards().filter(this::needsALeader).boxed().toList();
             if (leaderless.isEmpty() || interrupted.getAsBoolean()) return true;
-            if (cluster.lacksASecondSource()) findMoreCopies();
             leaderless.forEach(this::tend);
             return false;
         });

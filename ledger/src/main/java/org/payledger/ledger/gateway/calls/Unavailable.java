@@ -60,6 +60,11 @@ public final class Unavailable extends CompletionException {
                 + " until an operator runs " + Resending.END, false);
     }
 
+    public static Unavailable whileReviewing(int shard) {
+        return new Unavailable("the key is from before a forced quorum of shard " + shard
+                + ", which is still reviewing its old keys", false);
+    }
+
     public static Unavailable whileBackfilling() {
         return new Unavailable("the shards are going through their keys from before the upgrade;"
                 + " until then no slots move, and no notification is matched to a payment by its key", false);

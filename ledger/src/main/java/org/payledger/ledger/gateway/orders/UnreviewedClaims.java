@@ -53,7 +53,7 @@ final class UnreviewedClaims {
                     if (forced.older().oldLossMicros() == null || ((Reply.Value) reviewed).register().version() > 0)
                         cleared.set(shard);
                     else if (lapsed.time() <= forced.endOfOldLosses(calls.clock()))
-                        throw Unavailable.whileMending(shard);
+                        throw Unavailable.whileReviewing(shard);
                     return true;
                 });
     }
