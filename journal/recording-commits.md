@@ -43,3 +43,6 @@ Each cell has the three runs' p50 / p99 in ms. The host was busy during the firs
 | 150,000 | 411 / 1,172, 12.1 / 29, 11.4 / 28 | 45 / 85, 18.2 / 41, 16.7 / 36 |
 
 So it adds 3 to 6 ms to the median, which is 40 to 55%, and no CPU. It is kept, as every fix is that costs speed.
+
+A disk now reaches a request's deadline at half the slowness. With every fsync delayed by 900 ms, an independent tester, a model, saw 15 of 17 payments get 503 where 0.6.0 answered all. In our own run, five payments each at
+200, 400 and 600 ms were answered at once. At 900 ms two of five needed three tries, and each paid once.
