@@ -30,6 +30,7 @@ public final class Machine {
     private SimulatedDisk memory;
     private @Nullable SimulatedProcess process;
     private long bootId;
+    private int boots;
     private long bootNanos;
     private long clockErrorMicros;
     private long turnNanos = Duration.ofMillis(1).toNanos() / 4;
@@ -64,6 +65,10 @@ public final class Machine {
     /** Changes at every boot. */
     public long bootId() {
         return bootId;
+    }
+
+    public boolean hasRebooted() {
+        return boots > 1;
     }
 
     /** Null if none is running. */
@@ -206,6 +211,7 @@ public final class Machine {
     }
 
     private SimulatedDisk boot() {
+        boots++;
         bootId = scheduler.random().nextLong();
         bootNanos = scheduler.random().nextLong() >> 8;
         return new SimulatedDisk(scheduler.random().split(), () -> false);

@@ -141,6 +141,7 @@ final class HiddenStopsTest extends LedgerScript {
         reboot(40 * SECOND, -40 * SECOND);
         world.await(gateway.submit("late", late).exceptionally(_ -> null));
         assertThat(balance(shop)).as("late captures").isZero();
+        assertThatThrownBy(() -> submit(payment(ann, shop, 900, 0))).hasMessageContaining("the time is in doubt");
 
         stop(0, 0);
         assertThatThrownBy(() -> submit("timely", timely)).hasMessageContaining("cluster advance-time");

@@ -182,7 +182,9 @@ abstract class LossStory {
         } catch (Unavailable putOff) {
             assertThat(putOff).hasMessageContaining("cluster end-resending");
             assertThat(world.await(gateway.endResending())).isTrue();
-            return world.await(gateway.submit(key, order));
+            Outcome<Recorded> outcome = world.await(gateway.submit(key, order));
+            assertThat(outcome).as("only a refusal is put off").isInstanceOf(Outcome.Refused.class);
+            return outcome;
         }
     }
 

@@ -190,8 +190,19 @@ final class Callers implements Caller {
     /** Has the operator take the step that an answer names, after a loss or a stop. It is asked for again if it fails. */
     void callOperatorIfAsked(Reply reply) {
         String why = new String(reply.body(), StandardCharsets.UTF_8);
-        if (why.contains("cluster end-resending")) asOperator(Gateway::endResending);
-        if (why.contains("cluster advance-time")) asOperator(Gateway::confirmClocks);
+        if (why.contains("cluster end-resending")) {
+            ledger.diary().require(ledger.wasRecovered(), "Only a recovery waits for resent requests", () -> why);
+            asOperator(Gateway::endResending);
+        }
+        if (why.contains("cluster advance-time")) {
+            ledger.diary().require(ledger.mayLackMonotonicClocks(), "Only reboots need a check of the clocks",
+                    () -> why);
+        }
+        // A debit's answer names no command, but the status does.
+        if ((why.contains("cluster advance-time") || why.contains("the time is in doubt"))
+                && ledger.mayLackMonotonicClocks()) {
+            asOperator(Gateway::confirmClocks);
+        }
     }
 
     private void asOperator(Consumer<Gateway> step) {

@@ -66,6 +66,8 @@ final class Cluster {
     final Lineages lineages = new Lineages(this);
     /** Whether an operator has given up acknowledged writes. */
     boolean lostWrites;
+    /** See {@link SimulatedLedger#wasRecovered}. */
+    boolean wasRecovered;
     /** Whether no node may start again. */
     boolean isGivenUp;
 
@@ -82,6 +84,7 @@ final class Cluster {
     /** @param first a map of which only the format, rules and slots are used */
     Cluster(Simulation simulation, Plan plan, Diary diary, ClusterMap first, NodeProcess.Origin origin) {
         this.simulation = simulation;
+        wasRecovered = !origin.equals(NodeProcess.Origin.NOTHING);
         this.plan = plan;
         this.diary = diary;
         scheduler = simulation.scheduler();
@@ -198,6 +201,7 @@ final class Cluster {
 
     /** Leaves an order to force a quorum, as the command does, unless the node has no replica of the shard. */
     void order(int id, int shard, List<Integer> gone, @Nullable ClusterMap operators, ArchiveTerms terms) {
+        wasRecovered = true;
         boolean unused = Stream.concat(Stream.ofNullable(up(id)).map(NodeProcess::map), Stream.ofNullable(operators))
                 .max(Comparator.comparingLong(ClusterMap::version))
                 .filter(map -> shard < map.placements().size() && map.isNew(shard)).isPresent();

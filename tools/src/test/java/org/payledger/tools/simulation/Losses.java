@@ -117,9 +117,16 @@ final class Losses {
     /** Does what {@code status} asks, once the orders have long waited beside two clocks between which nothing decides. */
     private void correctTiedClocks(long sinceNanos) {
         if (cluster.scheduler.nowNanos() - sinceNanos > Duration.ofSeconds(20).toNanos() && clocks.any(_ -> true)
-                && cluster.running().stream().anyMatch(node -> node.node().cluster().gossip().isTied())) {
+                && cluster.running().stream().anyMatch(this::isTrulyTied)) {
             clocks.putRight();
         }
+    }
+
+    /** Whether it reports a tie, and indeed has just one running neighbour, whose clock is over a second from its own. */
+    private boolean isTrulyTied(NodeProcess node) {
+        List<Integer> others = node.map().neighboursOf(node.id).stream().filter(id -> cluster.up(id) != null).toList();
+        return node.node().cluster().gossip().isTied() && others.size() == 1
+                && Math.abs(cluster.machine(others.getFirst()).wallMicros() - node.machine.wallMicros()) > 1_000_000;
     }
 
     private void loseEverything() {

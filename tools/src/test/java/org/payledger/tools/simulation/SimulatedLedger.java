@@ -44,4 +44,14 @@ interface SimulatedLedger {
 
     /** Whether an operator has given up acknowledged writes, which no caller will send again. */
     boolean hasLostWrites();
+
+    /** Whether a quorum has been ordered forced, or the ledger restored. */
+    default boolean wasRecovered() {
+        return false;
+    }
+
+    /** Whether a stop may have had no monotonic clock to measure it. Bare shards have none. */
+    default boolean mayLackMonotonicClocks() {
+        return true;
+    }
 }

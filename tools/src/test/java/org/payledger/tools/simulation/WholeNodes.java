@@ -101,4 +101,15 @@ record WholeNodes(Cluster cluster) implements SimulatedLedger {
     public boolean hasLostWrites() {
         return cluster.lostWrites;
     }
+
+    @Override
+    public boolean wasRecovered() {
+        return cluster.wasRecovered;
+    }
+
+    @Override
+    public boolean mayLackMonotonicClocks() {
+        return cluster.wasRecovered || cluster.ids().stream().filter(id -> cluster.machine(id).hasRebooted())
+                .count() > cluster.plan.replicas() / 2;
+    }
 }

@@ -155,7 +155,8 @@ public final class Holds {
 
     /** What such holds have set aside. Those funds may be free, so no debit that they would pay is refused for good. */
     Exact doubted(Account account) {
-        return account.sums().held().signum() == 0 ? Exact.ZERO : ages().doubtedAmount(account);
+        Exact held = account.sums().held();
+        return held.signum() == 0 || stops.hidesAges() ? held : ages().doubtedAmount(account);
     }
 
     public Recorded release(Recorded hold, boolean expired) {

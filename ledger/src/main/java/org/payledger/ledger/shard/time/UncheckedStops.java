@@ -59,6 +59,11 @@ public final class UncheckedStops {
             set(new Command.SetRegister(UncheckedStop.REGISTER, register.version(), new byte[0]));
     }
 
+    /** Whether any hold may be older than the clocks say. */
+    public boolean hidesAges() {
+        return hidesAgeOf(1);
+    }
+
     /** Whether a hold that was placed at a time may be older than the clocks say. */
     public boolean hidesAgeOf(long placedMicros) {
         UncheckedStop stop = latest();
