@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -64,16 +66,16 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
         traffic.burst(5000);
         // A leader that has lost its majority takes a second to notice.
         runFor(random.nextInt(2000, 6000));
-        boolean wasRefused = false;
+        Set<Integer> refused = new HashSet<>();
         for (int tries = 0, voided = 0; tries - voided < 5 && tries < 20 && !leaderless().isEmpty(); tries++) {
             // At first the survivors may be out of each other's reach too.
             if (tries == 0 && random.nextBoolean())
                 cluster.isolate(cluster.running().get(random.nextInt(cluster.running().size())).id);
-            wasRefused |= cluster.toString().contains("The archive of shard");
             Map<Holder, NodeProcess> ordered = new HashMap<>();
             for (int shard : leaderless()) {
                 for (NodeProcess node : cluster.running()) {
-                    order(node.id, shard, wasRefused);
+                    if (tries > 0 && wasRefusedForTheArchive(node.id, shard)) refused.add(shard);
+                    order(node.id, shard, refused.contains(shard));
                     var copy = new Holder(node.id, shard);
                     if (cluster.hasUnreadOrder(copy)) ordered.put(copy, node);
                 }
@@ -139,14 +141,18 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
         order(id, shard, false);
     }
 
-    /** @param wasRefused whether an earlier order for this loss could not use the archive */
+    /** @param wasRefused whether an earlier order for this shard and loss could not use the archive */
     private void order(int id, int shard, boolean wasRefused) {
         List<Integer> gone = cluster.stopped();
         boolean doesWithout = wasRefused || !cluster.bucket.failing.isEmpty()
-                || cluster.answerToOrder(new Holder(id, shard)).orElse("").contains("The archive of shard");
+                || wasRefusedForTheArchive(id, shard);
         // The operator's map may be out of date.
         cluster.order(id, shard, gone, id % 2 == 0 ? cluster.firstMapOf(id) : cluster.map(),
                 doesWithout ? ArchiveTerms.WITHOUT : ArchiveTerms.BY_THE_MAP);
+    }
+
+    private boolean wasRefusedForTheArchive(int id, int shard) {
+        return cluster.answerToOrder(new Holder(id, shard)).orElse("").contains("The archive of shard");
     }
 
     private void runFor(long millis) {
