@@ -11,4 +11,4 @@ A file that cannot be read is given up only once that has lasted and no peer cou
 
 **Tests.** `RepairTest.damageToOldLogOnTwoReplicasIsLeftBehindAtAStart`. Its control is `damageToLogThatNoCheckpointCoversIsKept`.
 
-**Cost.** A follower that lacks that old log gets a checkpoint instead. Damage after the checkpoint on two replicas is still the loss of a majority's disks.
+**Cost.** A follower that lacks that old log gets a checkpoint instead. Damage after the checkpoint [needs a copy of the state](two-damaged-replicas-stop-a-shard.md).

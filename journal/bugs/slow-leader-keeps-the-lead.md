@@ -26,3 +26,5 @@ busy measures no stalls at all. A node now tells of its worst second in the last
 **Cost.** One loop reads a file of the kernel's about 40 times a second. A node that sends its callers elsewhere cuts their streams.
 
 **What is left.** A processor that is simply slower withholds nothing, and is judged by a median of 15 s.
+A tester stopped a lightly loaded leader for 14 ms of every 20, and it kept the lead for 17 s or more, while payments took about 7 ms. With 70 ms of every 100 the lead moved in 0.2 s.
+A stopped process shows only as its timer's lateness, which is small for short stops. This is not fixed. The manual's new sentence had claimed it, and was corrected.

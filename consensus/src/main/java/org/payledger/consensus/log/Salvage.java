@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
 import org.payledger.consensus.core.Entry;
+import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Position;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.UnreadableFile;
@@ -15,10 +16,28 @@ import org.payledger.storage.files.UnreadableFile;
  * it is after {@link Log#tidy}.
  */
 public final class Salvage {
+    @FunctionalInterface
+    private interface Need {
+        boolean isMetBy(Contents rest, Log.Format format) throws IOException;
+    }
+
     private Salvage() {}
 
     /** Returns false, and deletes nothing, unless sound files hold all that comes after a checkpoint's last entry. */
     public static boolean after(Position checkpoint, Path directory, Supplier<Log.Format> earlier) throws IOException {
+        return keep((rest, format) -> goesOnFrom(checkpoint, rest, format), directory, earlier);
+    }
+
+    /** The same for another replica's checkpoint, whose last entry the sound files must hold too. */
+    public static boolean holding(Lineage lineage, Position last, Path directory, Supplier<Log.Format> earlier) throws IOException {
+        return keep((rest, _) -> {
+            Change.Start start = rest.restate();
+            Contents.Slot slot = rest.slot(last.index());
+            return start != null && start.state().lineage().equals(lineage) && slot != null && slot.entry().position().equals(last);
+        }, directory, earlier);
+    }
+
+    private static boolean keep(Need need, Path directory, Supplier<Log.Format> earlier) throws IOException {
         List<Path> all = SegmentFiles.in(directory);
         long suspect = 0;
         for (int first = 0; first < all.size(); first++) {
@@ -33,7 +52,7 @@ public final class Salvage {
                     suspect = files.highestNumber();
                     continue;
                 }
-                if (first == 0 || !goesOnFrom(checkpoint, scan.contents, format)) return false;
+                if (first == 0 || !need.isMetBy(scan.contents, format)) return false;
             }
             for (Path old : all.subList(0, first)) {
                 Files.delete(old);

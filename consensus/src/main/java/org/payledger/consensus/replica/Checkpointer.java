@@ -149,6 +149,7 @@ final class Checkpointer {
     }
 
     CompletableFuture<byte[]> serve(Request.OfCheckpoint request) {
+        if (request.index() == Request.OfCheckpoint.FRESH) return request().thenApply(_ -> latest().encode());
         Manifest manifest = kept.get(request.index());
         if (manifest == null) return Jobs.refusal("checkpoint " + request.index() + " is gone");
         if (request.part() == Request.Part.MANIFEST) return CompletableFuture.completedFuture(manifest.encode());

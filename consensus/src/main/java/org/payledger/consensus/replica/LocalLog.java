@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -124,9 +125,13 @@ final class LocalLog implements AppliedLog {
 
     @Override
     public CompletableFuture<Boolean> mend(LogMark mark, Path checkpoint) {
+        return mend(new Plan.Mend(mark, checkpoint, OptionalInt.empty()));
+    }
+
+    CompletableFuture<Boolean> mend(Plan.Mend plan) {
         return onLoop(() -> {
             if (!repair.mayBeMended() || mending != null) return CompletableFuture.completedFuture(false);
-            var begun = new Mending(new Plan.Mend(mark, checkpoint), new CompletableFuture<>());
+            var begun = new Mending(plan, new CompletableFuture<>());
             mending = begun;
             return begun.done;
         });

@@ -41,6 +41,7 @@ final class LocalReplica<A> implements Replica<A> {
     private final StateMachine<A> machine;
     private final ForcedQuorum order;
     private final Repair repair;
+    private final Rescue rescue;
     private final StatusBoard board;
     private final LocalLog appliedLog;
     private final ReplicaClock clock;
@@ -76,7 +77,8 @@ final class LocalReplica<A> implements Replica<A> {
         repair = new Repair(site, clock, this::open);
         appliedLog = new LocalLog(loop, machine, this::run, this::lineage, repair, order, this::reopen);
         board = new StatusBoard(site.group(), machine, repair.damage, order);
-        peers = new PeerMessages(this, order, repair);
+        rescue = new Rescue(site, machine, repair, appliedLog::mend);
+        peers = new PeerMessages(this, order, repair, rescue);
         jobs = new Jobs(loop, this::halted);
     }
 
@@ -250,7 +252,7 @@ final class LocalReplica<A> implements Replica<A> {
             repair.endWaiting(plan);
             jobs.halt(new Halt(Remedy.RESTART, "it was closed"));
             board.show(Phase.HALTED, "it was closed");
-            jobs.drained().thenCompose(_ -> closeFiles()).handle((_, _) -> clock.advance())
+            CompletableFuture.allOf(jobs.drained(), rescue.stop()).thenCompose(_ -> closeFiles()).handle((_, _) -> clock.advance())
                     .thenCompose(_ -> loop.offload(Loop.Workers.URGENT, Jobs.callable(lastStamp(clock.wallMicros()))))
                     .whenComplete((_, _) -> stopped.complete(null));
         });

@@ -10,6 +10,7 @@ import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
 import org.payledger.consensus.core.Entry;
 import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Membership;
 import org.payledger.consensus.core.Position;
 import org.payledger.consensus.core.RaftLog;
 import org.payledger.consensus.log.Damaged;
@@ -30,10 +31,14 @@ record LogReader(Loop loop, Jobs jobs, RaftLog log, Log disk, Applier<?> applier
         return new Position(mark.term(), mark.index(), mark.hash());
     }
 
+    static LogMark markOf(Lineage lineage, Position last, Membership members) {
+        return new LogMark(lineage.forcedQuorums(), lineage.id(), lineage.fromIndex(), last.term(), last.index(),
+                last.hash(), members.encode());
+    }
+
     LogMark end() {
         Position last = log.at(applier.applied());
-        return new LogMark(lineage.forcedQuorums(), lineage.id(), lineage.fromIndex(), last.term(), last.index(),
-                last.hash(), log.membersAt(last.index()).encode());
+        return markOf(lineage, last, log.membersAt(last.index()));
     }
 
     CompletableFuture<Optional<List<LogEntry>>> read(long after, long afterHash, LogMark upTo, int bytes) {

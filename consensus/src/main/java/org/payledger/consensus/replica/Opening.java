@@ -3,6 +3,7 @@ package org.payledger.consensus.replica;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.LogMark;
@@ -48,8 +49,8 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         /** After another plan, a state from outside the group becomes the latest checkpoint. */
         record Adopt(Plan first, LogMark mark, Path checkpoint) implements Plan {}
 
-        /** A state from outside the group takes the place of a damaged one. */
-        record Mend(LogMark mark, Path checkpoint) implements Plan {}
+        /** A copy takes the place of a damaged state. It has an origin if it is a peer's. */
+        record Mend(LogMark mark, Path checkpoint, OptionalInt origin) implements Plan {}
 
         /** For a running replica that has learned of a lineage which overrules its own. */
         static Plan overruled(Lineage own, RaftLog log, Lineage theirs) {
@@ -102,11 +103,11 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         // The plan may take an unread order away with the other files.
         boolean ordered = directory.orders().isGiven();
         prepare(plan);
-        if (plan instanceof Plan.Mend(LogMark mark, Path state)) {
+        if (plan instanceof Plan.Mend(LogMark mark, Path state, OptionalInt origin)) {
             ReplicaFiles.requireEntry(site, mark);
             LOG.warn("Group {} replaces its damaged state with a copy as of entry {}", site.group(), mark.index());
             machine.restore(null);
-            directory.origin().write(new Origin(site.self(), nonce | 1));
+            directory.origin().write(new Origin(origin.orElse(site.self()), nonce | 1));
             directory.replaceCheckpoints(state,
                     Manifest.of(LogReader.positionOf(mark), Membership.decode(mark.members())), nonce);
         }

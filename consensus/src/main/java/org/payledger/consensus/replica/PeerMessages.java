@@ -13,11 +13,13 @@ final class PeerMessages {
     private final Site site;
     private final ForcedQuorum order;
     private final Repair repair;
+    private final Rescue rescue;
 
-    PeerMessages(LocalReplica<?> replica, ForcedQuorum order, Repair repair) {
+    PeerMessages(LocalReplica<?> replica, ForcedQuorum order, Repair repair, Rescue rescue) {
         this.replica = replica;
         this.order = order;
         this.repair = repair;
+        this.rescue = rescue;
         site = replica.site;
     }
 
@@ -28,7 +30,9 @@ final class PeerMessages {
         Run<?> running = replica.run();
         if (packet.lineage().overrules(lineage) && !packet.overrules(lineage)) return;
         if (running == null) {
-            if (message != null) repair.receive(from, lineage, packet.lineage(), message);
+            if (message == null) return;
+            if (packet.lineage().equals(lineage)) rescue.receive(from, lineage, message);
+            repair.receive(from, lineage, packet.lineage(), message);
         } else if (packet.lineage().overrules(lineage)) {
             if ((running.holdsUnclaimedHistory() || order.isPledged()) && !packet.showsLeader()) return;
             replica.restart(Plan.overruled(lineage, running.raft.log(), packet.lineage()),

@@ -81,15 +81,18 @@ record ReplicaFiles(Log log, Manifest checkpoint) implements Closeable {
                 EarlierFiles::new);
     }
 
-    /** Throws a {@link Halt} unless the log holds a mark's entry, and therefore all that the replica has after it. */
+    /** Throws a {@link Halt} unless the log holds a mark's entry, and therefore all that the replica has after it. Damaged log before that entry is given up. */
     static void requireEntry(Site site, LogMark mark) throws IOException {
+        site.directory().checkNotCondemned();
         try (Log log = openLog(site, new EarlierFiles())) {
-            site.directory().checkNotCondemned();
             if (!LogReader.positionOf(mark).equals(log.at(mark.index()))
                     || !LogReader.lineageOf(mark).equals(log.state().lineage())) {
                 throw new Halt(Halt.Remedy.RESTART,
                         "its log does not hold entry " + mark.index() + ", with which the copy ends");
             }
+        } catch (Damaged | UnreadableFile e) {
+            if (!Salvage.holding(LogReader.lineageOf(mark), LogReader.positionOf(mark), site.directory().log(), EarlierFiles::new)) throw e;
+            LOG.warn("Group {} has given up some log, which a copy of the state covers: {}", site.group(), e.getMessage());
         }
     }
 

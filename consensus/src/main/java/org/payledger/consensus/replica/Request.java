@@ -69,7 +69,10 @@ sealed interface Request {
 
     /** Asks about the checkpoint at an index. */
     @Tag(4)
-    record OfCheckpoint(long index, Part part, int file, long offset, int length) implements Request {}
+    record OfCheckpoint(long index, Part part, int file, long offset, int length) implements Request {
+        /** In place of an index, asks for the manifest of all that the peer has applied. Earlier releases refuse it. */
+        static final long FRESH = Long.MAX_VALUE;
+    }
 
     /** Asks for the origin of the peer's state. Release 0.4.0 refuses it. */
     @Tag(9)

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.core.Trust;
 import org.payledger.storage.files.Disk;
@@ -18,6 +19,10 @@ import org.payledger.storage.files.UnreadableFile;
 
 /** Damage beside another fault, and sectors that the disk cannot read. */
 class RepairTest {
+    enum Harm {
+        MANIFEST, MISSING_FILE, RECENT_LOG
+    }
+
     private static final String FIRST_LINE = "line 1 ";
 
     private final Group group = new Group(1, 3);
@@ -101,6 +106,61 @@ class RepairTest {
         group.hint.forEach(this::assertWell);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void oneSoundReplicaMendsTwoThatCannotStart(Harm harm) throws IOException {
+        group.hint.forEach(node -> group.await(group.replica(node).checkpoint()));
+        writePastTheCache();
+        group.awaitAgreement();
+        group.losePower(0, 1, 2);
+        spoil(1, harm);
+        spoil(2, harm);
+        group.startAll();
+
+        group.write(1);
+        group.awaitAgreement();
+        group.runFor(60_000);
+        group.hint.forEach(this::assertWell);
+        assertThat(group.hint).allMatch(node -> group.replica(node).origin().node() == 0);
+    }
+
+    @Test
+    void replicasThatAreMendedByOneThatLagsKeepWhatItLacks() throws IOException {
+        int behind = group.followers().getFirst();
+        List<Integer> damaged = List.of(group.leader(), group.followers().getLast());
+        group.lost = letter -> letter.to() == behind;
+        group.write(3);
+        damaged.forEach(node -> group.await(group.replica(node).checkpoint()));
+        long last = group.replica(group.leader()).lastIndex();
+        group.kill(0, 1, 2);
+        for (int node : damaged)
+            spoil(node, Harm.MANIFEST);
+        group.lost = _ -> false;
+        group.startAll();
+
+        group.write(1);
+        group.awaitAgreement();
+        assertThat(group.replica(behind).lastIndex()).isGreaterThan(last);
+    }
+
+    @Test
+    void aReplicaThatLacksTheDamagedEntriesMendsNobody() throws IOException {
+        int behind = group.followers().getFirst();
+        List<Integer> damaged = List.of(group.leader(), group.followers().getLast());
+        group.kill(behind);
+        writePastTheCache();
+        for (int node : damaged) {
+            group.kill(node);
+            spoil(node, Harm.RECENT_LOG);
+        }
+        List<Path> files = Disk.list(group.directory(damaged.getFirst()).log());
+        group.startAll();
+
+        group.runFor(60_000);
+        assertThat(damaged).allSatisfy(node -> assertThat(group.status(node).problem()).contains("is damaged"));
+        assertThat(Disk.list(group.directory(damaged.getFirst()).log())).isEqualTo(files);
+    }
+
     @Test
     void damageToLogThatNoCheckpointCoversIsKept() throws IOException {
         group.hint.forEach(node -> group.await(group.replica(node).checkpoint()));
@@ -173,6 +233,18 @@ class RepairTest {
         for (int i = 0; i < 10; i++)
             assertThat(group.await(group.propose(group.leader(), 20_000))).isTrue();
         group.runFor(50);
+    }
+
+    private void spoil(int node, Harm harm) throws IOException {
+        group.hurt.add(node);
+        if (harm == Harm.RECENT_LOG) {
+            spoilTheFirstLine(node, false);
+            return;
+        }
+        for (Path file : Disk.filesUnder(group.directory(node).checkpoints().directory())) {
+            if (harm == Harm.MANIFEST && file.endsWith("manifest")) Group.flipBit(file, 10);
+            if (harm == Harm.MISSING_FILE && !file.endsWith("manifest")) Files.delete(file);
+        }
     }
 
     private void spoilTheFirstLine(int node, boolean unreadable) throws IOException {
