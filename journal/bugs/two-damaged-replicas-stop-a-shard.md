@@ -16,4 +16,4 @@ We did not let it vote from its log alone. A sound replica that lags could then 
 
 **Cost.** A request for a manifest has a new form, which earlier releases refuse. The copy goes one chunk at a time, and needs room beside the old state. All replicas then have one origin.
 
-**What is left.** Damage in the last file of the log, on a majority of the replicas, still needs a forced quorum. Nothing then shows what they had promised.
+**What is left.** Damage in the last file of the log, on a majority of the replicas, still needs a forced quorum. Nothing then shows what they had promised (`oneSoundReplicaMendsTwoWhoseLastLogFileIsDamaged`).

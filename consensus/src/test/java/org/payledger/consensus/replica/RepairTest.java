@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.core.Trust;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.UnreadableFile;
+import org.payledger.testkit.KnownIssue;
 
 /** Damage beside another fault, and sectors that the disk cannot read. */
 class RepairTest {
@@ -159,6 +160,19 @@ class RepairTest {
         group.runFor(60_000);
         assertThat(damaged).allSatisfy(node -> assertThat(group.status(node).problem()).contains("is damaged"));
         assertThat(Disk.list(group.directory(damaged.getFirst()).log())).isEqualTo(files);
+    }
+
+    @Test
+    @KnownIssue(symptom = "waited for one leader")
+    void oneSoundReplicaMendsTwoWhoseLastLogFileIsDamaged() throws IOException {
+        group.write(3);
+        group.awaitAgreement();
+        group.kill(0, 1, 2);
+        spoil(1, Harm.RECENT_LOG);
+        spoil(2, Harm.RECENT_LOG);
+        group.startAll();
+
+        group.write(1);
     }
 
     @Test
