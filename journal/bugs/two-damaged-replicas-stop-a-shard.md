@@ -13,6 +13,7 @@ copy's last entry, with the same hash and lineage, and be sound from there on. I
 We did not let it vote from its log alone. A sound replica that lags could then never be elected, and the others cannot lead.
 
 **Tests.** `RepairTest.oneSoundReplicaMendsTwoThatCannotStart` and `replicasThatAreMendedByOneThatLagsKeepWhatItLacks`. Their control is `aReplicaThatLacksTheDamagedEntriesMendsNobody`.
+`ComingBackTest.emptyDisksNeverFoundAGroupAndDamagedFilesAreLeftAlone` demanded no leader in just such a case. It now damages the log's last file, with the same checks, and its old case is a test that demands the repair.
 
 **Cost.** A request for a manifest has a new form, which earlier releases refuse. The copy goes one chunk at a time, and needs room beside the old state. All replicas then have one origin.
 

@@ -29,11 +29,13 @@ public final class Salvage {
     }
 
     /** The same for another replica's checkpoint, whose last entry the sound files must hold too. */
-    public static boolean holding(Lineage lineage, Position last, Path directory, Supplier<Log.Format> earlier) throws IOException {
+    public static boolean holding(Lineage lineage, Position last, Path directory, Supplier<Log.Format> earlier)
+            throws IOException {
         return keep((rest, _) -> {
             Change.Start start = rest.restate();
             Contents.Slot slot = rest.slot(last.index());
-            return start != null && start.state().lineage().equals(lineage) && slot != null && slot.entry().position().equals(last);
+            return start != null && start.state().lineage().equals(lineage) && slot != null
+                    && slot.entry().position().equals(last);
         }, directory, earlier);
     }
 

@@ -252,7 +252,8 @@ final class LocalReplica<A> implements Replica<A> {
             repair.endWaiting(plan);
             jobs.halt(new Halt(Remedy.RESTART, "it was closed"));
             board.show(Phase.HALTED, "it was closed");
-            CompletableFuture.allOf(jobs.drained(), rescue.stop()).thenCompose(_ -> closeFiles()).handle((_, _) -> clock.advance())
+            CompletableFuture.allOf(jobs.drained(), rescue.stop()).thenCompose(_ -> closeFiles())
+                    .handle((_, _) -> clock.advance())
                     .thenCompose(_ -> loop.offload(Loop.Workers.URGENT, Jobs.callable(lastStamp(clock.wallMicros()))))
                     .whenComplete((_, _) -> stopped.complete(null));
         });

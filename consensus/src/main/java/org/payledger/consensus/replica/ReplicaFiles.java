@@ -91,8 +91,11 @@ record ReplicaFiles(Log log, Manifest checkpoint) implements Closeable {
                         "its log does not hold entry " + mark.index() + ", with which the copy ends");
             }
         } catch (Damaged | UnreadableFile e) {
-            if (!Salvage.holding(LogReader.lineageOf(mark), LogReader.positionOf(mark), site.directory().log(), EarlierFiles::new)) throw e;
-            LOG.warn("Group {} has given up some log, which a copy of the state covers: {}", site.group(), e.getMessage());
+            if (!Salvage.holding(LogReader.lineageOf(mark), LogReader.positionOf(mark), site.directory().log(),
+                    EarlierFiles::new))
+                throw e;
+            LOG.warn("Group {} has given up some log, which a copy of the state covers: {}", site.group(),
+                    e.getMessage());
         }
     }
 

@@ -90,7 +90,8 @@ final class Rescue {
         }
 
         void begin() {
-            LOG.warn("Group {} has no leader to rebuild this replica, so it copies the state of node {}", site.group(), source);
+            LOG.warn("Group {} has no leader to rebuild this replica, so it copies the state of node {}", site.group(),
+                    source);
             long nonce = site.loop().random().nextLong();
             when(site.ask(source, new Request.Whence()), origin -> {
                 originNode = OriginFile.CODEC.decode(origin).node();
@@ -104,7 +105,8 @@ final class Rescue {
 
         private void copy(List<Integer> missing, long offset) {
             if (missing.isEmpty()) {
-                jobs.offload(Loop.Workers.BACKGROUND, this::firstDamaged, found -> found.ifPresentOrElse(this::reject, this::install));
+                jobs.offload(Loop.Workers.BACKGROUND, this::firstDamaged,
+                        found -> found.ifPresentOrElse(this::reject, this::install));
                 return;
             }
             int number = missing.getFirst();
@@ -117,7 +119,8 @@ final class Rescue {
             }, sound -> {
                 if (!sound) reject(number);
                 else if (last) copy(missing.subList(1, missing.size()), 0);
-                else copy(missing, offset + length);
+                else
+                    copy(missing, offset + length);
             }));
         }
 
@@ -142,7 +145,8 @@ final class Rescue {
             if (!isWanted()) return;
             mend.apply(plan).whenComplete((mended, failure) -> {
                 if (failure != null) jobs.halt(Halt.of(failure));
-                else end(mended ? "it has mended the replica" : "the replica has other files by now");
+                else
+                    end(mended ? "it has mended the replica" : "the replica has other files by now");
                 if (failure == null) reset();
             });
         }

@@ -234,11 +234,22 @@ class ComingBackTest {
     }
 
     @Test
+    void anEmptyDiskIsFilledOnceTheSoundReplicaHasMendedTheOthersOldLog() throws IOException {
+        group.kill(0, 1, 2);
+        group.machine(0).disk().erase();
+        group.hurt.add(1);
+        Group.flipBit(Disk.list(group.directory(1).log()).get(1), 30);
+        group.startAll();
+        group.write(1);
+        group.awaitAgreement();
+    }
+
+    @Test
     void emptyDisksNeverFoundAGroupAndDamagedFilesAreLeftAlone() throws IOException {
         group.kill(0, 1, 2);
         group.machine(0).disk().erase();
         group.hurt.add(1);
-        Path segment = Disk.list(group.directory(1).log()).get(1);
+        Path segment = Disk.list(group.directory(1).log()).getLast();
         Group.flipBit(segment, 30);
         group.startAll();
         group.assertNoLeader();

@@ -165,6 +165,7 @@ class RepairTest {
     @Test
     @KnownIssue(symptom = "waited for one leader")
     void oneSoundReplicaMendsTwoWhoseLastLogFileIsDamaged() throws IOException {
+        group.await(group.propose(group.leader(), 1));
         group.write(3);
         group.awaitAgreement();
         group.kill(0, 1, 2);
