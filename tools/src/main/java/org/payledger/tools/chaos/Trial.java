@@ -136,7 +136,7 @@ final class Trial {
                 List<Integer> stopped = nemesis.reviveStopped();
                 findings.expect(RECOVERY, stopped.isEmpty(), () -> "nodes " + stopped + " exited during " + name);
                 // Another fault on top could take a second replica's data, which no promise covers.
-                health.await(PATIENCE);
+                health.awaitService(PATIENCE);
             } finally {
                 episodes.add(new Episode(name, done.victim(), window, recorder.now()));
             }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.payledger.tools.chaos.check.Findings;
 import org.payledger.tools.chaos.check.Promise;
@@ -40,14 +41,24 @@ public final class Health implements AutoCloseable {
     }
 
     /** Waits until every node says that it has caught up and can serve. */
+    public void awaitService(Duration patience) throws InterruptedException, TimeoutException {
+        await(state -> !state.equals("down"), patience);
+    }
+
+    /** The same, and until every new copy has been compared. */
     public void await(Duration patience) throws InterruptedException, TimeoutException {
+        await("up"::equals, patience);
+    }
+
+    private void await(Predicate<String> goodState, Duration patience) throws InterruptedException, TimeoutException {
         long deadline = System.nanoTime() + patience.toNanos();
         while (true) {
             List<Response> answers = IntStream.range(0, nodes).mapToObj(node -> get(node, "/health")).toList();
             if (answers.stream().allMatch(answer -> answer.status() == 200)) {
                 // A node is healthy even while one of its shards is not.
                 answers = List.of(get(0, "/v1/status"));
-                if (allServe(answers.getFirst()) && IntStream.range(0, nodes).allMatch(this::isCaughtUp)) return;
+                if (allServe(answers.getFirst(), goodState) && IntStream.range(0, nodes).allMatch(this::isCaughtUp))
+                    return;
             }
             if (System.nanoTime() - deadline > 0) throw new TimeoutException("not every node is healthy: " + answers);
             Thread.sleep(100);
@@ -69,10 +80,10 @@ public final class Health implements AutoCloseable {
         }
     }
 
-    private static boolean allServe(Response answer) {
+    private static boolean allServe(Response answer, Predicate<String> goodState) {
         if (answer.status() != 200) return false;
         JsonNode status = Views.JSON.readTree(answer.body());
-        return status.path("nodes").valueStream().noneMatch(node -> node.path("state").asString().equals("down"))
+        return status.path("nodes").valueStream().map(node -> node.path("state").asString()).allMatch(goodState)
                 && status.path("shards").valueStream().allMatch(shard -> shard.path("leader").isNumber());
     }
 
