@@ -32,3 +32,12 @@ that delay too, but most waits were near 2.8 s. A seed that has a timed fault ju
 | The same | 10418226673 | Stopped by us after about 80 s, for want of cores |
 | With fewer reads for a page | 10000731905, with `--evict` | **Failed** in the same way, with 19 statements. This copy of the test then read the rest in full pages, and every other promise held |
 | 80a84682, whose test does that once the traffic stops | 2034650786 | Passed |
+
+**With the earlier spacing again.** The test no longer waits for copies to be compared between two faults. These runs had only four cores, so they used less than the default load, and builds and tests shared
+the cores for part of the first and the last. All kept every promise about money and answers, and all **failed** the check of payments in time.
+
+| Options | Answered in time | Cause |
+|---|---|---|
+| `--evict --seed 10000731905 --rate 300 --races 45 --warm-up 30 --faults archive-down-in-restarts,greedy-readers,add-shards-clock-ahead` | 41 of 6,504 in `greedy-readers` | The cores were saturated. The profile is flat, with about 1% in fetching evicted history |
+| `--seed 2034650786 --rate 100 --races 15` | 12 of 1,232 in `archive-down`, and 1,555 of 2,401 in `long-outage` | In the first, payments were pipelined behind lists that waited for the archive. Such a list now makes way |
+| The same, after that fix | `archive-down` passed. 1,648 of 2,464 in `long-outage` | Not established. That fault begins 6 s after all nodes are back from a power loss, and their backlog had not gone |
