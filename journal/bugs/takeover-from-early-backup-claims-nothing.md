@@ -11,3 +11,6 @@ cluster, and an account paid out on both.
 
 **Test.** `RestorePurposeTest.aBackupThatNamesNoArchiveTakesOverOnlyOnTheOperatorsWord`. Only the tester's script was seen to fail
 without the fix.
+
+**A second case.** Another tester, a model, took over from a cluster that had turned its archive off, and both paid. That is
+refused in the same way (`TakeOverTest.aClusterThatTurnedItsArchiveOffCannotBeStopped`).

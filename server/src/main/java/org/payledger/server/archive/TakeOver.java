@@ -43,6 +43,7 @@ public final class TakeOver implements AutoCloseable {
     private final List<Place> places = new ArrayList<>();
     private final List<String> unreached = new ArrayList<>();
     private final List<String> successors = new ArrayList<>();
+    private final Map<String, ClusterArchive.Move> lastMoves = new HashMap<>();
     private @Nullable String claim;
 
     private TakeOver(Function<Location, ObjectStore> opener) {
@@ -70,6 +71,10 @@ public final class TakeOver implements AutoCloseable {
                         + " cannot be read: " + FileFailures.describe(e));
             }
         }
+        takeOver.lastMoves.forEach((cluster, move) -> {
+            if (move.successor() == null)
+                takeOver.unreached.add("the cluster " + cluster + " turned its archive off, and went on without it");
+        });
         return takeOver;
     }
 
@@ -129,6 +134,8 @@ public final class TakeOver implements AutoCloseable {
         ClusterArchive archive = archiveAt(place);
         List<Place> leads = new ArrayList<>();
         archive.movedTo(place.location).forEach(next -> leads.add(new Place(next, place.cluster)));
+        archive.moveAfter(0).ifPresent(move -> lastMoves.merge(place.cluster, move,
+                (one, other) -> one.mapVersion() > other.mapVersion() ? one : other));
         for (String cluster : Claims.in(archive).successors()) {
             if (successors.contains(cluster)) continue;
             successors.add(cluster);

@@ -87,6 +87,14 @@ final class TakeOverTest {
         }
     }
 
+    @Test
+    void aClusterThatTurnedItsArchiveOffCannotBeStopped() throws IOException {
+        old.note(new ClusterArchive.Move(5, null));
+        try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
+            assertThat(takeOver.unreached()).singleElement().asString().contains("went on without");
+        }
+    }
+
     private static ClusterArchive begun(Location location) throws IOException {
         var archive = new ClusterArchive(location.open(), "old");
         archive.begin(new ClusterArchive.Origin(1, 0, LedgerRules.defaults(1), SlotMap.even(1)));

@@ -212,14 +212,11 @@ final class RestoreSource {
     /** What the ledger may have done after a time without this archive. */
     private Optional<String> sequelOf(String cluster, long timeMicros) throws IOException {
         var archive = new ClusterArchive(vault.store, cluster);
-        Optional<ClusterArchive.Move> last = archive.moveAfter(0);
-        boolean cameBack = last.map(ClusterArchive.Move::successor)
+        boolean cameBack = archive.moveAfter(0).map(ClusterArchive.Move::successor)
                 .filter(next -> next.location().equals(vault.location.text())).map(ArchiveSettings::sinceMicros)
                 .filter(since -> since < timeMicros).isPresent();
         if (cameBack && Claims.in(archive).successor().isEmpty()) return Optional.empty();
         List<String> others = Sequels.of(new TakeOver.Place(vault.location, cluster), timeMicros);
-        if (!others.isEmpty()) return Optional.of(goesOnIn(others));
-        return last.filter(move -> move.successor() == null)
-                .map(_ -> "the cluster turned this archive off, and went on without it");
+        return others.isEmpty() ? Optional.empty() : Optional.of(goesOnIn(others));
     }
 }
