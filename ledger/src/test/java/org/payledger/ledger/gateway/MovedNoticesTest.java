@@ -25,6 +25,7 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.simulation.World;
+import org.payledger.testkit.KnownIssue;
 
 /** A move of slots, or a gateway's death, changes nothing that a caller can see of parked facts and exceptions. */
 final class MovedNoticesTest extends LedgerScript {
@@ -97,6 +98,18 @@ final class MovedNoticesTest extends LedgerScript {
                 captured == 0 ? Notice.of(REFUND) : new Notice.Refund(Charge.own("c", 80), REFUND, "", 0), () -> true));
         sweepAfter(0);
         assertThat(openCases()).hasSize(left);
+    }
+
+    @Test
+    @KnownIssue(symptom = "the exceptions.*UNMATCHED")
+    void aNoticeThatIsSentAgainAfterOneWithLargerSumsIsWithdrawn() {
+        lose(100, 0);
+        sweepAfter(2 * DAY);
+        submit(key, payment(ann, shop, 100, 0));
+        lose(100, 30);
+        lose(100, 0);
+        sweepAfter(0);
+        assertThat(openCases()).as("the exceptions").isEmpty();
     }
 
     private void lose(long captured, long reinstated) {

@@ -117,10 +117,16 @@ final class Adjustments {
      * one. A running total of no more than the rest shows that nothing else had been refunded.
      */
     boolean isProvenRelease(Adjustment one, List<RefundNotes.Total> totals) {
-        if (charge.captured() == 0 || !one.id().equals(release) || of(one) != Verdict.VOID) return false;
+        if (!isTakenForRelease(one)) return false;
         Origin origin = one.origin();
-        return natures.get(release) == Nature.RELEASE || (!isOfOtherRequest(one) && totals.stream()
-                .anyMatch(total -> total.amount() == charge.rest() && total.time() >= origin.created()));
+        return natures.get(release) == Nature.RELEASE || (!isOfOtherRequest(one)
+                && refunds.stream().anyMatch(seen -> seen.id().equals(release) && seen.request().isEmpty())
+                && totals.stream()
+                        .anyMatch(total -> total.amount() == charge.rest() && total.time() >= origin.created()));
+    }
+
+    boolean isTakenForRelease(Adjustment one) {
+        return charge.captured() > 0 && one.id().equals(release) && of(one) == Verdict.VOID;
     }
 
     /** Whether it is known to have been made by another API request than the capture. */

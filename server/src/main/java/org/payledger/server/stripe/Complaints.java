@@ -179,6 +179,9 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
                 .ifPresent(release -> Recollection.doubted(requests.get(), release)
                         .forEach(request -> complaints
                                 .add(doubtOf(request) + release.id() + " of what was not captured")));
+        file.all().stream().filter(adjustments::isTakenForRelease).filter(file::keepsUnsent).findFirst()
+                .ifPresent(release -> requests.get().stream().filter(request -> request.id().equals(release.id()))
+                        .forEach(request -> complaints.add(doubtOf(request) + "of what was not captured")));
         List<Payout> payouts = adjustments.paidOutOfFailedCharge();
         boolean mayCount = !payouts.isEmpty() && requestsOutliveCharges && !requests.get().isEmpty();
         for (Payout payout : payouts) {

@@ -93,4 +93,35 @@ class StripeLimitsTest extends StripeScript {
         rig.send(capture);
         assertThat(rig.state("k")).isEqualTo("succeeded 3500");
     }
+
+    private void record(String refund) {
+        rig.node.keyed("/v1/refunds", "back", "{'payment':'" + id + "','amount':3000,'refund':'" + refund + "'}");
+    }
+
+    @Test
+    void aRefundThatWasNeverSeenWithoutItsLabelDoesNotFailAsTheRelease() {
+        Sale sale = sale().authorize().captureWithOldSdk(7_000);
+        pushOnly("charge.captured", "charge.refunded");
+        record("own");
+        rig.account.second--;
+        sale.finish(sale.refund(3_000, "succeeded", Map.of("payledger_refund", "own")), true);
+        pushOnly("refund.updated");
+        expect("succeeded 4000");
+    }
+
+    @Test
+    void aRecordedReleaseThatNothingProvesIsListed() {
+        record(sale().authorize().captureWithOldSdk(7_000).lastRefund.getId());
+        pushOnly("charge.captured", "refund.created");
+        expect("succeeded 4000", "contradiction");
+    }
+
+    @Test
+    @KnownIssue(symptom = "refused or listed")
+    void aReleaseThatNothingProvesIsRefusedOrListedIfItIsRecordedLast() {
+        Sale sale = sale().authorize().captureWithOldSdk(7_000);
+        pushOnly("charge.captured", "refund.created");
+        record(sale.lastRefund.getId());
+        assertThat(rig.node.balance("k") == 7_000 || !rig.exceptions().isEmpty()).as("refused or listed").isTrue();
+    }
 }
