@@ -195,7 +195,7 @@ These had not been recorded. Each stays.
 | `MendingAtVersion4Test`, `AwaitedUpgradeTest`, `GuessedTagTest` and `FinalizationTest` lost their cases that stayed at version 4, and `PausedMoverTest` left that version | Nothing is mended or served there |
 | `RescueKeyTest` and `ForcedQuorumOrdersTest` no longer check a noted revocation or an order's silent nodes | `root` always goes off, and every order finalizes |
 | `Aftermath` takes 503 for 402 from a debit of more than an account shows, in a seed whose clocks jumped by days and if the reason is a hold in doubt | That is the wait of a hold's two ages. The debit must still not be paid |
-| In a seed that loses no write, the operator starts the lost nodes if a shard's running replicas are copies of each other | Such a shard answers no order |
+| In a seed that loses no write, the operator starts the lost nodes if a shard's running replicas are copies of each other | ~~Such a shard answers no order~~ Gone, since such a shard now answers |
 | A seed's caller gives up on the statement of a missing account | Only after a loss, and the opening is still checked |
 | `Survivors` does not demand obedience of a deposed leader whose log parted before version 6 or before the last loss | It may lack or remember a milestone. Its committed entries must still be kept |
 | `ReconcileTest.aDisputeMayComeBackInPart` sends the charge first | A dispute's label no longer names its charge's payment |
@@ -536,12 +536,12 @@ The independent tester, a model that wrote none of them, read these changes. Tho
 
 | Change | Verdict |
 |---|---|
-| The resent `up_to` payout | As strict, since the old test demanded an overdraft. A caller that leaves `exactly` out can still get another amount |
+| The resent `up_to` payout | As strict, since the old test demanded an overdraft. ~~A caller that leaves `exactly` out can still get another amount~~ Without `exactly` it now gets 503 until the resending has ended |
 | The late event; disputes after a win; payouts of failed charges | Stricter |
 | CSV files got a final line end | As strict. A cut between rows stays a known issue, with no test |
-| A sole source's wrong row is refused, and not shown right | As strict for answers. A new expected failure pins the lost key |
-| A seed may end in a restore (8c55f755, 80291d65) | **Looser for progress**, in one listed state that was widened after a second seed failed. Stricter for money |
-| A stranded restore is made again as of an earlier time | Sound. If the archive holds no such time, the seed passes with its money unchecked |
+| A sole source's wrong row is refused, and not shown right | As strict for answers. ~~A new expected failure pins the lost key~~ The lost key is now refused too |
+| A seed may end in a restore (8c55f755, 80291d65) | ~~**Looser for progress**, in one listed state that was widened after a second seed failed. Stricter for money~~ Mended. That stall fails a seed again |
+| A stranded restore is made again as of an earlier time | Sound. ~~If the archive holds no such time, the seed passes with its money unchecked~~ It must now hold that time, unless the seed has damaged it |
 | The operator erased a rival, and a story lost two thirds of its seeds | Looser, and both were undone in c73ef1e0 |
 | The operator stops a node with a longer copy, and looks once more | Sound, since the runbook says so |
 | The judge accepts a copy that is being fetched | Slightly wider. It excuses only a refusal |
@@ -562,10 +562,10 @@ signature, a message or the new cluster version. No check that a confirmed payme
 | `SimulationTest` runs up to 60 seeds of losses until one reaches the rare state | The first twelve still run and must pass, so no failure is hidden. That state may become five times rarer unnoticed |
 | `ArchiveCopiesTest` was rewritten, and `ShippingTest` lost its nodes that see different archives | Nothing shows that `--prefer` reaches the node, or that the status names the two groups |
 | `StripeDisputesTest` lost the won dispute that returns 88.00 of 90.00 at no stated rate | It demanded all the money back. Such a return now counts in proportion and is listed, even if only the rate fell |
-| `LateEventsTest` demands a gap for a day whose event was applied | A false alarm is accepted. It still demands that nothing moves |
+| `LateEventsTest` demands a gap for a day whose event was applied | ~~A false alarm is accepted. It still demands that nothing moves~~ Mended. It demands no exception again |
 | Two stories of `HealerTest` have a processor that states its time, and one of `StripeHealingTest` refuses only `/v1/events` | The checks stand, but the former stories are no longer played |
 | `ConsoleTest` demands a refusal for a statement that begins in the future | In step with the rule. It no longer checks the opening balance of an empty period after the last entry |
-| `LedgerTimeTest.aHoldKeepsItsLifeWhenTheThirdClockProvesTheLaterOneRight` | Unchanged, but by its author's account ledger time no longer lags in it, so it shows less |
+| `LedgerTimeTest.aHoldKeepsItsLifeWhenTheThirdClockProvesTheLaterOneRight` | ~~Unchanged, but by its author's account ledger time no longer lags in it, so it shows less~~ Mended. A new case demands a lag of 8 s |
 
 These are as strict, or stricter.
 
@@ -593,7 +593,7 @@ The same reader went on to 6eb48cee. It judged by reading, and ran no seed with 
 
 | Change | Verdict |
 |---|---|
-| The seeds' operator gives the default order again | Mostly mended. With an old map after a loss it names the archive, and an expected failure in `ShippingTest` pins the case that this avoids. It still goes on with `none` after a failed fetch, or after any refusal for the archive's sake in a seed that loses nothing, without judging why |
+| The seeds' operator gives the default order again | Mostly mended. With an old map after a loss it names the archive, and an expected failure in `ShippingTest` pins the case that this avoids. A failed fetch is now judged. It still goes on with `none` after any refusal for the archive's sake in a seed that loses nothing, without judging why |
 | A refusal for the archive's sake is judged by its words | Narrower. It must name a timeout, damage in a damaged archive, or a leader that there was, unless the copy does lack something |
 | The model frees only a request that follows its success in the feed, with the same amount, and gives the payer nothing | As narrow as the rule |
 | `--prefer`, the return of 88.00, the undated processor and the account that is refused everywhere | All are played again. The 88.00 now demands 97.78 of 100.00 and an exception. `ArchiveIdentityTest` has the nodes that see different archives |
@@ -613,5 +613,43 @@ A developer, a model that wrote none of them, read these and mended what it coul
 | The model took 200, 202 or 404 for a notice that names a hold (6847edc3) | Too wide. It now demands 202 exactly while the hold is open. That range's two failing seeds were [the model's fault](bugs/model-forgets-voided-holds.md) |
 | `hardship.sh` waited for the nodes' archives of classes | It kills young nodes again, unless `AGED=1`. The published figures say that they used that, and none was measured again |
 | The fault test waited for copies to be compared, since `status` does | It goes by the nodes' health and their replicas' logs again |
-| `NewDiskTest` skipped itself after a slow start | It then waits for the status, as the runbook says, and makes the same checks |
+| `NewDiskTest` skipped itself after a slow start | It kills the other node at once however slow the start was, and makes the same checks |
 | 20d209a5, c3bd23cf, 81300d29, 8b6d3eeb, a890d1f8 | As strict. One looks for the same kinds in more seeds, one computes the same map once, two add tests, and one follows a default |
+
+## The changes that came with the archive's claims
+
+A developer, a model, who did not write them read each change to an existing test, judge, simulated operator or drill from b62f86c7 to 2305a939. It ran none of them.
+Those not listed add checks, move tests or follow a signature. These were looser, and their authors have narrowed them.
+
+| Change | What it would have missed | Now |
+|---|---|---|
+| The seeds' operator ended the resending or confirmed the clocks whenever a 503 asked | An ordinary fault that makes requests wait for an operator | The first needs an order or a restore, and the second that or reboots of most replicas. Those need not have been at once, and bare shards may always ask |
+| `LossStory` let any request be put off until the resending ends | A wait for one that would succeed | It must then be refused |
+| The operator corrects tied clocks after 20 s, since seed 70000500008 stalled | A false tie | The node must have one running neighbour, whose clock is over 1 s away. **The seeds still avoid that wait** |
+| `JudgedStory` awaited the review before it sent keys again, since 234 seeds met the new 503 | A second payment or a needless refusal during the review | It also sends every key during the review. Only one with no result may wait |
+| The model let a lapsed fact go unlisted if any attempt had no answer | A fact that is neither applied nor listed | It needs an acknowledged repeat. A fact that only may have lapsed can be applied late only if it was sent again |
+| `TwoHistoriesTest` offered disks that went back no second payout | A node that reports them and pays | It offers one before the order and one after |
+| The judge accepted a refusal beside any rival with no claim | A needless refusal before claims begin, or with an archive that answers | It needs the newest map, and a missing claim or a request that really failed |
+| After one refusal for the archive's sake, every shard's orders did without it | A wrong default order on another shard | Only that shard's do. In a seed that loses nothing, that refusal is still not judged |
+| The operator stopped a node with an empty "longer" copy in any shard that was never forced | An empty replica that holds up an order | Only where it did before. **That older excuse remains** |
+| The fault test never waited for copies to be compared | A copy that is never compared | It demands that, except between two faults |
+
+A seed that ends in a restore still passes with that restore's money unchecked if the archive never caught up, or if damage spoils every time that it tries.
+`SimulationTest` runs up to 40 seeds, where it ran four, until a dispute's money has moved four times. The first four must still pass, but that state may become rarer unnoticed.
+
+These are as strict, or stricter.
+
+| Change | Why |
+|---|---|
+| The excuse for an overruled survivor, the repair of the archive before a restore, and the erasing of a copy that a claim bars are gone. A failed fetch is judged | Stricter |
+| The judge accepts "still gets uploads", and a rival that was there when the order was given | Each needs its reason in the simulation's own record, and excuses only a refusal |
+| The operator prefers no archived lineage that it gave up, and stops a longer copy that was declined | The manual says so, and the same checks of money follow |
+| Expected failures of `TwoHistoriesTest`, `RivalInTheArchiveTest`, `DivergenceTest`, `LostMajorityTest` and `StripeCapturesTest` demand a refusal | Each then checks its money |
+| `OldRivalSurvivorTest` demands that an older release's double payment is listed once and never repeated | It was made before the upgrade. By its author's account the test passes without the fix, which `OldLossReviewTest` shows |
+| `HiddenStopsTest`'s expected failure reboots, where it restarted | `LedgerTimeTest` plays the stop that one monotonic clock saw |
+| `LedgerTimeTest` demands a tie of two restarted clocks that are 5 s apart, where it demanded service | That wait is the fix's price. The late capture is still refused |
+| `HoldTimingTest` demands `hold_ended` where it demanded a wait | The hold had expired. A new case keeps the old demand |
+| `DivergenceTest` has a copy and its source serve again, and `ProofTest` refuses until the check ends | Stricter |
+| `ComingBackTest` damages the last log file, where it damaged an old one | The old story stays, and demands the repair with every entry |
+| `Bench` allows unsure votes, and `ReadBackTest` waits for the archive's identity | The bench always had them, and the race must still end both ways |
+| `StripeOrdersTest` tells its stories through `CardStory` | The old ones keep their checks, and gain one of each refund |
