@@ -17,3 +17,6 @@ The raw monotonic clock would have been simpler, but Java cannot read it portabl
 And a clock that gained during an outage was never set back, so a hold ended 2 s early. Peers are now remembered through it, and no replica takes over another's count of an outage.
 That still left 0.6 s on real processes. A correction that came after the first new entry was dropped, so the stopwatch now stands still for as long (`TimekeeperTest`).
 In two further runs no hold ended early, but ledger time was still 0.3 s ahead, for a reason that was not found.
+
+A third tester, a model, showed that a clock which had once been wrong never got its say back, and that the third clock could not undo a vote of two after an outage. A hold ended 2.9 s early or 4.3 s late.
+Suspicion now lasts 15 s, and such a vote can be undone for 10 s (`MedianPaceTest`).

@@ -3,10 +3,11 @@ package org.payledger.server.cluster;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What to add to this node's monotonic clock, so that it runs at the median pace of its neighbours'. A time daemon that slews
- * the date changes that clock's rate too, by as much as a tenth. Of two clocks, the one whose date was last wrong
+ * the date changes that clock's rate too, by as much as a tenth. Of two clocks, the one whose date was lately wrong
  * has no say, or else the slower sets the pace. It reads no clock
  * itself. Thread-safe.
  */
@@ -16,6 +17,10 @@ final class MedianPace {
     private static final long VOTE_MICROS = TimeUnit.MILLISECONDS.toMicros(1500);
     /** What clocks gain on each other during an outage counts once they meet. A longer one has rules of its own. */
     private static final long MEMORY_MICROS = TimeUnit.SECONDS.toMicros(70);
+    /** A slew goes on for a while after the date has come within a second. */
+    private static final long SUSPICION_MICROS = TimeUnit.SECONDS.toMicros(15);
+    /** For so long after an outage, a third clock can still undo what two have decided. */
+    private static final long RETURN_MICROS = TimeUnit.SECONDS.toMicros(10);
     /** A clock that gains or loses more than this part of the time has been rebooted or suspended. */
     private static final int STEEPEST = 4;
 
@@ -28,14 +33,17 @@ final class MedianPace {
     private volatile long correctionMicros;
     private final int self;
     private int suspect = -1;
+    private long suspectedMicros;
+    private @Nullable Long returnedMicros;
 
     MedianPace(int self) {
         this.self = self;
     }
 
     /** Names a node whose date is wrong, and so is likely to be slewed. */
-    synchronized void suspect(int node) {
+    synchronized void suspect(int node, long nowMicros) {
         suspect = node;
+        suspectedMicros = nowMicros;
     }
 
     long correctionMicros() {
@@ -58,13 +66,15 @@ final class MedianPace {
         peers.forEach((id, peer) -> {
             if (heardMicros - peer.heardMicros <= VOTE_MICROS) votes.put(id, peer.gainedMicros);
         });
-        if (votes.size() == 2) votes.remove(suspect);
+        if (old != null && heardMicros - old.heardMicros > VOTE_MICROS) returnedMicros = heardMicros;
+        boolean awaitsThird = votes.size() == 2 && returnedMicros != null && heardMicros - returnedMicros < RETURN_MICROS;
+        if (votes.size() == 2 && heardMicros - suspectedMicros < SUSPICION_MICROS) votes.remove(suspect);
         long[] gains = votes.values().stream().mapToLong(Long::longValue).sorted().toArray();
         long median = gains[(gains.length - 1) / 2];
         correctionMicros += median;
-        ownGainMicros = withinSlack(ownGainMicros - median);
+        ownGainMicros = awaitsThird ? ownGainMicros - median : withinSlack(ownGainMicros - median);
         peers.replaceAll((_, peer) -> new Peer(peer.least, peer.most, peer.heardMicros,
-                heardMicros - peer.heardMicros > VOTE_MICROS
+                awaitsThird || heardMicros - peer.heardMicros > VOTE_MICROS
                         ? peer.gainedMicros - median
                         : withinSlack(peer.gainedMicros - median)));
     }
