@@ -182,7 +182,8 @@ public final class MedianClock {
         for (int node : heardAmong(nodes)) {
             Reading peer = readings.get(node);
             long error = Math.abs((peer == null ? own : peer.dateAt(now)) - agreedMicros);
-            if (error > TieBreak.AGREEMENT_MICROS + (peer == null ? 0 : peer.delayMicros)) pace.suspect(node, now / 1000);
+            if (error > TieBreak.AGREEMENT_MICROS + (peer == null ? 0 : peer.delayMicros))
+                pace.suspect(node, now / 1000);
         }
     }
 

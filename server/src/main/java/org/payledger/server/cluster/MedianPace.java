@@ -67,7 +67,8 @@ final class MedianPace {
             if (heardMicros - peer.heardMicros <= VOTE_MICROS) votes.put(id, peer.gainedMicros);
         });
         if (old != null && heardMicros - old.heardMicros > VOTE_MICROS) returnedMicros = heardMicros;
-        boolean awaitsThird = votes.size() == 2 && returnedMicros != null && heardMicros - returnedMicros < RETURN_MICROS;
+        boolean awaitsThird = votes.size() == 2 && returnedMicros != null
+                && heardMicros - returnedMicros < RETURN_MICROS;
         if (votes.size() == 2 && heardMicros - suspectedMicros < SUSPICION_MICROS) votes.remove(suspect);
         long[] gains = votes.values().stream().mapToLong(Long::longValue).sorted().toArray();
         long median = gains[(gains.length - 1) / 2];

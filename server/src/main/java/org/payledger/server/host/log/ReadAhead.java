@@ -86,7 +86,9 @@ public final class ReadAhead implements Proposals.Log {
     @SuppressWarnings("ReferenceEquality")
     public boolean hasFetched(ByteBuffer entry) {
         long now = state.get().store().layerChanges();
-        fetched.removeIf(each -> each.layerChanges != now);
+        // Pages of filters and indexes that do not fit in memory may have been pushed out while the entry was committed.
+        boolean isCrowded = state.get().store().isShortOfMemory();
+        fetched.removeIf(each -> isCrowded || each.layerChanges != now);
         return entry.arrayOffset() == 0 && fetched.removeIf(each -> each.entry == entry.array());
     }
 
