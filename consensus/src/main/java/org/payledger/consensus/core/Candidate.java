@@ -69,7 +69,9 @@ final class Candidate implements Role {
     /** Short of that, the sure voters may all be behind, and the others' disks may have gone back. */
     private boolean hasSureMajority() {
         Membership members = raft.log.members();
-        return sureVoters() > 0 && sureVoters() + members.away().size() > members.voters().size() / 2;
+        long sure = granted.entrySet().stream().filter(vote -> vote.getValue().trust() == Trust.SURE
+                && members.voters().contains(vote.getKey()) && !members.benched().contains(vote.getKey())).count();
+        return sure > 0 && sure + members.away().size() > members.voters().size() / 2;
     }
 
     /** One shows that no quorum has been forced, since an order leaves each voter stopped or unsure. */

@@ -34,6 +34,7 @@ final class LocalLog implements AppliedLog {
     private final Repair repair;
     private final ForcedQuorum order;
     private final Consumer<Plan> reopen;
+    private final Runnable doubtIfHalted;
     private @Nullable CompletableFuture<Boolean> adoption;
     /** It waits for the next opening of the files. */
     private @Nullable Mending mending;
@@ -41,7 +42,8 @@ final class LocalLog implements AppliedLog {
     /** @param reopen ends the present run, if there is one, and opens the files by a plan */
     LocalLog(Loop loop, StateMachine<?> machine, Supplier<@Nullable Run<?>> runs, Supplier<Lineage> lineage,
             Repair repair, ForcedQuorum order,
-            Consumer<Plan> reopen) {
+            Consumer<Plan> reopen, Runnable doubtIfHalted) {
+        this.doubtIfHalted = doubtIfHalted;
         this.loop = loop;
         this.machine = machine;
         this.runs = runs;
@@ -94,7 +96,10 @@ final class LocalLog implements AppliedLog {
     public void suspend(History history) {
         loop.execute(() -> {
             Run<?> run = runs.get();
-            if (run != null && history.equals(history())) run.handle(run.raft::suspend);
+            if (!history.equals(history())) return;
+            if (run == null) doubtIfHalted.run();
+            else
+                run.handle(run.raft::suspend);
         });
     }
 

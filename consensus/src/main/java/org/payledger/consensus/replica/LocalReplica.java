@@ -75,7 +75,8 @@ final class LocalReplica<A> implements Replica<A> {
         clock = new ReplicaClock(loop, site.timing(), this::doubtMachine);
         order = new ForcedQuorum(site, clock);
         repair = new Repair(site, clock, this::open);
-        appliedLog = new LocalLog(loop, machine, this::run, this::lineage, repair, order, this::reopen);
+        appliedLog = new LocalLog(loop, machine, this::run, this::lineage, repair, order, this::reopen,
+                this::doubtIfHalted);
         board = new StatusBoard(site.group(), machine, repair.damage, order);
         rescue = new Rescue(site, machine, repair, appliedLog::mend);
         peers = new PeerMessages(this, order, repair, rescue);
@@ -444,6 +445,11 @@ final class LocalReplica<A> implements Replica<A> {
         } else {
             order.miss();
         }
+    }
+
+    /** A halted replica cannot be suspended, and its disk may take no mark. Unsure, it has its arbiter asked all the same. */
+    private void doubtIfHalted() {
+        if (halt != null && halt.remedy != Remedy.RESTART) site.witness().revoke();
     }
 
     private void doubtMachine() {

@@ -340,8 +340,42 @@ final class OneHistoryTest {
         assertNeverLed();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicasThatWereHaltedByFullDisksHeedAClaim(boolean restart) throws IOException {
+        cluster.ids().forEach(id -> {
+            cluster.invariants.excuse(id, Invariants.Excuse.DISK_ERRORS);
+            cluster.machine(id).disk().setFull(true);
+        });
+        script.runFor(10);
+        Claims.make(stored, Claims.ofTakeOver("new"));
+        script.runFor(6);
+
+        if (restart) script.kill(0, 1, 2);
+        cluster.ids().forEach(id -> cluster.machine(id).disk().setFull(false));
+        script.start(0, 1, 2);
+
+        assertNeverLed();
+    }
+
     @Test
-    void aLaggardThatKeptRunningDoesNotServeBesideDisksThatWentBack() {
+    @KnownIssue(symptom = "a leader.*to be false")
+    void returningNodesDoNotElectOneThatCannotReadTheClaim() throws IOException {
+        archive.bucket.failing.put(0, 1.0);
+        List.of(1, 2).forEach(id -> cluster.machine(id).losePower());
+        Claims.make(stored, Claims.ofTakeOver("new"));
+        script.runFor(20);
+
+        script.start(1, 2);
+
+        assertNeverLed();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 25})
+    void aLaggardThatKeptRunningDoesNotServeBesideDisksThatWentBack(int secondsAway) {
+        cluster.isolate(2);
+        script.runFor(secondsAway);
         putTheOthersBackAfterADeposit();
 
         assertNeverLed();
