@@ -32,3 +32,6 @@ is listed too if it names the key, since nothing tells it from the old one's. Th
 notice had named the first use, and the rows' filters stayed in memory for good. Rows that start with the key would need a scan, which passes over the
 whole memtable for each notice. Listing every refund that names a key, once the ledger is a month old, stops all of them for callers who never
 reuse a key. Searching the journal reads every shard's whole history for each notice.
+
+**What that fix broke.** An independent tester, a model, found that such a ledger also refused a success by key that named its charge, so new card payments stayed pending. A charge in the ledger's
+own format has no age. Successes are now spared whatever their form (`BackfillTest.aLedgerWithUntracedKeysStillTakesAChargesSuccessByKey`).

@@ -20,8 +20,10 @@ import org.payledger.ledger.gateway.janitor.Backfiller;
 import org.payledger.ledger.gateway.janitor.FailedCharges;
 import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Case;
+import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.ShardStatus;
@@ -67,6 +69,18 @@ final class BackfillTest extends LedgerScript {
         sweepAfter(40 * DAY);
         pay(key);
         assertThat(refund(key)).isEqualTo(Delivery.APPLIED);
+    }
+
+    @Test
+    void aLedgerWithUntracedKeysStillTakesAChargesSuccessByKey() {
+        open(RuleVersion.LATEST);
+        for (int shard = 0; shard < 4; shard++)
+            world.send(shard, UntracedKeys.set(Register.UNSET, true));
+        submit(key, payment(ann, shop, 100, 0));
+        var charge = new Charge("", "ch", USD, 100, 100, 0, true);
+        assertThat(world.await(gateway.notifyByKey(key, new Notice.Captured(charge), () -> true)))
+                .isEqualTo(Delivery.APPLIED);
+        assertThat(refund(key)).isEqualTo(Delivery.UNKNOWN_PAYMENT);
     }
 
     @Test

@@ -57,7 +57,8 @@ public final class KeyReuse {
 
     /** On the key's owner: replies like {@link #search} whether the notice could as well be about a use of the key that has expired. */
     public Reply screen(KeyHash key, Notice notice) {
-        if (isAgeless(notice) && UntracedKeys.exist(new Registers(store).get(UntracedKeys.REGISTER)))
+        boolean collects = notice instanceof Notice.Captured || notice instanceof Notice.Processing;
+        if (isAgeless(notice) && !collects && UntracedKeys.exist(new Registers(store).get(UntracedKeys.REGISTER)))
             return Reply.ABSENT;
         if (header.follows(RuleVersion.V0_6)) return search(new Command.SettleKey(key, List.of(), List.of()));
         return wasAmbiguousAtVersion5(key, notice) ? Reply.ABSENT : Reply.OK;
