@@ -21,3 +21,6 @@ label that was corrected within its second.
 **Cost.** Until `finalize`, most refunds take one more read, and a true refund of the uncaptured amount needs an id.
 Every upgraded shard reads its journal once, and each payment that has a recorded refund. A release is not listed if its
 payment has over 100 refunds and disputes.
+
+**A second fix.** An independent tester, a model, had an event sent again while Stripe could not be asked. That withdrew the exception of a labelled release, and left the money wrong. It now stays until the
+refund fails, a release is known, or an operator closes it (`OldRefundsTest.aReportedRefundThatMayBeTheReleaseStaysListedIfNothingMoreIsKnown`).

@@ -58,13 +58,13 @@ final class OldRefundsTest {
     }
 
     @Test
-    void aReportedRefundThatMayBeTheReleaseIsListedUntilItsChargeIsHeardOfAgain() {
+    void aReportedRefundThatMayBeTheReleaseStaysListedIfNothingMoreIsKnown() {
         Recorded payment = upgradeAfter(PARTIAL + "; refund charge=c id=re_1 amount=400");
         ledger.sweepAfter(0);
         assertThat(ledger.openKinds()).containsExactly(Case.Kind.CONTRADICTION);
         Charge charge = Objects.requireNonNull(ledger.view(payment).charge());
         ledger.notify(payment, new Notice.Captured(charge.with(Charge.Release.NONE_KNOWN)));
-        assertThat(ledger.open()).isEmpty();
+        assertThat(ledger.openKinds()).containsExactly(Case.Kind.CONTRADICTION);
     }
 
     @ParameterizedTest

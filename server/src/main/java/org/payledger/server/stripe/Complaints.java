@@ -180,7 +180,8 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
                         .forEach(request -> complaints
                                 .add(doubtOf(request) + release.id() + " of what was not captured")));
         file.all().stream().filter(adjustments::isTakenForRelease).filter(file::keepsUnsent).findFirst()
-                .ifPresent(release -> requests.get().stream().filter(request -> request.id().equals(release.id()))
+                .ifPresent(release -> requests.get().stream()
+                        .filter(request -> request.id().equals(release.id()) || request.id().equals(release.request()))
                         .forEach(request -> complaints.add(doubtOf(request) + "of what was not captured")));
         List<Payout> payouts = adjustments.paidOutOfFailedCharge();
         boolean mayCount = !payouts.isEmpty() && requestsOutliveCharges && !requests.get().isEmpty();

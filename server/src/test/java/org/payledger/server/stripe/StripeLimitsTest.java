@@ -117,6 +117,16 @@ class StripeLimitsTest extends StripeScript {
     }
 
     @Test
+    void aRecordedReleaseThatWasOnlySeenWithItsLabelIsListed() {
+        Sale sale = sale().authorize().captureWithOldSdk(7_000);
+        pushOnly("charge.captured", "charge.refunded");
+        record("own");
+        sale.label(sale.lastRefund, "own");
+        pushOnly("refund.updated");
+        expect("succeeded 4000", "contradiction");
+    }
+
+    @Test
     @KnownIssue(symptom = "refused or listed")
     void aReleaseThatNothingProvesIsRefusedOrListedIfItIsRecordedLast() {
         Sale sale = sale().authorize().captureWithOldSdk(7_000);

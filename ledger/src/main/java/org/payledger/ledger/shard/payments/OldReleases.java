@@ -49,8 +49,10 @@ record OldReleases(PaymentRows rows, Cases cases) {
             if (part instanceof PaymentPart.Refund refund && refund.noticed() == charge.amount() - charge.captured()) {
                 var matter = new PaymentCase(Case.Kind.CONTRADICTION, "the reported refund " + refund.id()
                         + " counts, but may be only a labelled release of what " + charge.describe()
-                        + " did not capture; look it up, or have one of that charge's events sent again");
-                boolean holds = unheard && !refund.failed();
+                        + " did not capture; look it up at Stripe");
+                // An event also says that it knows of no release if Stripe could not be asked.
+                boolean holds = (unheard || (now != null && Charge.Release.NONE_KNOWN.equals(now.release())))
+                        && !refund.failed();
                 if (isReview || !holds) cases.state(payment, matter, holds);
             }
         }
