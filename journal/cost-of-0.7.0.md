@@ -16,3 +16,18 @@ with 0.6.0, and for 13, 1 and 1 s with the fixes.
 A warm cluster shows no cost beyond the spread of the runs. A cold one took about 7% more CPU, and had a worse p99 in both quiet pairs. We have not looked for the cause.
 
 The fixes were timed together, and not one by one. The mix has no card payments, refunds or Stripe events, so what those cost is not measured here.
+
+## With the archive's claims and recorded commits
+
+The same command then timed 0.6.0 against 001f4b06. Every answer and final balance was right. The cores waited for their host for 31, 5 and 1 s with 0.6.0, and for 7, 1 and 0 s with the fixes.
+
+| Offered a second | Version | Server CPU for a payment, µs | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 50,000, cold | 0.6.0 | 344, 368, 382 | 47.6, 11.6, 12.1 | 2,096, 214, 117 |
+| | 001f4b06 | 379, 323, 323 | 21.4, 13.5, 14.0 | 596, 82, 173 |
+| 100,000 | 0.6.0 | 124.5, 109.1, 105.4 | 10.3, 8.1, 8.0 | 44.1, 19.6, 19.8 |
+| | 001f4b06 | 99.1, 98.3, 95.5 | 12.7, 11.7, 11.5 | 28.1, 26.0, 24.7 |
+| 150,000 | 0.6.0 | 93.4, 81.2, 82.8 | 13.6, 9.6, 9.2 | 100.5, 26.3, 22.5 |
+| | 001f4b06 | 76.3, 76.0, 72.2 | 16.8, 16.4, 14.3 | 43.5, 35.8, 31.5 |
+
+In the two quiet pairs, a warm median is 4 to 7 ms longer. That is about what [the second sync](recording-commits.md) costs by itself.

@@ -106,7 +106,7 @@ class StripeLimitsTest extends StripeScript {
         rig.account.second--;
         sale.finish(sale.refund(3_000, "succeeded", Map.of("payledger_refund", "own")), true);
         pushOnly("refund.updated");
-        expect("succeeded 4000");
+        expect("succeeded 4000", "contradiction");
     }
 
     @Test
