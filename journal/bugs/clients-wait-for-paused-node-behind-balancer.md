@@ -13,10 +13,14 @@ took over 3 s, and the longest 13 s. Java's longest took 0.7 s.
 silent, and their copies made 729 of 1,000 payments time out. So calls are copied only while the URL answers nothing, and only
 if they are under 64 KiB together. A busier client still waits for its attempts to end. Only that tester's script shows this.
 
-**Cost.** With one URL, a call that takes over 250 ms on an otherwise quiet stream is sent up to three times.
+**A third fix.** The script's longest waits were then 1.3 and 4.2 s, and with HAProxy in HTTP mode the second tester saw 5 to 13 s in all three
+clients. There were three causes. A balancer can give both copies to the paused node as well. Nothing was copied while any other stream
+of the URL was answered. And Java copied only among the streams that it already had.
 
-**Test.** `NetworkScenariosTest.aClientBehindABalancerCopiesACallPastASilentNode`. Java copies only among the streams that
-it already has, so it still waits for its attempt to end if all of those are silent.
+So a call is now copied up to four times. TypeScript and Python copy up to 8 KiB in each period even while other streams are answered, which
+is a third of that slow line. Java opens new streams until one has answered its first line, and copies to that.
 
-**Still open.** The script's longest waits are now 1.3 and 4.2 s, so it still fails. A balancer can give both copies to the
-paused node as well. With HAProxy in HTTP mode, the second tester saw 5 to 13 s in all three clients.
+**Cost.** With one URL, a call that takes over a second on an otherwise quiet stream is sent up to five times.
+
+**Tests.** `NetworkScenariosTest.aClientBehindABalancerCopiesACallPastASilentNode`, which Java had been expected to fail, and
+`aCallGetsPastASilentNodeThatIsAlsoGivenTheNextConnections`, which failed in all three languages before. The testers' scripts were not kept, so they were not run again.

@@ -27,6 +27,10 @@ _MOST_STREAMS = 5
 _MOST_COPIES = 2
 # More than this may be unanswered merely because it is still on its way up a slow line.
 _MOST_BYPASS_BYTES = 64 * 1024
+# The same while other streams are answered, and so share that line.
+_MOST_BYPASS_BYTES_BESIDE_OTHERS = 8 * 1024
+# A load balancer may have given the first few to the same silent node.
+_MOST_BYPASS_COPIES = 4
 
 
 class LinkOwner(Protocol):
@@ -119,22 +123,23 @@ class Link:
         waiting = [call for call in self._unsent if not call.outcome.done()]
         calls = [call for call in waiting if call.copies < _MOST_COPIES]
         self._unsent = [call for call in waiting if call.copies >= _MOST_COPIES]
-        return calls + _supersede(self._streams, may_copy)
+        return calls + _supersede(self._streams, _MOST_COPIES, may_copy)
 
     def bypass(self, may_copy: Callable[[], bool]) -> None:
         """Copies the calls of silent streams to a new one, which a load balancer may give to another node."""
-        if self._ticks % self._silence_ticks or self._quiet_ticks < self._silence_ticks:
+        if self._ticks % self._silence_ticks:
             return
+        most_bytes = _MOST_BYPASS_BYTES_BESIDE_OTHERS if self._quiet_ticks < self._silence_ticks else _MOST_BYPASS_BYTES
         silent = [stream for stream in self._streams if stream.is_silent(self._silence_ticks)]
         if sum(call.size for stream in silent for number, call in stream.attempts.items()
-               if number not in stream.superseded) > _MOST_BYPASS_BYTES:
+               if number not in stream.superseded) > most_bytes:
             return
         for stream in silent:
             is_spent = not stream.lasting and stream.superseded.issuperset(stream.attempts)
             if is_spent and len(self._streams) >= _MOST_STREAMS:
                 stream.connection.close(Problem(0, "unreachable", "the stream was closed"))
         if len(self._streams) < _MOST_STREAMS:
-            for call in _supersede(silent, may_copy):
+            for call in _supersede(silent, _MOST_BYPASS_COPIES, may_copy):
                 call.copies += 1
                 self._detours.append(call)
 
@@ -232,12 +237,12 @@ class Link:
         return True
 
 
-def _supersede(streams: list[Stream], may_copy: Callable[[], bool]) -> list[Call]:
+def _supersede(streams: list[Stream], most_copies: int, may_copy: Callable[[], bool]) -> list[Call]:
     """Takes the unanswered calls that may be copied, while `may_copy` agrees."""
     calls: list[Call] = []
     for stream in streams:
         for number, call in stream.attempts.items():
-            if number in stream.superseded or call.copies >= _MOST_COPIES or call.outcome.done():
+            if number in stream.superseded or call.copies >= most_copies or call.outcome.done():
                 continue
             if not may_copy():
                 return calls

@@ -23,6 +23,10 @@ const MOST_STREAMS = 5;
 const MOST_COPIES = 2;
 /** More than this may be unanswered merely because it is still on its way up a slow line. */
 const MOST_BYPASS_BYTES = 64 * 1024;
+/** The same while other streams are answered, and so share that line. */
+const MOST_BYPASS_BYTES_BESIDE_OTHERS = 8 * 1024;
+/** A load balancer may have given the first few to the same silent node. */
+const MOST_BYPASS_COPIES = 4;
 
 export interface LinkOwner {
   settled(): void;
@@ -157,21 +161,22 @@ export class Link implements StreamOwner {
   surrender(mayCopy: () => boolean): Call[] {
     const calls = this.#unsent.filter(isMovable);
     this.#unsent = this.#unsent.filter((call) => !isMovable(call) && !call.ended);
-    return calls.concat(supersede(this.#streams, mayCopy));
+    return calls.concat(supersede(this.#streams, MOST_COPIES, mayCopy));
   }
 
   /** Copies the calls of silent streams to a new one, which a load balancer may give to another node. */
   bypass(mayCopy: () => boolean): void {
-    if (this.#ticks % this.#silenceTicks > 0 || this.#quietTicks < this.#silenceTicks) return;
+    if (this.#ticks % this.#silenceTicks > 0) return;
+    const mostBytes = this.#quietTicks < this.#silenceTicks ? MOST_BYPASS_BYTES_BESIDE_OTHERS : MOST_BYPASS_BYTES;
     const silent = [...this.#streams].filter((stream) => stream.isSilent(this.#silenceTicks));
     const waiting = silent.flatMap((stream) => [...stream.attempts.values()]).filter((attempt) => !attempt.superseded);
-    if (waiting.reduce((bytes, { call }) => bytes + call.bytes, 0) > MOST_BYPASS_BYTES) return;
+    if (waiting.reduce((bytes, { call }) => bytes + call.bytes, 0) > mostBytes) return;
     for (const stream of silent) {
       const isSpent = !stream.lasting && [...stream.attempts.values()].every((attempt) => attempt.superseded);
       if (isSpent && this.#streams.size >= MOST_STREAMS) this.#close([stream]);
     }
     if (this.#streams.size >= MOST_STREAMS) return;
-    for (const call of supersede(silent, mayCopy)) {
+    for (const call of supersede(silent, MOST_BYPASS_COPIES, mayCopy)) {
       call.copies++;
       this.#detours.push(call);
     }
@@ -254,11 +259,11 @@ function isMovable(call: Call): boolean {
 }
 
 /** Takes the unanswered calls that may be copied, while `mayCopy` agrees. */
-function supersede(streams: Iterable<Stream>, mayCopy: () => boolean): Call[] {
+function supersede(streams: Iterable<Stream>, mostCopies: number, mayCopy: () => boolean): Call[] {
   const calls: Call[] = [];
   for (const stream of streams) {
     for (const attempt of stream.attempts.values()) {
-      if (attempt.superseded || !isMovable(attempt.call)) continue;
+      if (attempt.superseded || attempt.call.copies >= mostCopies || attempt.call.ended) continue;
       if (!mayCopy()) return calls;
       attempt.superseded = true;
       calls.push(attempt.call);

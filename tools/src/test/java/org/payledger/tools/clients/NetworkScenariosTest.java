@@ -15,11 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.everyday.Programs;
 
@@ -59,9 +57,9 @@ class NetworkScenariosTest extends Scenarios {
         }
     }
 
-    /** The call ends before its first attempt would. Java keeps several streams to a URL instead, and copies among those. */
+    /** The call ends before its first attempt would. */
     @ParameterizedTest
-    @EnumSource(names = {"TYPESCRIPT", "PYTHON"})
+    @EnumSource
     void aClientBehindABalancerCopiesACallPastASilentNode(Language language) throws Exception {
         var pauses = new AtomicInteger();
         try (var balancer = new Balancer(firstPort(), (in, out) -> {
@@ -80,10 +78,26 @@ class NetworkScenariosTest extends Scenarios {
         }
     }
 
-    @Test
-    @KnownIssue(symptom = "unknown timeout")
-    void theJavaClientCopiesACallThoughAllItsStreamsAreSilent() throws Exception {
-        aClientBehindABalancerCopiesACallPastASilentNode(Language.JAVA);
+    @ParameterizedTest
+    @EnumSource
+    void aCallGetsPastASilentNodeThatIsAlsoGivenTheNextConnections(Language language) throws Exception {
+        var pauses = new AtomicInteger();
+        var misdirected = new AtomicInteger();
+        try (var balancer = new Balancer(firstPort(), (in, out) -> {
+            int before = pauses.get();
+            if (before > 0 && misdirected.incrementAndGet() <= 2) Thread.sleep(Duration.ofMinutes(1));
+            byte[] piece = new byte[8192];
+            for (int count = in.read(piece); count > 0; count = in.read(piece)) {
+                if (pauses.get() == before) out.write(piece, 0, count);
+            }
+        });
+                Driver client = client(language,
+                        Map.of("urls", List.of(balancer.url()), "attempt_timeout_ms", 32_000))) {
+            payWaves(client, 2);
+            pauses.incrementAndGet();
+            assertThat(verdict(client.start(Duration.ofSeconds(30), "pay", key("beyond"), order(5)).join()))
+                    .isEqualTo("applied");
+        }
     }
 
     @ParameterizedTest
