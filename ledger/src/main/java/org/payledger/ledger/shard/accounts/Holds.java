@@ -3,6 +3,7 @@ package org.payledger.ledger.shard.accounts;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
 import org.payledger.ledger.model.Cause;
@@ -44,8 +45,9 @@ public final class Holds {
     private final AccountBook book;
     private final Journal journal;
     private final ClockJumps jumps;
-    private final OldAges oldAges;
+    private final Supplier<OldAges> readOldAges;
     private final TwoAges twoAges;
+    private @Nullable OldAges oldAges;
     /** How many more holds this log entry may expire. A notice that has waited for one counts as a hold. */
     private int allowance;
     private long lapsedMicros;
@@ -61,11 +63,12 @@ public final class Holds {
         this.book = book;
         this.journal = journal;
         this.jumps = jumps;
-        oldAges = new OldAges(store, header);
-        twoAges = new TwoAges(store, header, oldAges);
+        readOldAges = () -> new OldAges(store, header);
+        twoAges = new TwoAges(store, header, this::oldAges);
     }
 
     public void recall() {
+        oldAges();
         mayBeOpen = hasDeadlines();
     }
 
@@ -104,9 +107,9 @@ public final class Holds {
             twoAges.enter(stopwatch, lapsedMicros, jumps.dates());
             return;
         }
-        oldAges.jumps.enter(stopwatch, time, jumps.dates());
+        oldAges().jumps.enter(stopwatch, time, jumps.dates());
         if (!header.follows(RuleVersion.V0_6)) return;
-        oldAges.jumps.endAt(time);
+        oldAges().jumps.endAt(time);
         twoAges.begin(time, jumps.dates());
         // With no open hold, this already ends the walk.
         twoAges.expiryWalk().advance(deadlines, journal, 0);
@@ -114,11 +117,11 @@ public final class Holds {
 
     /** Called before another shard's time carries the clock forward. */
     public void follow(long time) {
-        if (!twoAges.hasBegun()) oldAges.jumps.follow(time);
+        if (!twoAges.hasBegun()) oldAges().jumps.follow(time);
     }
 
     public Reply witness(Command.ReportElapsedTime word) {
-        return twoAges.hasBegun() ? Reply.OK : oldAges.jumps.witness(word);
+        return twoAges.hasBegun() ? Reply.OK : oldAges().jumps.witness(word);
     }
 
     /** The caller has checked the accounts and the funds. */
@@ -228,7 +231,7 @@ public final class Holds {
             // Earlier releases allowed this many for each tick.
             allowance = EXPIRIES_PER_ENTRY;
         }
-        if (sweep() && !twoAges.hasBegun()) oldAges.jumps.forgetSome();
+        if (sweep() && !twoAges.hasBegun()) oldAges().jumps.forgetSome();
         catchUpDoubted();
         if (mayBeOpen && !placedSinceTick) recall();
         placedSinceTick = false;
@@ -273,7 +276,13 @@ public final class Holds {
     }
 
     private HoldAges ages() {
-        return twoAges.hasBegun() ? twoAges : oldAges;
+        return twoAges.hasBegun() ? twoAges : oldAges();
+    }
+
+    /** It takes five scans to read. A shard does that as it opens, and a copy, which is made for one frame, only if it must. */
+    private OldAges oldAges() {
+        if (oldAges == null) oldAges = readOldAges.get();
+        return oldAges;
     }
 
     private static byte[] deadline(Recorded hold) {

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
 import org.payledger.ledger.model.Cause;
@@ -31,10 +32,10 @@ public final class TwoAges implements HoldAges {
     /** Takes over the holds that were open when these rules began. */
     private final HoldWalk walk;
     private final Header header;
-    private final OldAges old;
+    private final Supplier<OldAges> old;
     private @Nullable HoldClock clock;
 
-    TwoAges(Store store, Header header, OldAges old) {
+    TwoAges(Store store, Header header, Supplier<OldAges> old) {
         clockRow = new Rows<>(store, Table.REGISTERS, HoldClock.class);
         byExpiry = new AccountHolds<>(store, RowKeys.HOLDS_BY_EXPIRY, HoldDues.class);
         byLeastAge = new AccountHolds<>(store, RowKeys.HOLDS_BY_LEAST_AGE, HoldDues.class);
@@ -80,7 +81,7 @@ public final class TwoAges implements HoldAges {
     public void ended(Recorded hold) {
         HoldDues dues = listed(hold);
         if (dues == null) {
-            old.ended(hold);
+            old.get().ended(hold);
             return;
         }
         byExpiry.delete(hold, dues.expires());
@@ -163,8 +164,8 @@ public final class TwoAges implements HoldAges {
 
     private void takeOver(Recorded hold) {
         if (listed(hold) != null) return;
-        list(hold, old.duesAtTheEnd(hold));
-        old.ended(hold);
+        list(hold, old.get().duesAtTheEnd(hold));
+        old.get().ended(hold);
     }
 
     private void list(Recorded hold, HoldDues dues) {
@@ -175,7 +176,7 @@ public final class TwoAges implements HoldAges {
 
     private HoldDues duesOf(Recorded hold) {
         HoldDues dues = listed(hold);
-        return dues != null ? dues : old.duesAtTheEnd(hold);
+        return dues != null ? dues : old.get().duesAtTheEnd(hold);
     }
 
     private @Nullable HoldDues listed(Recorded hold) {
