@@ -10,7 +10,7 @@ dir=${DIR:-$PWD/.payledger-eviction}
 port=${PORT:-7400}
 mkdir "$dir"
 declare -A pids
-trap 'kill "${pids[@]}" 2>/dev/null || true; wait; rm -rf "$dir"' EXIT
+trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$dir"' EXIT
 hosts=()
 for ((node = 0; node < nodes; node++)); do hosts+=("127.0.0.1:$((port + 2 * node))"); done
 

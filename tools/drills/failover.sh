@@ -10,7 +10,7 @@ port=${PORT:-7400}
 settle=${SETTLE:-30}
 dir=$(mktemp -d)
 pids=()
-trap 'kill -9 "${pids[@]}" $(jobs -p) 2>/dev/null || true; wait 2>/dev/null; [[ -z ${KEEP:-} ]] || cp "$dir"/log-* "$KEEP"; rm -rf "$dir"' EXIT
+trap 'kill -9 $(jobs -p) 2>/dev/null || true; wait 2>/dev/null; [[ -z ${KEEP:-} ]] || cp "$dir"/log-* "$KEEP"; rm -rf "$dir"' EXIT
 
 address() { echo "127.0.0.1:$((port + 2 * $1))"; }
 

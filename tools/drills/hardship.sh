@@ -26,7 +26,7 @@ rate=${RATE:-25000}
 read -ra cores <<<"${CORES:-0 1 2 3-$(($(nproc) - 1))}"
 dir=$(mktemp -d)
 pids=()
-trap 'kill -9 "${pids[@]}" $(jobs -p) 2>/dev/null || true; wait 2>/dev/null; [[ -z ${KEEP:-} ]] || cp "$dir"/log-* "$KEEP"; rm -rf "$dir"' EXIT
+trap 'kill -9 $(jobs -p) 2>/dev/null || true; wait 2>/dev/null; [[ -z ${KEEP:-} ]] || cp "$dir"/log-* "$KEEP"; rm -rf "$dir"' EXIT
 
 address() { echo "127.0.0.1:$((port + 2 * $1))"; }
 

@@ -10,8 +10,7 @@ payledger=${PAYLEDGER:-$(dirname "$0")/../../payledger}
 nodes=$1
 dir=$(mktemp -d -p .)
 pids=()
-relay=
-trap 'kill -9 "${pids[@]}" $relay 2>/dev/null || true; wait 2>/dev/null; rm -rf "$dir"' EXIT
+trap 'kill -9 $(jobs -p) 2>/dev/null || true; wait 2>/dev/null; rm -rf "$dir"' EXIT
 
 port=${PORT:-7400}
 address() { echo "127.0.0.1:$((port + 2 * $1))"; }
@@ -28,7 +27,6 @@ if [[ ${APART_MS:-} ]]; then
   # The Java on the path may be too old for the relay.
   jdk=$(PAYLEDGER_JAVA_OPTS=-XshowSettings:properties "$payledger" --version 2>&1 | sed -n 's/^ *java.home = //p')
   taskset -c "$others" "$jdk/bin/java" -Xmx256m "$(dirname "$0")/Delay.java" "$APART_MS" "${routes[@]}" &
-  relay=$!
 fi
 
 mapfile -t addresses < <(for ((node = 0; node < nodes; node++)); do address $node; done)

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.payledger.storage.files.FileFailures;
 
 /** A checkpoint is made of hard links to a store's files, so a node that cannot make them would halt at its first. */
 final class HardLinks {
@@ -34,6 +35,7 @@ final class HardLinks {
         try {
             Files.delete(Files.createLink(link, source));
         } catch (IOException e) {
+            if (FileFailures.isOfDisk(e)) return;
             throw new IOException(link.getParent() + " must be on the same file system and mount as "
                     + source.getParent() + ", and that must allow hard links, since checkpoints are made of them. "
                     + "Put all of the data directory on one disk (" + e.getMessage() + ")", e);

@@ -1,16 +1,21 @@
 package org.payledger.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.simulator.disk.SimulatedDisk;
 import org.payledger.storage.files.Disk;
 
 class HardLinksTest {
@@ -38,6 +43,21 @@ class HardLinksTest {
             assertThat(elsewhere).isEmptyDirectory();
         } finally {
             Disk.deleteTree(elsewhere);
+        }
+    }
+
+    @Test
+    void aDiskThatFillsAtAnyStepIsNotTakenForOneWithoutLinks() throws IOException {
+        for (int step = 1; step <= 6; step++) {
+            var disk = new SimulatedDisk(new SplittableRandom(step), () -> false);
+            Path stores = Files.createDirectory(disk.root().resolve("stores"));
+            Path logs = Files.createDirectory(disk.root().resolve("consensus"));
+            var left = new AtomicInteger(step);
+            disk.watch((_, _) -> {
+                disk.setFull(left.decrementAndGet() <= 0);
+                return true;
+            });
+            assertThatNoException().isThrownBy(() -> HardLinks.require(stores, List.of(logs)));
         }
     }
 

@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.regex.Pattern;
 
 /**
  * Gives every failure of a file both its path and its cause. The JDK leaves the path out if a read or a write fails, and puts
@@ -22,7 +23,17 @@ public final class FileFailures {
         void run() throws IOException;
     }
 
+    /** The JDK gives no error numbers. */
+    private static final Pattern OF_DISK = Pattern
+            .compile("No space left on device|Disk quota exceeded|Input/output error");
+
     private FileFailures() {}
+
+    /** Whether it comes of a disk that is full or failing, which may pass, and not of how the files were set up. */
+    public static boolean isOfDisk(Throwable failure) {
+        return OF_DISK.matcher(String.valueOf(failure.getMessage())).find()
+                || (failure.getCause() != null && isOfDisk(failure.getCause()));
+    }
 
     /**
      * Runs an action whose failure would not name the file.

@@ -97,7 +97,7 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
                 Stream.concat(Stream.concat(map.shardsOn(node).stream(), map.newShardsFor(node).stream()),
                         directory.shardsHeld().stream().filter(shard -> !map.holdersOf(shard).isEmpty())));
         if (!held.containsAll(shards)) throw new CommandFailure("node " + node + " holds only the shards " + held);
-        if (PidFile.holder(directory).isEmpty()) {
+        if (!PidFile.isHeld(directory)) {
             throw new CommandFailure(
                     "node " + node + " is not running. Start it and every other survivor first, so that"
                             + " it can check that the shards have no leader and that no peer has more of their logs");
@@ -195,7 +195,7 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
     }
 
     private static Optional<Instant> startOf(NodeDirectory directory) throws IOException {
-        return PidFile.holder(directory).isEmpty() ? Optional.empty() : Optional.of(PidFile.claimedAt(directory));
+        return PidFile.isHeld(directory) ? Optional.of(PidFile.claimedAt(directory)) : Optional.empty();
     }
 
     @Override

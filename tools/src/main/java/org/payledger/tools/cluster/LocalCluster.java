@@ -1,7 +1,6 @@
 package org.payledger.tools.cluster;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.BindException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -10,8 +9,6 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,8 +40,6 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
     private static final long STOP_SECONDS = 40;
     private static final int MAX_NODES = 200;
-    private static final int KILLED = 137;
-    private static final int LAST_WORDS_BYTES = 256 << 10;
     /** Beside the nodes' directories, wherever they are moved to together. */
     private static final String ARCHIVE = "../archive";
     /** Kept only because a socket that is collected is closed. */
@@ -53,6 +48,7 @@ public final class LocalCluster implements AutoCloseable {
     private final ClusterDirectory directory;
     private final ClusterDirectory.Access access;
     private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> logBytesAtStart = new ConcurrentHashMap<>();
     private final Thread stopAtExit = new Thread(this::stopAll, "stop-nodes");
 
     /** Takes a directory that holds a cluster, and starts nothing. */
@@ -156,7 +152,8 @@ public final class LocalCluster implements AutoCloseable {
         String extra = Objects.requireNonNullElse(System.getenv("PAYLEDGER_JAVA_OPTS"), "").strip();
         if (!extra.isEmpty()) command.addAll(List.of(extra.split("\\s+")));
         command.addAll(
-                List.of("org.payledger.tools.Main", "node", "--child", "--dir", directory(node).root().toString()));
+                List.of("org.payledger.tools.Main", "node", NodeCommand.CHILD, "--dir",
+                        directory(node).root().toString()));
         var builder = new ProcessBuilder(command).redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log(node).toFile()));
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
@@ -173,6 +170,7 @@ public final class LocalCluster implements AutoCloseable {
             throw new IllegalStateException("node " + node + " is running");
         ProcessBuilder command = command(node);
         command.environment().putAll(environment);
+        logBytesAtStart.put(node, log(node).toFile().length());
         processes.put(node, command.start());
         return process(node);
     }
@@ -253,21 +251,9 @@ public final class LocalCluster implements AutoCloseable {
         Disk.deleteTree(root());
     }
 
-    /** The reason that a node has logged for its stop, or else its last words. */
+    /** Why the process that was last started for a node has ended. */
     String whyEnded(int node) {
-        if (process(node).exitValue() == KILLED) return "it was killed, perhaps by the system for want of memory";
-        try (InputStream log = Files.newInputStream(log(node))) {
-            log.skipNBytes(Math.max(0, Files.size(log(node)) - LAST_WORDS_BYTES));
-            String end = new String(log.readAllBytes(), StandardCharsets.UTF_8).strip();
-            // A node that stops in good order logs more after its reason.
-            int reason = end.lastIndexOf(NodeCommand.STOPS);
-            String last = end.substring(end.lastIndexOf('\n') + 1);
-            return reason > end.lastIndexOf("listens on") && last.startsWith("{")
-                    ? end.substring(reason + NodeCommand.STOPS.length()).split("[\"\n]", 2)[0]
-                    : last;
-        } catch (IOException e) {
-            return CommandFailure.describe(e);
-        }
+        return LastWords.of(process(node).exitValue(), log(node), logBytesAtStart.getOrDefault(node, 0L));
     }
 
     /** Sends SIGTERM to all, and SIGKILL to those that outstay it. */

@@ -5,6 +5,8 @@ import java.io.OutputStream;
 import java.net.BindException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.payledger.runtime.LowPriority;
 import org.payledger.server.cluster.HeapRoom;
@@ -13,6 +15,7 @@ import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.process.Server;
 import org.payledger.server.process.WarmUp;
 import org.payledger.storage.UnknownFormat;
+import org.payledger.storage.files.FileFailures;
 import org.payledger.tools.cli.CommandFailure;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ArgGroup;
@@ -27,7 +30,9 @@ import picocli.CommandLine.Spec;
 public final class NodeCommand implements Callable<Integer> {
     /** How a node's log begins to say why it stops. */
     static final String STOPS = "This node stops, since ";
+    static final String CHILD = "--child";
     private static final int AS_IF_BY_SIGTERM = 143;
+    private static final long LONGEST_PAUSE_SECONDS = 10;
 
     @Option(names = "--dir", paramLabel = "D", description = "The node's directory, from init or up. Default with --join: "
             + JoinOptions.DEFAULT_DIRECTORY)
@@ -40,8 +45,9 @@ public final class NodeCommand implements Callable<Integer> {
     private CommandSpec spec;
 
     /** The parent holds the node's standard input, which therefore ends when the parent does, even by SIGKILL. */
-    @Option(names = "--child", hidden = true)
+    @Option(names = CHILD, hidden = true)
     private boolean child;
+    private final CountDownLatch parentEnded = new CountDownLatch(1);
     private volatile @Nullable Server running;
     private volatile boolean orphaned;
     private volatile boolean givenUp;
@@ -61,16 +67,14 @@ public final class NodeCommand implements Callable<Integer> {
                         failure));
         LowPriority.lowerOptimizingCompiler();
         if (!child) HeapToucher.start();
-        directory.sync();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             if (!orphaned && !givenUp) LoggerFactory.getLogger(Server.class).info(STOPS + "it was sent a signal");
             if (running != null) stop(running, directory);
             LogQueue.flush();
         }, "stop"));
+        if (child) Thread.ofPlatform().name("watch-parent").daemon().start(this::watchParent);
         try {
-            if (directory.isNew()) requireRoom(directory);
-            // Whoever starts a cluster on one machine wants it at once.
-            Server node = Server.start(directory, child ? WarmUp.NONE : new Rehearsal(directory));
+            Server node = startOnceTheDiskWorks(directory);
             running = node;
             node.unsupported().thenAccept(reason -> new Thread(() -> giveUp(reason), "give-up").start());
         } catch (BindException e) {
@@ -78,15 +82,43 @@ public final class NodeCommand implements Callable<Integer> {
                     "cannot listen for clients on " + directory.readConfig().httpListen() + ": " + e.getMessage());
         } catch (UnknownFormat e) {
             throw new CommandFailure(String.valueOf(e.getMessage()));
+        } catch (Error e) {
+            // It would end only this thread, and leave a node that votes and never listens.
+            throw new IllegalStateException("the node could not start", e);
         } finally {
             // The command then ends with the reason.
             if (running == null) givenUp = true;
         }
-        if (!child) Thread.currentThread().join();
-        System.in.transferTo(OutputStream.nullOutputStream());
+        parentEnded.await();
         LoggerFactory.getLogger(Server.class).info(STOPS + "the process that started it has ended");
         orphaned = true;
         return AS_IF_BY_SIGTERM;
+    }
+
+    /** A running node outlasts a disk that is full or failing, and so does one that starts. */
+    private Server startOnceTheDiskWorks(NodeDirectory directory) throws IOException, InterruptedException {
+        for (long pauseSeconds = 1;; pauseSeconds = Math.min(LONGEST_PAUSE_SECONDS, 2 * pauseSeconds)) {
+            try {
+                directory.sync();
+                if (directory.isNew()) requireRoom(directory);
+                // Whoever starts a cluster on one machine wants it at once.
+                return Server.start(directory, child ? WarmUp.NONE : new Rehearsal(directory));
+            } catch (IOException | RuntimeException e) {
+                if (!FileFailures.isOfDisk(e)) throw e;
+                LoggerFactory.getLogger(Server.class).error("This node cannot start until its disk works: {}",
+                        CommandFailure.describe(e));
+                if (parentEnded.await(pauseSeconds, TimeUnit.SECONDS)) throw e;
+            }
+        }
+    }
+
+    private void watchParent() {
+        try {
+            System.in.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException e) {
+            LoggerFactory.getLogger(Server.class).warn("Could not read the pipe from the process that started it", e);
+        }
+        parentEnded.countDown();
     }
 
     /** A node that has data always starts, and {@code status} says if its heap is too small. */

@@ -40,7 +40,7 @@ final class OrderAnswers {
                     + ". Replace the lost nodes, to restore their copies.");
         }
         List<String> failures = new ArrayList<>();
-        boolean stopped = PidFile.holder(directory).isEmpty();
+        boolean stopped = !PidFile.isHeld(directory);
         open.forEach((shard, answer) -> {
             String replica = "shard " + shard + " on node " + node + ": ";
             if (answer.startsWith(ForceOrder.DECLINED)) {
@@ -66,7 +66,7 @@ final class OrderAnswers {
             if (open.containsValue("")) unansweredAt = now;
             if (open.values().stream().allMatch(answer -> answer.startsWith(ForceOrder.DECLINED))
                     || now - unansweredAt > LASTING_WAIT.toNanos() || now - start > PATIENCE.toNanos()
-                    || PidFile.holder(directory).isEmpty()) {
+                    || !PidFile.isHeld(directory)) {
                 return open;
             }
         }

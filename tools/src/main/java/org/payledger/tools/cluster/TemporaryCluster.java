@@ -61,7 +61,7 @@ record TemporaryCluster(Path root) {
             if (!Files.exists(mark())) return;
             var directory = new ClusterDirectory(root);
             for (int node : directory.nodes()) {
-                if (PidFile.holder(directory.node(node)).isPresent()) return;
+                if (PidFile.isHeld(directory.node(node))) return;
             }
             Disk.deleteTree(root.toRealPath());
         } catch (NoSuchFileException _) {

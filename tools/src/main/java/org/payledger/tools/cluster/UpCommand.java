@@ -9,6 +9,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.payledger.server.auth.WebhookVerifier;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.config.ConfigFiles;
+import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.process.PidFile;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Housekeeping;
@@ -59,6 +61,7 @@ public final class UpCommand implements Callable<Integer> {
     private LedgerOptions ledger;
 
     private volatile boolean stopping;
+    private volatile @Nullable ClusterMap opened;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -80,6 +83,7 @@ public final class UpCommand implements Callable<Integer> {
         }
         ClusterMap map = Maps.load(directory.model()).current();
         requireSameAs(map, directory);
+        opened = map;
         try (var cluster = new LocalCluster(root)) {
             Demo traffic = demo
                     ? new Demo(new Demo.Target(cluster.urls(), cluster.ca(), cluster.apiKey(), cluster.webhookSecret(),
@@ -133,7 +137,7 @@ public final class UpCommand implements Callable<Integer> {
         if (!map.present().getFirst().peer().isLoopback())
             throw new CommandFailure(directory.root() + " holds a cluster for other machines");
         for (int node : directory.nodes()) {
-            if (PidFile.holder(directory.node(node)).isPresent())
+            if (PidFile.isHeld(directory.node(node)))
                 throw new CommandFailure("node " + node + " of " + directory.root() + " is already running");
         }
     }
@@ -153,10 +157,25 @@ public final class UpCommand implements Callable<Integer> {
         stopping = true;
         Housekeeping.attempt("clean up", spec.commandLine().getErr()::println, () -> {
             List<ProcessHandle> running = new ArrayList<>();
-            for (int node : directory.nodes())
-                PidFile.holder(directory.node(node)).ifPresent(running::add);
+            for (int node : directory.nodes()) {
+                NodeDirectory home = directory.node(node);
+                Optional<ProcessHandle> holder = PidFile.holder(home).filter(process -> !isChildOfAnother(process));
+                if (holder.isPresent() && isOfThisCluster(home)) running.add(holder.get());
+            }
             LocalCluster.stop(running);
             if (temporary) new TemporaryCluster(directory.root()).removeIfIdle();
         });
+    }
+
+    /** Once this command's nodes have ended, another {@code up} may take the directory. */
+    private static boolean isChildOfAnother(ProcessHandle node) {
+        return node.info().arguments().map(List::of).orElse(List.of()).contains(NodeCommand.CHILD)
+                && !node.parent().equals(Optional.of(ProcessHandle.current()));
+    }
+
+    /** The directory may also have been deleted, and made again for another cluster. */
+    private boolean isOfThisCluster(NodeDirectory node) throws IOException {
+        ClusterMap own = opened;
+        return own != null && Maps.read(node.firstMap()).cluster().equals(own.cluster());
     }
 }

@@ -62,6 +62,49 @@ class UpCommandTest {
         }
     }
 
+    @Test
+    void namesASignalThatTheNodeHadNoChanceToLog() throws Exception {
+        try (var cluster = LocalCluster.create(dir.resolve("cluster"), 1, 1, 0).startAll()) {
+            new ProcessBuilder("sh", "-c", "kill -ALRM " + cluster.process(0).pid()).start().waitFor();
+            cluster.process(0).waitFor();
+            assertThat(cluster.whyEnded(0)).isEqualTo("it was sent signal 14");
+        }
+    }
+
+    @Test
+    void leavesTheNodesOfALaterUpInItsDirectoryAlone() throws Exception {
+        Path root = dir.resolve("cluster");
+        Process up = up(root, "--nodes=1", "--shards=1", "--port=" + LocalCluster.freePorts(2));
+        try (LocalCluster later = awaitReady(up, root)) {
+            ProcessHandle first = PidFile.holder(later.directory(0)).orElseThrow();
+            first.destroy();
+            first.onExit().join();
+            later.startAll();
+            up.destroy();
+            up.waitFor();
+            assertThat(PidFile.holder(later.directory(0))).isPresent();
+        } finally {
+            up.destroy();
+        }
+    }
+
+    /** So it is for a node that has yet to write its own id, or that runs in a container. */
+    @Test
+    void signalsNoProcessThatANodesFileMerelyNames() throws Exception {
+        Path root = dir.resolve("cluster");
+        Process up = up(root, "--nodes=1", "--shards=1", "--port=" + LocalCluster.freePorts(2));
+        Process stranger = new ProcessBuilder("sleep", "180").start();
+        try (LocalCluster cluster = awaitReady(up, root)) {
+            Files.writeString(cluster.directory(0).pid(), stranger.pid() + "\n");
+            up.destroy();
+            up.waitFor();
+            assertThat(stranger.isAlive()).isTrue();
+        } finally {
+            up.destroy();
+            stranger.destroy();
+        }
+    }
+
     private static Path errorsOf(Path root) {
         return root.resolveSibling("errors");
     }

@@ -127,6 +127,24 @@ class LauncherTest {
     }
 
     @Test
+    void aNodesLogSaysThatItsJvmHasCrashed() throws Exception {
+        install();
+        LocalCluster.create(dir.resolve("cluster"), 1, 1, 0).close();
+        Path log = Files.createFile(dir.resolve("log"));
+        Process node = start("-Xmx300m -XX:-CreateCoredumpOnCrash", "node --dir cluster/node-0 >/dev/null 2>log");
+        try {
+            while (node.isAlive() && !Files.readString(log).contains("listens"))
+                Thread.sleep(100);
+            assertThat(node.isAlive()).isTrue();
+            new ProcessBuilder("sh", "-c", "kill -BUS " + node.pid()).start().waitFor();
+            node.waitFor();
+            assertThat(log).content().contains("A fatal error has been detected");
+        } finally {
+            node.destroyForcibly().waitFor();
+        }
+    }
+
+    @Test
     void aJvmThatCannotStartIsNoRefusal() throws Exception {
         install();
         assertThat(start("-Xmx1k", "pay ann cafe 1 USD --key k").waitFor()).isEqualTo(127);

@@ -200,6 +200,8 @@ public final class Testbed implements AutoCloseable {
     }
 
     public void setPaused(int node, boolean paused) throws IOException, InterruptedException {
+        // The id of a process that has ended may be another's by now. The trial reports such a node after the fault.
+        if (!running(node)) return;
         new ProcessBuilder("sh", "-c", "kill -" + (paused ? "STOP " : "CONT ") + cluster.process(node).pid())
                 .inheritIO().start().waitFor();
     }
