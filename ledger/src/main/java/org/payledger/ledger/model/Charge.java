@@ -13,17 +13,12 @@ import org.payledger.codec.Since;
  * @param created when the processor made it, in microseconds
  * @param trusted whether the account is known to speak for this payment. Another may only have the same key by chance
  * @param ownFormat present if a notice in the ledger's own format named it. It is then in the payment's currency, and has no age
- * @param release of a partial capture, the refund by which the processor reported the rest
+ * @param release of a partial capture, the refunds that were taken for the report of its rest
  * @param departed present in the failure that is sent to a key which the charge no longer names
  */
 public record Charge(String account, String id, String currency, long amount, long captured, long created,
         boolean trusted, @Since(6) @Nullable Boolean ownFormat, @Since(7) @Nullable Release release,
         @Since(7) @Nullable Boolean departed) {
-    /** What only looks like a refund. The captured total already leaves it out, so nobody may record it as one. */
-    public record Release(String id, long amount) {
-        public static final Release NONE_KNOWN = new Release("", 0);
-    }
-
     public Charge(String account, String id, String currency, long amount, long captured, long created,
             boolean trusted) {
         this(account, id, currency, amount, captured, created, trusted, null, null, null);
@@ -45,11 +40,6 @@ public record Charge(String account, String id, String currency, long amount, lo
 
     public Charge asDeparted() {
         return new Charge(account, id, currency, amount, captured, created, trusted, ownFormat, release, true);
-    }
-
-    /** Whether a request for a refund, with an id or with an empty one, may only be this charge's release. */
-    public boolean mayHaveReleased(String refund, long asked) {
-        return release != null && (refund.isEmpty() ? asked == release.amount : refund.equals(release.id));
     }
 
     /** Whether it is a named charge of which no captured total is known. */
@@ -77,9 +67,7 @@ public record Charge(String account, String id, String currency, long amount, lo
                 : Math.min(created, other.created);
         return new Charge(account, id, currency, Math.max(amount, other.amount), Math.max(captured, other.captured),
                 earliest, trusted || other.trusted, ownFormat,
-                other.release == null || (release != null && !release.equals(Release.NONE_KNOWN))
-                        ? release
-                        : other.release,
+                release == null ? other.release : release.join(other.release),
                 null);
     }
 

@@ -391,6 +391,11 @@ public sealed interface Reply {
     @Since(7)
     record ClocksUnchecked() implements Reply {}
 
+    /** Nothing was recorded, since the refund may be only the release of what its charge did not capture. */
+    @Tag(244)
+    @Since(7)
+    record MayBeRelease() implements Reply {}
+
     /** The last step of a backfill is to look for {@link UntracedKeys} among the payments before this time. */
     @Tag(249)
     @Since(7)

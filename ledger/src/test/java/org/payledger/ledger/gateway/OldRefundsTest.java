@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Release;
 import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.shard.state.RuleVersion;
@@ -63,7 +65,7 @@ final class OldRefundsTest {
         ledger.sweepAfter(0);
         assertThat(ledger.openKinds()).containsExactly(Case.Kind.CONTRADICTION);
         Charge charge = Objects.requireNonNull(ledger.view(payment).charge());
-        ledger.notify(payment, new Notice.Captured(charge.with(Charge.Release.NONE_KNOWN)));
+        ledger.notify(payment, new Notice.Captured(charge.with(Release.NONE_KNOWN)));
         assertThat(ledger.openKinds()).containsExactly(Case.Kind.CONTRADICTION);
     }
 
@@ -104,5 +106,37 @@ final class OldRefundsTest {
 
     private List<Tracked> find(String refund) {
         return ledger.await(ledger.gateway.searches().payments(SearchBy.REFUND, refund, null, 10)).page().data();
+    }
+
+    @Test
+    void aReportedReleaseIsNoLongerListedOnceItFailsThoughAnEventBeforeKnewNoMore() {
+        Recorded payment = upgradeAfter(PARTIAL + "; refund charge=c id=re_1 amount=400");
+        ledger.sweepAfter(0);
+        Charge charge = Objects.requireNonNull(ledger.view(payment).charge());
+        ledger.notify(payment, new Notice.Captured(charge.with(Release.NONE_KNOWN)));
+        Story.play(ledger, payment, "unrefund charge=c id=re_1 amount=400");
+        assertThat(ledger.open()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ask id=own amount=300; ask id=re_1 amount=300;" + LABELLED + "," + LABELLED,
+            PARTIAL + "; ask id=re_1 amount=400, unrefund charge=c id=re_1 amount=400",
+            PARTIAL + "; ask id=own amount=400, unrefund charge=c id=re_1 for=own amount=400",
+            PARTIAL + "; refund charge=c id=re_1 amount=400, unrefund charge=c id=re_1 amount=400"})
+    void whatAnOperatorHasClosedIsListedAnewIfTheLedgerThenGivesItBack(String story, String notice) {
+        Recorded payment = upgradeAfter(story);
+        ledger.sweepAfter(0);
+        closeTheOnlyException();
+        Story.play(ledger, payment, "refund charge=c id=other amount=1");
+        assertThat(ledger.open()).isEmpty();
+        Story.play(ledger, payment, notice);
+        closeTheOnlyException();
+        Story.play(ledger, payment, notice);
+        assertThat(ledger.open()).isEmpty();
+    }
+
+    private void closeTheOnlyException() {
+        assertThat(ledger.openKinds()).containsExactly(Case.Kind.CONTRADICTION);
+        ledger.closeAll();
     }
 }

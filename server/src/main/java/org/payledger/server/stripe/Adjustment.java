@@ -151,9 +151,12 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
         String former = event.before().path("metadata").path(OWN_REFUND).stringValue("");
         return Syntax.isKey(former) && !former.equals(request)
                 ? Stream.of(new Adjustment(id, type, amount, currency, 0, former, time, origin),
-                        new Adjustment(id, type, amount, currency, 0, request.isEmpty() ? id : request, time + 1,
-                                origin))
+                        relabelled())
                 : Stream.of(this);
+    }
+
+    Adjustment relabelled() {
+        return new Adjustment(id, type, amount, currency, 0, request.isEmpty() ? id : request, time + 1, origin);
     }
 
     boolean isRefund() {
@@ -229,7 +232,10 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
 
     /** Its balance transaction outweighs a label, which release 0.6.0 took for proof in any event. */
     Adjustment bookedAs(Nature nature) {
-        if (nature == Nature.UNKNOWN || origin.nature == Nature.RELEASE) return this;
+        return nature == Nature.UNKNOWN || origin.nature == Nature.RELEASE ? this : as(nature);
+    }
+
+    Adjustment as(Nature nature) {
         return new Adjustment(id, type, amount, currency, reinstated, request, time,
                 new Origin(nature, origin.created, origin.apiRequest, origin.transaction), booked);
     }
@@ -239,9 +245,15 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
         return new Adjustment(id, Fact.Type.REFUND_FAILED, amount, currency, 0, request, time, origin);
     }
 
-    /** What counts a refund that was taken back by mistake, since its failure is final under its own id. */
-    Adjustment again() {
-        return new Adjustment(id + Stripe.AGAIN, type, amount, currency, 0, request, time, origin);
+    /**
+     * What counts a refund that was taken back by mistake, since its failure is final under its own id.
+     *
+     * @param named whether it must name that id, whose request says which seller bears it
+     */
+    Adjustment again(boolean named) {
+        return new Adjustment(id + Stripe.AGAIN, type, amount, currency, 0, named && request.isEmpty() ? id : request,
+                time,
+                origin);
     }
 
     Optional<Notice> notice(Charge charge) {

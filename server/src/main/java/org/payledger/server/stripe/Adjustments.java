@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Release.Proof;
 import org.payledger.server.stripe.Adjustment.Nature;
 import org.payledger.server.stripe.Adjustment.Origin;
 import org.payledger.server.stripe.ChargeState.Release;
@@ -39,20 +40,19 @@ final class Adjustments {
     private final List<Adjustment> disputes;
     private final Map<String, Nature> natures = new HashMap<>();
     private final String release;
+    private final RefundNotes notes;
     private final boolean version6;
     private final Predicate<String> isHeldBack;
     private final Predicate<String> wouldConfirm;
 
-    /**
-     * @param sent the ids of those that the ledger may have counted
-     * @param astray the ids of those whose {@linkplain Labels label} names another payment
-     * @param version6 whether the ledger itself decides what a dismissal ends
-     * @param confirmed see {@link ChargeFile#confirmed}
-     */
-    Adjustments(ChargeState charge, List<Adjustment> all, Set<String> sent, Set<String> astray, boolean version6,
-            boolean confirmed) {
-        this.version6 = version6;
-        this.charge = charge;
+    /** @param sent the ids of those that the ledger may have counted */
+    Adjustments(ChargeFile file, Set<String> sent) {
+        version6 = file.version6;
+        charge = file.state;
+        notes = file.notes;
+        List<Adjustment> all = file.all();
+        Set<String> astray = file.labels.astray().stream().map(Labels.Label::object).collect(Collectors.toSet());
+        boolean confirmed = file.confirmed;
         isHeldBack = id -> astray.contains(id) && !sent.contains(id);
         wouldConfirm = id -> !charge.hasOutcome() && !confirmed && !sent.contains(id);
         refunds = all.stream().filter(Adjustment::isRefund).toList();
@@ -64,7 +64,7 @@ final class Adjustments {
         for (Adjustment refund : refunds) {
             Origin origin = refund.origin();
             boolean isKnown = origin.nature() == Nature.RELEASE || (origin.nature() == Nature.GENUINE
-                    && !(refund.amount() == charge.rest() && seenBare.contains(refund.id())));
+                    && !(refund.amount() == charge.rest() && (seenBare.contains(refund.id()) || stoodAlone(refund))));
             boolean madeByCapture = refund.amount() == charge.rest() && !origin.apiRequest().isEmpty()
                     && origin.apiRequest().equals(charge.captureRequest());
             // The release of an authorisation cannot fail.
@@ -78,16 +78,27 @@ final class Adjustments {
         // A capture releases at most once. Of two refunds that look alike, the release is the one that came first.
         // Taking a counted refund back is final, so one that is known to have come later is never taken for it.
         long first = refunds.stream().mapToLong(refund -> refund.origin().created()).min().orElse(0);
+        // Nor is one while the totals leave room for a release that no event has described.
+        boolean mayBeLate = !sent.isEmpty() && charge.refunded() - charge.rest() >= sum(charge.refunded(), _ -> true);
+        Predicate<Adjustment> mayBeTakenBack = refund -> refund.origin().created() == first && !isOfOtherRequest(refund)
+                && (!mayBeLate || stoodAlone(refund) || notes.takenBack().contains(refund.id()));
         release = refunds.isEmpty()
                 ? ""
                 : refunds.stream()
                         .filter(refund -> natures.get(refund.id()) == Nature.RELEASE
                                 || (charge.restWasRefunded() && mayBeRelease(refund)
-                                        && ((refund.origin().created() == first && !isOfOtherRequest(refund))
-                                                || !sent.contains(refund.id()))))
+                                        && (!sent.contains(refund.id()) || mayBeTakenBack.test(refund))))
                         .min(Comparator.comparing((Adjustment refund) -> natures.get(refund.id()) != Nature.RELEASE)
-                                .thenComparingLong(refund -> refund.origin().created()))
+                                .thenComparingLong(refund -> refund.origin().created())
+                                .thenComparing(refund -> file.ofSellers.contains(refund.id())))
                         .map(Adjustment::id).orElse("");
+    }
+
+    /** Whether nothing but the release stood refunded at a time after it was made, so that it is that or has failed. */
+    private boolean stoodAlone(Adjustment refund) {
+        return charge.restWasRefunded() && notes.totals().stream().anyMatch(
+                total -> total.isOfAnEdit() && total.amount() == charge.rest()
+                        && total.time() > refund.origin().created());
     }
 
     /** Whether only its balance transaction can tell for certain that it is a refund. */
@@ -113,16 +124,16 @@ final class Adjustments {
     }
 
     /**
-     * Whether it is the release of a partial capture beyond doubt, and not just the earliest so far of those that look like
-     * one. A running total of no more than the rest shows that nothing else had been refunded.
+     * What shows that one which {@link #isTakenForRelease} is the release. A running total of no more than the rest shows
+     * that nothing else had been refunded, but another refund may follow within its second.
      */
-    boolean isProvenRelease(Adjustment one, List<RefundNotes.Total> totals) {
-        if (!isTakenForRelease(one)) return false;
-        Origin origin = one.origin();
-        return natures.get(release) == Nature.RELEASE || (!isOfOtherRequest(one)
+    Proof proofOf(Adjustment one) {
+        if (natures.get(release) == Nature.RELEASE || stoodAlone(one)) return Proof.CERTAIN;
+        boolean fits = !isOfOtherRequest(one)
                 && refunds.stream().anyMatch(seen -> seen.id().equals(release) && seen.request().isEmpty())
-                && totals.stream()
-                        .anyMatch(total -> total.amount() == charge.rest() && total.time() >= origin.created()));
+                && notes.totals().stream()
+                        .anyMatch(total -> total.amount() == charge.rest() && total.time() >= one.origin().created());
+        return fits ? Proof.BY_ITS_SECOND : Proof.NONE;
     }
 
     boolean isTakenForRelease(Adjustment one) {
@@ -197,10 +208,13 @@ final class Adjustments {
 
     /** Whether a running total of the charge's refunds is more than some of those that events have described. */
     boolean lacksRefunds(long total, Predicate<Adjustment> counted) {
-        long known = refunds.stream().filter(counted)
+        return charge.holdsMoney() && total > sum(total, counted) + (lacksRelease() ? charge.rest() : 0);
+    }
+
+    private long sum(long most, Predicate<Adjustment> counted) {
+        return refunds.stream().filter(counted)
                 .collect(Collectors.toMap(Adjustment::id, Adjustment::amount, Math::max)).values().stream()
-                .reduce(0L, (sum, amount) -> Math.min(sum + amount, total));
-        return charge.holdsMoney() && total > known + (lacksRelease() ? charge.rest() : 0);
+                .reduce(0L, (sum, amount) -> Math.min(sum + amount, most));
     }
 
     /** Whether events have described fewer of the charge's refunds than this. */

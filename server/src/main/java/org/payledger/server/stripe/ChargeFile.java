@@ -16,6 +16,7 @@ import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.PaymentView;
+import org.payledger.ledger.model.Release;
 import org.payledger.server.stripe.Adjustment.Nature;
 import org.payledger.server.stripe.Adjustment.Origin;
 import org.payledger.server.stripe.Adjustments.Verdict;
@@ -80,6 +81,8 @@ final class ChargeFile {
     String knownPresent = "";
     /** Whether this reading has found that its notices could confirm nothing more. It is not stored. */
     boolean confirmed;
+    /** The refunds that this reading has found to be recorded for one seller among several. They are not stored. */
+    Set<String> ofSellers = Set.of();
     boolean vouched;
     boolean fetched;
     ChargeState state;
@@ -145,6 +148,22 @@ final class ChargeFile {
         state = state.join(version6 ? sighting.stateOfCharge() : sighting.state());
         if (version6) sighting.labels().forEach(label -> labels = labels.with(label));
         sighting.adjustments().forEach(version6 ? this::add : oldDisputes()::add);
+    }
+
+    /**
+     * Adds what the lack of a label shows. At a refund's creation, it shows that a label which release 0.6.0 took for proof
+     * was added later. In a refund that was fetched, it shows that an earlier label has been removed.
+     */
+    void addUnlabelled(Adjustment refund, Envelope event) {
+        if (!refund.isRefund() || !refund.request().isEmpty()) return;
+        if (event.is("refund.created") && refund.origin().nature() == Nature.UNKNOWN
+                && adjustments().mayHideRelease(refund) && state.restWasRefunded()) {
+            change(one -> one.id().equals(refund.id()) ? one.as(Nature.UNKNOWN) : one);
+        }
+        if (event.type().isEmpty() && all().stream().anyMatch(
+                one -> one.id().equals(refund.id()) && !one.request().isEmpty() && one.time() <= refund.time())) {
+            add(refund.relabelled());
+        }
     }
 
     OldDisputes oldDisputes() {
@@ -231,9 +250,8 @@ final class ChargeFile {
     }
 
     Adjustments adjustments() {
-        return new Adjustments(state, all(),
-                entries.stream().filter(Entry::sent).map(entry -> entry.adjustment.id()).collect(toSet()),
-                labels.astray().stream().map(Labels.Label::object).collect(toSet()), version6, confirmed);
+        return new Adjustments(this,
+                entries.stream().filter(Entry::sent).map(entry -> entry.adjustment.id()).collect(toSet()));
     }
 
     List<Adjustment> all() {
@@ -273,11 +291,23 @@ final class ChargeFile {
         return state.failed() ? unsentVoidRefunds().toList() : List.of();
     }
 
-    /** The reports of the refund that is {@linkplain Adjustments#isProvenRelease known} to have released the uncaptured rest. */
+    /** The reports of the refund that is known to have released the uncaptured rest. Only certainty overrules a seller's request. */
     List<Adjustment> provenRelease() {
         if (entries.isEmpty()) return List.of();
         Adjustments verdicts = adjustments();
-        return all().stream().filter(one -> verdicts.isProvenRelease(one, notes.totals())).toList();
+        return all().stream().filter(verdicts::isTakenForRelease).filter(one -> switch (verdicts.proofOf(one)) {
+            case NONE -> false;
+            case BY_ITS_SECOND -> !ofSellers.contains(one.id());
+            case CERTAIN -> true;
+        }).toList();
+    }
+
+    private Release release(Adjustments verdicts) {
+        List<Adjustment> reports = all().stream().filter(verdicts::isTakenForRelease).toList();
+        if (reports.isEmpty()) return Release.NONE_KNOWN;
+        return Release.of(reports.getFirst().amount(),
+                reports.stream().flatMap(one -> Stream.of(one.id(), one.request())
+                        .filter(not(String::isEmpty)).map(name -> new Release.Suspect(name, verdicts.proofOf(one)))));
     }
 
     /** Whether the ledger has not heard of some refund that released all or part of the charge. */
@@ -325,8 +355,7 @@ final class ChargeFile {
         Charge plain = charge(state.currency());
         Charge whole = !version7 || state.rest() == 0
                 ? plain
-                : plain.with(provenRelease().stream().findFirst().map(one -> new Charge.Release(one.id(), one.amount()))
-                        .orElse(Charge.Release.NONE_KNOWN));
+                : plain.with(release(verdicts));
         List<Notice> notices = new ArrayList<>(state.notice(whole).stream().toList());
         List<Adjustment> dismissals = version6 ? List.of() : oldDisputes().sentDismissals();
         List<Adjustment> reports = new ArrayList<>();
@@ -355,7 +384,7 @@ final class ChargeFile {
     /** A refund that was taken back by mistake goes on under another id. */
     private Optional<Notice> recount(Adjustment one, Verdict verdict, Adjustments verdicts) {
         if (!notes.takenBack().contains(one.id())) return Optional.empty();
-        Adjustment again = one.again();
+        Adjustment again = one.again(ofSellers.contains(one.id()));
         if (!verdicts.wronglyTakenBack(List.of(one.id())).isEmpty()) notes = notes.takingBack(again.id());
         if (one.type() == null || !notes.takenBack().contains(again.id())) return Optional.empty();
         return (verdict == Verdict.VOID ? again.voided() : again).notice(charge(one.currency()));

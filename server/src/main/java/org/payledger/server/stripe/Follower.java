@@ -37,14 +37,16 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             file.vouched |= connected.isListed(file.account) || !file.account.equals(event.account());
             Naming naming = new Naming(ledger, file);
             file.add(sighting);
+            sighting.adjustments().forEach(one -> file.addUnlabelled(one, event));
+            boolean version7 = ledger.gateway().clusterVersion() >= Gateway.VERSION_7;
             file.notes = file.notes.withTotal(sighting, event, file.version6);
+            if (version7) file.notes = file.notes.withEdit(sighting.state(), event);
             boolean asked = noteTurn(file, sighting.turn());
             agrees &= naming.addChargesLabel(sighting, event);
             agrees &= naming.addOwnLabel(sighting.ownLabel());
             agrees &= lookUp(file, naming, sighting);
             if (opened.mayHaveGoneBack() && (file.hasUnsentRelease() || !file.labels.astray().isEmpty()))
                 new Recollection(ledger, naming, file).recallSent();
-            boolean version7 = ledger.gateway().clusterVersion() >= Gateway.VERSION_7;
             List<Notice> notices = file.send(version7);
             // Of two nodes that have asked Stripe at once, the second to save must ask again.
             Saving saving = opened.save(file.stored(), notices, asked);
@@ -148,6 +150,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                     .ifPresent(json -> file
                             .change(one -> one.id().equals(refund.id()) ? one.bookedAs(Nature.of(json)) : one));
         }
+        recollection.recallSellers();
         return agrees;
     }
 

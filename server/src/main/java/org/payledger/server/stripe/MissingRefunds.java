@@ -22,7 +22,7 @@ record MissingRefunds(ChargeFile file, Adjustments known) {
      */
     Optional<Total> unexplainedTotal() {
         return totalsThatNeedFailedRefunds(false).filter(total -> file.all().stream().noneMatch(total::announces))
-                .findFirst().or(() -> file.notes.totals().stream().findFirst().filter(_ -> showInCount()));
+                .findFirst().or(() -> file.notes.announced().findFirst().filter(_ -> showInCount()));
     }
 
     private boolean showInCount() {

@@ -3,8 +3,10 @@ package org.payledger.server.stripe;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.calls.Page;
 import org.payledger.ledger.model.Cause;
@@ -44,11 +46,21 @@ record Recollection(BackgroundGateway ledger, Naming naming, ChargeFile file) {
      */
     boolean recallRecordedRest() {
         if (file.name == null || file.state.failed()) return false;
+        if (file.provenRelease().stream().anyMatch(file::keepsUnsent)) recallSellers();
         List<Adjustment> recorded = file.provenRelease().stream()
                 .filter(one -> file.keepsUnsent(one) && (!one.request().isEmpty() || isRecorded(one)))
                 .toList();
         recorded.forEach(file::noteAskedFor);
         return !recorded.isEmpty();
+    }
+
+    /** A request that names a seller is the caller's word that a refund which looks like the release is none. */
+    void recallSellers() {
+        if (file.all().stream().noneMatch(file.adjustments()::mayBeRelease) && file.notes.takenBack().isEmpty()) return;
+        Set<String> named = lines().stream().filter(line -> line.split() != null)
+                .flatMap(line -> Stream.of(line.fact().id(), line.idAtProcessor())).collect(Collectors.toSet());
+        file.ofSellers = file.all().stream().filter(one -> named.contains(one.id()) || named.contains(one.request()))
+                .map(Adjustment::id).collect(Collectors.toSet());
     }
 
     /** The requests with no id that may be a release, or as well a true refund of its amount. */

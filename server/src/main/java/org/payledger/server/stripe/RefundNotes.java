@@ -26,13 +26,17 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
 
     /**
      * @param time its event's
-     * @param event the name of that event, from cluster version 6
+     * @param event the name of that event, from cluster version 6. It is empty for an edit of the charge, which announces no refund
      */
     record Total(long amount, long time, @Since(6) @Nullable String event) {
         /** One that was noted without its event is taken for any other of its amount and time. */
         private boolean isSameAs(Total other) {
             if (event != null && other.event != null) return event.equals(other.event);
             return amount == other.amount && time == other.time;
+        }
+
+        boolean isOfAnEdit() {
+            return "".equals(event);
         }
 
         boolean announces(Adjustment refund) {
@@ -147,6 +151,23 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
                 .limit(ChargeFile.MAX_ENTRIES).toList(), all, takenBack, turns);
     }
 
+    /** Keeps the latest edit of the charge at which no more than its uncaptured rest stood refunded. */
+    RefundNotes withEdit(ChargeState charge, Envelope event) {
+        if (!event.is("charge.updated") || !event.editsLabels() || charge.rest() == 0
+                || charge.refunded() != charge.rest()
+                || totals.stream().anyMatch(total -> total.isOfAnEdit() && total.time >= event.time())) {
+            return this;
+        }
+        return new RefundNotes(
+                Stream.concat(announced(), Stream.of(new Total(charge.rest(), event.time(), ""))).toList(),
+                failures, takenBack, turns);
+    }
+
+    /** The totals of {@code charge.refunded}. */
+    Stream<Total> announced() {
+        return totals.stream().filter(total -> !total.isOfAnEdit());
+    }
+
     RefundNotes takingBack(String refund) {
         return new RefundNotes(totals, failures,
                 Stream.concat(takenBack.stream(), Stream.of(refund)).distinct().limit(ChargeFile.MAX_ENTRIES).toList(),
@@ -158,14 +179,14 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
      * a failure.
      */
     long leastRefunds() {
-        return totals.stream().collect(Collectors.groupingBy(Total::amount, Collectors.counting())).values().stream()
+        return announced().collect(Collectors.groupingBy(Total::amount, Collectors.counting())).values().stream()
                 .mapToLong(events -> Math.min(events, 1L + failures.size())).sum();
     }
 
     /** Those in the second of the first failure too. */
     Stream<Total> totalsAfterAFailure() {
         long first = failures.stream().mapToLong(Failure::time).min().orElse(Long.MAX_VALUE);
-        return totals.stream().filter(total -> total.time >= first);
+        return announced().filter(total -> total.time >= first);
     }
 
     /**

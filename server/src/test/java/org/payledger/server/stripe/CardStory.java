@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -59,6 +61,10 @@ final class CardStory {
         /** Events are thin, so each shows how its object ends. They need the API. */
         THIN_EVENTS
     }
+
+    /** With just these, every sale has a release, and every refund has its amount. */
+    static final Set<Twist> CONFUSING = Set.of(Twist.SHARED_SECONDS, Twist.SLOW_REFUNDS, Twist.EDITED_LABELS,
+            Twist.LABELLED_RELEASES, Twist.BOTH_IDS);
 
     private record Step(String name, BooleanSupplier isReady, Runnable action) {}
 
@@ -160,8 +166,9 @@ final class CardStory {
     }
 
     private void collect() {
-        long part = UNIT * random.nextLong(3, 6);
-        switch (twists.isEmpty() || random.nextBoolean() ? random.nextInt(8) : 4) {
+        boolean confusing = twists.equals(CONFUSING);
+        long part = confusing ? AMOUNT - UNIT : UNIT * random.nextLong(3, 6);
+        switch (!confusing && (twists.isEmpty() || random.nextBoolean()) ? random.nextInt(8) : 4) {
             case 0, 1 -> {
                 sale.finish(sale.submitDebit().refund(UNIT, "pending", anyName()), false);
                 if (random.nextBoolean()) sale.succeed();
@@ -242,11 +249,24 @@ final class CardStory {
                         + ",'allow_owed':true" + more + "}")
                 .json().path("code").asString("accepted");
         steps.add(new Step("request " + refund + " for " + amount + more, () -> !payment.isEmpty(), () -> {
-            told.add(ask.apply("-1"));
             // A recorded release takes room until its event comes, so a true refund may need a second try.
-            if (told.getLast().equals("refund_exceeds_payment")
-                    || (!twists.isEmpty() && told.getLast().equals("refund_exists")))
-                steps.add(new Step("second try", () -> true, () -> told.add(ask.apply("-2"))));
+            untilDecided(() -> ask.apply("-1"), answer -> {
+                if (answer.equals("refund_exceeds_payment") || (!twists.isEmpty() && answer.equals("refund_exists")))
+                    steps.add(new Step("second try", () -> true, () -> untilDecided(() -> ask.apply("-2"), _ -> {})));
+            });
+        }));
+    }
+
+    /** After a 503, sends the same request once more when all else has happened. */
+    private void untilDecided(Supplier<String> request, Consumer<String> then) {
+        told.add(request.get());
+        if (!told.getLast().equals("unavailable")) {
+            then.accept(told.getLast());
+            return;
+        }
+        steps.add(new Step("retry", () -> true, () -> {
+            told.add(request.get());
+            then.accept(told.getLast());
         }));
     }
 

@@ -28,26 +28,28 @@ class StripeLimitsTest extends StripeScript {
         rig.account.second--;
         sale.refund(3_000);
         sale.finish(failing, false);
-        rig.push();
     }
 
     @Test
     void aRefundThatAnotherRequestMadeIsNotTakenBackAsTheRelease() {
         rig.account.namesRequests = true;
         refundTwiceBesideALateRelease();
+        rig.push();
         expect("succeeded 4000");
     }
 
     @Test
-    void aRefundThatIsTakenBackAsALateReleaseIsListed() {
+    void aRefundIsNotTakenBackAsALateRelease() {
         refundTwiceBesideALateRelease();
-        assertThat(rig.exceptionKinds()).containsExactly("unmatched");
+        rig.push();
+        expect("succeeded 4000");
     }
 
     @Test
     @KnownIssue(symptom = "succeeded 7000")
-    void aRefundIsNotTakenBackAsALateRelease() {
+    void aRefundIsNotTakenForALateReleaseThatNoTotalShows() {
         refundTwiceBesideALateRelease();
+        pushOnly("refund.created", "refund.failed");
         assertThat(rig.state("k")).isEqualTo("succeeded 4000");
     }
 
@@ -127,7 +129,6 @@ class StripeLimitsTest extends StripeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "refused or listed")
     void aReleaseThatNothingProvesIsRefusedOrListedIfItIsRecordedLast() {
         Sale sale = sale().authorize().captureWithOldSdk(7_000);
         pushOnly("charge.captured", "refund.created");

@@ -9,6 +9,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +32,14 @@ class StripeOrdersTest {
         try (var rig = withDecoy(new StripeRig(dir, withApi, false))) {
             for (int seed = 0; seed < stories * FACTOR; seed++)
                 tell(rig, seed, twists, withApi);
+        }
+    }
+
+    @Test
+    void soDoesEveryOrderOfRefundsThatLookLikeTheRelease(@TempDir Path dir) throws IOException {
+        try (var rig = withDecoy(new StripeRig(dir, false, false))) {
+            for (int seed = 0; seed < 60 * FACTOR; seed++)
+                tell(rig, seed, CardStory.CONFUSING, false);
         }
     }
 

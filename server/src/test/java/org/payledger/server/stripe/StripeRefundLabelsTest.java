@@ -3,6 +3,7 @@ package org.payledger.server.stripe;
 import com.stripe.model.Refund;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -38,5 +39,17 @@ class StripeRefundLabelsTest extends StripeScript {
         labels.stream().skip(1).forEach(label -> sale.label(refund, label));
         rig.send(reversed ? rig.account.take().reversed() : rig.account.take());
         expect("succeeded " + kept, edits.endsWith("a") ? new String[0] : new String[]{"contradiction"});
+    }
+
+    @Test
+    void aThinEventShowsThatALabelWasRemoved() {
+        Sale sale = sale().pay();
+        rig.push();
+        rig.node.keyed("/v1/refunds", "b", "{'payment':'" + id + "','amount':500,'refund':'b'}");
+        Refund refund = sale.refund(300, "succeeded", Map.of("payledger_refund", "b"));
+        rig.thin("refund.created", refund.getId(), Instant.ofEpochSecond(rig.account.second));
+        refund.setMetadata(Map.of());
+        rig.thin("refund.updated", refund.getId(), Instant.ofEpochSecond(rig.account.second));
+        expect("succeeded 9200");
     }
 }

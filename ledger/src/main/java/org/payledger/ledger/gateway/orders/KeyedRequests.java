@@ -405,6 +405,9 @@ public final class KeyedRequests {
             case Reply.ClocksUnchecked _ -> throw new Unavailable("only the clocks tell how long the hold's shard was"
                     + " stopped; its capture waits until an operator has checked them and run " + UncheckedStop.CHECK,
                     false);
+            case Reply.MayBeRelease _ -> throw new Unavailable("this may be Stripe's release of the uncaptured amount,"
+                    + " which must not be recorded; it waits for the charge's other events, or an edit of its metadata",
+                    false);
             case Reply.Lapsed _ -> throw new Unavailable("the ledger's clock is jumping", false);
             case Reply.Leapt _ -> throw new Unavailable(
                     "the hold's expiry time may have passed during a stop or a jump of the clocks; the hold can still be voided",

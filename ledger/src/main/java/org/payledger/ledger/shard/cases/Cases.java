@@ -68,6 +68,11 @@ public final class Cases {
         return rows.get(RowKeys.raised(digest(flagOf(payment, matter)))) != null;
     }
 
+    public boolean isClosed(Recorded payment, PaymentCase matter) {
+        Case raised = rows.get(RowKeys.raised(digest(flagOf(payment, matter))));
+        return raised != null && raised.note() != null;
+    }
+
     public void close(Recorded payment, PaymentCase matter, String note) {
         close(digest(flagOf(payment, matter)), note);
     }

@@ -16,6 +16,7 @@ import org.payledger.ledger.model.PaymentState;
 import org.payledger.ledger.model.PaymentState.Attempt;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentTotals;
+import org.payledger.ledger.model.Release;
 import org.payledger.ledger.shard.cases.PaymentCase;
 
 /** Which charge a payment is bound to, and so its totals and what is odd about it. All follow from its state alone. */
@@ -59,9 +60,10 @@ final class Binding {
         return bound == NO_CHARGE ? null : attempts.get(bound).charge();
     }
 
-    /** See {@link Charge#mayHaveReleased}. */
-    boolean mayHaveReleased(String refund, long asked) {
-        return bound != NO_CHARGE && attempts.get(bound).charge().mayHaveReleased(refund, asked);
+    /** That of the bound charge. */
+    Release release() {
+        Charge charge = charge();
+        return charge == null || charge.release() == null ? Release.NONE_KNOWN : charge.release();
     }
 
     Facts.Status status() {

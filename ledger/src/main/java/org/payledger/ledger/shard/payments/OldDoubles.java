@@ -40,8 +40,11 @@ final class OldDoubles {
     static Optional<PaymentCase> matterOf(Refund refund) {
         if (refund.storedLabels() != null || refund.asked() == 0 || refund.alias().id().isEmpty())
             return Optional.empty();
-        return Optional.of(new PaymentCase(Case.Kind.CONTRADICTION,
-                "the refund " + refund.id() + " was also recorded under its label,"
-                        + " which counts by itself; have one of its charge's events sent again"));
+        return Optional.of(matterOf(refund.id()));
+    }
+
+    static PaymentCase matterOf(String refund) {
+        return new PaymentCase(Case.Kind.CONTRADICTION, "the refund " + refund + " was also recorded under its label,"
+                + " which counts by itself; have one of its charge's events sent again");
     }
 }

@@ -113,6 +113,10 @@ final class PaymentDraft {
         return stored().stream().filter(Refund.class::isInstance).map(Refund.class::cast);
     }
 
+    Stream<Refund> changedRefunds() {
+        return changedParts.values().stream().filter(Refund.class::isInstance).map(Refund.class::cast);
+    }
+
     private List<PaymentPart> stored() {
         visited += storedParts;
         return rows.parts(payment);

@@ -25,6 +25,7 @@ import org.payledger.ledger.model.PaymentTotals;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.RefundIds;
 import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.Release;
 import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.Tracked;
@@ -216,11 +217,8 @@ public final class Payments {
         PaymentPart.Refund known = draft.refund(id);
         Binding before = payment.binding();
         boolean version7 = header.follows(RuleVersion.V0_7);
-        if (before.mayHaveReleased(order.refund(), order.amount())) {
-            return named
-                    ? Reply.Refused.of(Refusal.Reason.REFUND_EXISTS)
-                    : new Reply.Refused(Refusal.MAY_BE_REPORTED, false);
-        }
+        Reply released = unlessRefund(order, known, before.release(), payment.terms);
+        if (released != null) return released;
         // The processor's notice of a refund may come before the request for it.
         if (known.asked() > 0 || (known.isReported() && !known.admits(order.amount())) || (!version7 && (known.failed()
                 || known.tries().cancelled() || known.tries().failures().stream().anyMatch(before::counts)))) {
@@ -280,6 +278,18 @@ public final class Payments {
                 terms.change(before.totals(), after.totals()).stream()
                         .filter(leg -> debits.apply(leg.account()) != Debit.FORCED).toList(),
                 evidence, reply);
+    }
+
+    /** The answer to a request that may be only its charge's release, or else null. A refusal would lose its seller. */
+    private static @Nullable Reply unlessRefund(Order.Refund order, PaymentPart.Refund known, Release release,
+            PaymentTerms terms) {
+        boolean fits = order.amount() == release.amount();
+        if (order.refund().isEmpty()) return fits ? new Reply.Refused(Refusal.MAY_BE_REPORTED, false) : null;
+        Release.Proof proof = release.proofOf(order.refund());
+        if (proof == null || known.isReported() || !known.labels().bearers().isEmpty()) return null;
+        boolean inDoubt = proof == Release.Proof.NONE
+                || (proof == Release.Proof.BY_ITS_SECOND && order.merchant() != null && terms.splits().size() > 1);
+        return inDoubt && fits ? new Reply.MayBeRelease() : Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
     }
 
     /**
@@ -430,7 +440,7 @@ public final class Payments {
                     .ifPresent(refund -> refund.ids().forEach(id -> index(SearchBy.REFUND, id, payment)));
         }
         overdue.follow(payment.recorded, before, after);
-        if (header.follows(RuleVersion.V0_7)) oldReleases.follow(payment.recorded, next, before, after);
+        if (header.follows(RuleVersion.V0_7)) oldReleases.follow(payment.recorded, draft, before, after);
         oldRequests.follow(payment.recorded, next, after);
         cases.restate(payment.recorded, draft.mattersBefore, draft.mattersAfter);
         return recorded == null ? Reply.OK : new Reply.Posted(recorded, false);
