@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The uncaptured rest of a charge, which a processor may report as a refund. The captured total already leaves it out, so
  * nobody may record it as one.
  *
+ * @param amount 0 unless the processor is known to have reported it so
  * @param suspects the ids and labels of the refunds that have been taken for it, in order. One that the payment has heard
  *        of since is a suspect no longer, so none has to be taken back, and notices may come in any order
  */
@@ -45,9 +46,15 @@ public record Release(long amount, List<Suspect> suspects) {
                 : of(Math.max(amount, other.amount), Stream.concat(suspects.stream(), other.suspects.stream()));
     }
 
-    /** Null if the id is no suspect's. */
+    /** Null if a refund with this id cannot be the release. Until that is known, any of the processor's may be. */
     public @Nullable Proof proofOf(String id) {
-        return suspects.stream().filter(one -> one.id.equals(id)).findAny().map(Suspect::proof).orElse(null);
+        return suspects.stream().filter(one -> one.id.equals(id)).findAny().map(Suspect::proof)
+                .orElse(amount > 0 && !isKnown() && mayHaveId(id) ? Proof.NONE : null);
+    }
+
+    /** Whether an id has the form of Stripe's, as those do that the ledger makes up. */
+    public static boolean mayHaveId(String id) {
+        return id.startsWith("re_") || id.startsWith("pyr_");
     }
 
     public boolean isKnown() {

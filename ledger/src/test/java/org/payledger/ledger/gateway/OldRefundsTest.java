@@ -139,4 +139,13 @@ final class OldRefundsTest {
         assertThat(ledger.openKinds()).containsExactly(Case.Kind.CONTRADICTION);
         ledger.closeAll();
     }
+
+    @Test
+    void anEventBeforeTheWalkDoesNotHideAReportedRelease() {
+        Recorded payment = upgradeAfter(PARTIAL + "; refund charge=c id=re_1 amount=400");
+        Charge charge = Objects.requireNonNull(ledger.view(payment).charge());
+        ledger.notify(payment, new Notice.Captured(charge.with(Release.NONE_KNOWN)));
+        ledger.sweepAfter(0);
+        assertThat(ledger.openKinds()).containsExactly(Case.Kind.CONTRADICTION);
+    }
 }

@@ -1,5 +1,7 @@
 package org.payledger.server.api;
 
+import org.payledger.ledger.model.Release;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Objects;
@@ -20,8 +22,7 @@ final class UnknownReleases {
 
     static boolean mayInclude(Gateway gateway, Order order) {
         return order instanceof Order.Refund request && gateway.clusterVersion() < Gateway.VERSION_7
-                && (request.refund().isEmpty() || request.refund().startsWith("re_")
-                        || request.refund().startsWith("pyr_"));
+                && (request.refund().isEmpty() || Release.mayHaveId(request.refund()));
     }
 
     /** Fails if the order may not be submitted yet. */

@@ -1,5 +1,7 @@
 package org.payledger.server.stripe;
 
+import java.util.concurrent.TimeUnit;
+
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -86,12 +88,18 @@ final class Adjustments {
                 ? ""
                 : refunds.stream()
                         .filter(refund -> natures.get(refund.id()) == Nature.RELEASE
-                                || (charge.restWasRefunded() && mayBeRelease(refund)
+                                || (charge.restWasRefunded() && mayBeRelease(refund) && !cameAfterRelease(refund)
                                         && (!sent.contains(refund.id()) || mayBeTakenBack.test(refund))))
                         .min(Comparator.comparing((Adjustment refund) -> natures.get(refund.id()) != Nature.RELEASE)
                                 .thenComparingLong(refund -> refund.origin().created())
                                 .thenComparing(refund -> file.ofSellers.contains(refund.id())))
                         .map(Adjustment::id).orElse("");
+    }
+
+    /** Whether the rest had been refunded before it was made. An event and its object may differ a little in their times. */
+    private boolean cameAfterRelease(Adjustment refund) {
+        long made = refund.origin().created() - (isOfOtherRequest(refund) ? 0 : TimeUnit.MINUTES.toMicros(1));
+        return notes.totals().stream().anyMatch(total -> total.amount() >= charge.rest() && total.time() < made);
     }
 
     /** Whether nothing but the release stood refunded at a time after it was made, so that it is that or has failed. */
@@ -223,7 +231,8 @@ final class Adjustments {
         return charge.holdsMoney() && count > known + (lacksRelease() ? 1 : 0);
     }
 
-    private boolean lacksRelease() {
+    /** Whether the rest was refunded, and no event has described that refund. */
+    boolean lacksRelease() {
         return release.isEmpty() && charge.restWasRefunded();
     }
 }

@@ -137,7 +137,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                     .ifPresent(refund -> addFetched(file, naming, List.of(refund)));
         }
         if (file.missingRefunds().arePossible()) recollection.recallRefunds();
-        if (file.missingRefunds().arePossible()) {
+        if (file.missingRefunds().arePossible() || recollection.mayHaveUndescribedRelease()) {
             api.refunds(file.id, file.account).ifPresent(page -> {
                 addFetched(file, naming, page.path("data").valueStream().toList());
                 if (!page.path("has_more").booleanValue(false)) file.notes = file.notes.explained();

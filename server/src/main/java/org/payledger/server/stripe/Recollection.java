@@ -1,5 +1,9 @@
 package org.payledger.server.stripe;
 
+import java.util.function.Supplier;
+
+import org.payledger.ledger.model.Release;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +70,16 @@ record Recollection(BackgroundGateway ledger, Naming naming, ChargeFile file) {
     /** The requests with no id that may be a release, or as well a true refund of its amount. */
     static List<Fact> doubted(List<Fact> requests, Adjustment release) {
         return requests.stream().filter(one -> one.amount() == release.amount() && Fact.isMadeUp(one.id())).toList();
+    }
+
+    /** The requests that may be a release which no event has described. */
+    static List<Fact> likeUndescribedRelease(ChargeFile file, Supplier<List<Fact>> requests) {
+        if (file.state.rest() == 0 || !file.adjustments().lacksRelease()) return List.of();
+        return requests.get().stream().filter(one -> one.amount() == file.state.rest() && Release.mayHaveId(one.id())).toList();
+    }
+
+    boolean mayHaveUndescribedRelease() {
+        return !likeUndescribedRelease(file, () -> requests(naming.view())).isEmpty();
     }
 
     private boolean isRecorded(Adjustment release) {

@@ -1,5 +1,7 @@
 package org.payledger.server.stripe;
 
+import org.payledger.testkit.KnownIssue;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stripe.model.Event;
@@ -163,5 +165,36 @@ class StripeLookAlikesTest extends StripeScript {
         rig.send(byAnEdit ? rig.account.take() : first);
         rig.send(update);
         expect("succeeded 7000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRecordedReleaseWhoseEventNeverComesIsLookedUpOrListed(boolean withApi) throws IOException {
+        restart(withApi, false);
+        record(sale().authorize().captureWithOldSdk(7_000).lastRefund.getId(), "");
+        List<Event> late = pushAllBut("refund.created");
+        if (!withApi) {
+            expect("succeeded 4000", "contradiction");
+            rig.send(late);
+        }
+        expect("succeeded 7000");
+    }
+
+    @Test
+    void aReleaseWhoseEventNeverComesCannotBeRecordedLast() {
+        String release = sale().authorize().captureWithOldSdk(7_000).lastRefund.getId();
+        pushAllBut("refund.created");
+        assertThat(record(release, "")).isEqualTo(503);
+        expect("succeeded 7000");
+    }
+
+    @Test
+    void aLaterRefundIsNotTakenForAReleaseWhoseEventNeverComes() {
+        Sale sale = sale().authorize().captureWithOldSdk(7_000);
+        pushAllBut("refund.created");
+        rig.account.second += 3_600;
+        sale.refund(3_000);
+        rig.push();
+        expect("succeeded 4000");
     }
 }

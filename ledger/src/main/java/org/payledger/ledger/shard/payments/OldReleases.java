@@ -48,7 +48,7 @@ record OldReleases(PaymentRows rows, Cases cases) {
         Charge charge = before.charge();
         if (charge == null || !isPartial(charge) || state.parts() == 0 || state.parts() > MOST_PARTS) return;
         boolean maySettle = givesBack(before, after) || after.release().isKnown() != before.release().isKnown();
-        if (!mayHideRelease(charge) && !maySettle) return;
+        if (!isReview && !mayHideRelease(charge) && !maySettle) return;
         Charge now = after.charge();
         boolean unheard = now != null && now.isSameAs(charge) && mayHideRelease(now);
         List<PaymentPart> parts = rows.parts(payment.position());

@@ -289,7 +289,8 @@ public final class Payments {
         if (proof == null || known.isReported() || !known.labels().bearers().isEmpty()) return null;
         boolean inDoubt = proof == Release.Proof.NONE
                 || (proof == Release.Proof.BY_ITS_SECOND && order.merchant() != null && terms.splits().size() > 1);
-        return inDoubt && fits ? new Reply.MayBeRelease() : Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
+        if (!inDoubt) return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
+        return fits ? new Reply.MayBeRelease() : null;
     }
 
     /**
