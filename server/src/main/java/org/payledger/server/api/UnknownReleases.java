@@ -1,7 +1,5 @@
 package org.payledger.server.api;
 
-import org.payledger.ledger.model.Release;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Objects;
@@ -11,6 +9,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Release;
 import org.payledger.ledger.model.Tracked;
 
 /**

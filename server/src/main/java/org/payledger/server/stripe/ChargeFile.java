@@ -304,7 +304,8 @@ final class ChargeFile {
 
     private Release release(Adjustments verdicts) {
         List<Adjustment> reports = all().stream().filter(verdicts::isTakenForRelease).toList();
-        if (reports.isEmpty()) return verdicts.lacksRelease() ? new Release(state.rest(), List.of()) : Release.NONE_KNOWN;
+        if (reports.isEmpty())
+            return verdicts.lacksRelease() ? new Release(state.rest(), List.of()) : Release.NONE_KNOWN;
         return Release.of(reports.getFirst().amount(),
                 reports.stream().flatMap(one -> Stream.of(one.id(), one.request())
                         .filter(not(String::isEmpty)).map(name -> new Release.Suspect(name, verdicts.proofOf(one)))));

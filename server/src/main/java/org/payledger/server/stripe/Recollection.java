@@ -1,14 +1,11 @@
 package org.payledger.server.stripe;
 
-import java.util.function.Supplier;
-
-import org.payledger.ledger.model.Release;
-
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +18,7 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Release;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.routing.BackgroundGateway;
@@ -75,7 +73,8 @@ record Recollection(BackgroundGateway ledger, Naming naming, ChargeFile file) {
     /** The requests that may be a release which no event has described. */
     static List<Fact> likeUndescribedRelease(ChargeFile file, Supplier<List<Fact>> requests) {
         if (file.state.rest() == 0 || !file.adjustments().lacksRelease()) return List.of();
-        return requests.get().stream().filter(one -> one.amount() == file.state.rest() && Release.mayHaveId(one.id())).toList();
+        return requests.get().stream().filter(one -> one.amount() == file.state.rest() && Release.mayHaveId(one.id()))
+                .toList();
     }
 
     boolean mayHaveUndescribedRelease() {

@@ -1,7 +1,5 @@
 package org.payledger.server.stripe;
 
-import org.payledger.testkit.KnownIssue;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stripe.model.Event;
@@ -15,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.server.stripe.Adjustment.Nature;
+import org.payledger.testkit.KnownIssue;
 
 /** Without an API key, a refund of the uncaptured amount looks like that amount's release. */
 class StripeLookAlikesTest extends StripeScript {

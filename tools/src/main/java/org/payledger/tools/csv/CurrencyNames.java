@@ -32,6 +32,13 @@ final class CurrencyNames {
         return text.codePoints().anyMatch(next -> Character.getType(next) == Character.CURRENCY_SYMBOL);
     }
 
+    /** Whether prose has any sign, or one of this currency's names as a word of its own. */
+    static boolean hasSignOrName(String text, String code) {
+        if (text.isBlank() || code.isEmpty()) return hasSign(text);
+        String names = NAMES.computeIfAbsent(code, CurrencyNames::namesOf).pattern();
+        return hasSign(text) || Pattern.compile("(?iu)(?<!\\p{L})(?:" + names + ")(?!\\p{L})").matcher(text).find();
+    }
+
     /** A sign in the text that stands for another unit than this currency, such as its cents. */
     static Optional<String> otherUnitIn(String text, String code) {
         if (!OTHER_UNIT.matcher(text).find()) return Optional.empty();

@@ -18,9 +18,11 @@ import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -89,7 +91,8 @@ public final class SpreadsheetCsv implements AutoCloseable {
     private final CsvReader<CsvRecord> reader;
     private final Iterator<CsvRecord> records;
     private final FileEnd end;
-    private final boolean titleHasSign;
+    private final String titles;
+    private final Map<String, Boolean> titlesShowUnit = new HashMap<>();
     private final Conventions conventions;
     private CsvRecord row;
     private BitSet quoted = new BitSet();
@@ -142,8 +145,8 @@ public final class SpreadsheetCsv implements AutoCloseable {
                     .collect(Collectors.joining(", and no column "))
                     + (header.matches == 0 ? ". Is it a CSV file with a header row?" : ""));
         }
-        titleHasSign = header.sample.stream().limit(header.row).flatMap(title -> title.getFields().stream())
-                .anyMatch(CurrencyNames::hasSign);
+        titles = header.sample.stream().limit(header.row).flatMap(title -> title.getFields().stream())
+                .collect(Collectors.joining(" "));
         end = new FileEnd(in);
         reader = parser(end, header.separator);
         records = reader.iterator();
@@ -349,7 +352,7 @@ public final class SpreadsheetCsv implements AutoCloseable {
         String cell = CurrencyNames.toSign(textSoFar(column), currency);
         return !cell.isEmpty() && otherUnit(column, currency).isEmpty()
                 && (Amounts.hasDecimals(cell) || CurrencyNames.hasSign(cell) || CurrencyNames.hasSign(column.name)
-                        || titleHasSign);
+                        || titlesShowUnit.computeIfAbsent(currency, code -> CurrencyNames.hasSignOrName(titles, code)));
     }
 
     private Optional<String> otherUnit(Column column, String currency) {

@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SpreadsheetCsvTest {
@@ -130,5 +131,16 @@ class SpreadsheetCsvTest {
     @Test
     void oneReadingOfAFileRefusesARowBecauseOfALaterOne() {
         refuses("row_id,amount,note\na,1,250\nb,7\n", "line 2: 1,250 could be one number");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Opening balances (kr);, SEK, true", ";zł, PLN, true", ";CHF, CHF, true", "Kr.;, DKK, true",
+            "Report;, ZAR, false", "Lekrum;, SEK, false"})
+    void aTitleMayNameTheUnitInLetters(String title, String currency, boolean isMajor) throws IOException {
+        Path file = Files.writeString(dir.resolve("in.csv"), title + "\nrow_id;amount\na;5000\n");
+        try (var csv = SpreadsheetCsv.open(file, "row_id", "amount")) {
+            csv.next();
+            assertThat(csv.showsMajorUnits(csv.column("amount"), currency)).isEqualTo(isMajor);
+        }
     }
 }
