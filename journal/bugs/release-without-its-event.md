@@ -8,11 +8,14 @@ amount was never counted.
 
 **Cause.** The adapter knew that a release existed, but acted only once some event had described it.
 
-**Fix.** The charge's notice says that there is a release, even with no id. A request for its amount under an unreported id
-of Stripe's form then gets 503. An earlier one makes the adapter fetch the charge's refunds, and is listed if it cannot.
+**Fix.** With `api_key`, the adapter fetches the charge's refunds. Otherwise the charge's notice says that there is a release
+with no known id, and the ledger lists a request for its amount whose id has Stripe's form.
 A refund that was made after a total had shown the release is not taken for it.
 
 **Test.** `StripeLookAlikesTest.aRecordedReleaseWhoseEventNeverComesIsLookedUpOrListed`, and the two tests after it.
 
-**Cost.** Two more reads for each event of a charge whose release is undescribed. A request for a true refund of that
-amount waits for that refund's event, unless it has an id of the caller's own.
+**Cost.** One more look-up if `charge.refunded` overtakes the release's own event.
+
+**What did not work.** Answering 503 to such a request was built first. It kept a recorded release from counting, but left
+the money of a true refund free to be paid out meanwhile, which
+`StripeCapturesTest.aRecordedRefundThatOvertakesAReleaseOfItsAmountDoesNotFail` showed.

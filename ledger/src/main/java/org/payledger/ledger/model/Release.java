@@ -46,10 +46,14 @@ public record Release(long amount, List<Suspect> suspects) {
                 : of(Math.max(amount, other.amount), Stream.concat(suspects.stream(), other.suspects.stream()));
     }
 
-    /** Null if a refund with this id cannot be the release. Until that is known, any of the processor's may be. */
+    /** Null if the id is no suspect's. */
     public @Nullable Proof proofOf(String id) {
-        return suspects.stream().filter(one -> one.id.equals(id)).findAny().map(Suspect::proof)
-                .orElse(amount > 0 && !isKnown() && mayHaveId(id) ? Proof.NONE : null);
+        return suspects.stream().filter(one -> one.id.equals(id)).findAny().map(Suspect::proof).orElse(null);
+    }
+
+    /** Whether there is one, whose id no event may have given yet. */
+    public boolean isMissing() {
+        return amount > 0 && !isKnown();
     }
 
     /** Whether an id has the form of Stripe's, as those do that the ledger makes up. */

@@ -30,7 +30,6 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
     private static final String MAY_COUNT = "; that may be a recorded refund, which the ledger takes from the next charge"
             + " that collects the payment";
     private static final String RECORDED = "the recorded refund ";
-    private static final String UNDESCRIBED = "of what was not captured, whose own event has not come";
     private static final String WAITS = " is not applied, since its charge's payment, capture or currency is unknown or does not fit";
     private static final String RETURNED = "the refund ";
     private static final String LABEL = "the label of ";
@@ -154,7 +153,7 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
     }
 
     private boolean isStandingDoubt(String complaint) {
-        return complaint.startsWith(RECORDED) && !complaint.endsWith(UNDESCRIBED)
+        return complaint.startsWith(RECORDED)
                 && requests.get().stream().anyMatch(request -> complaint.startsWith(doubtOf(request)));
     }
 
@@ -184,8 +183,6 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
                 .ifPresent(release -> requests.get().stream()
                         .filter(request -> request.id().equals(release.id()) || request.id().equals(release.request()))
                         .forEach(request -> complaints.add(doubtOf(request) + "of what was not captured")));
-        Recollection.likeUndescribedRelease(file, requests)
-                .forEach(request -> complaints.add(doubtOf(request) + UNDESCRIBED));
         List<Payout> payouts = adjustments.paidOutOfFailedCharge();
         boolean mayCount = !payouts.isEmpty() && requestsOutliveCharges && !requests.get().isEmpty();
         for (Payout payout : payouts) {

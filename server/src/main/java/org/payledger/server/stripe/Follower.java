@@ -137,7 +137,10 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                     .ifPresent(refund -> addFetched(file, naming, List.of(refund)));
         }
         if (file.missingRefunds().arePossible()) recollection.recallRefunds();
-        if (file.missingRefunds().arePossible() || recollection.mayHaveUndescribedRelease()) {
+        // A release may have no event of its own.
+        boolean lacksRelease = file.state.rest() > 0 && file.adjustments().lacksRelease() && api.remote() != null
+                && (event.is(Envelope.REFUNDED) || recollection.mayHaveRecordedRest());
+        if (file.missingRefunds().arePossible() || lacksRelease) {
             api.refunds(file.id, file.account).ifPresent(page -> {
                 addFetched(file, naming, page.path("data").valueStream().toList());
                 if (!page.path("has_more").booleanValue(false)) file.notes = file.notes.explained();

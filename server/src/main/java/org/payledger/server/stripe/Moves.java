@@ -30,6 +30,10 @@ record Moves(List<PaymentName> former, List<String> refused, String leftKey, Str
         return new Moves(former, refused, key, "", byCancellation);
     }
 
+    boolean isUnfinished() {
+        return !leftKey.isEmpty() && failedBy.isEmpty();
+    }
+
     /** A repeat of that event fails it again, since a forced quorum may have lost the failure. */
     boolean isUnfinishedAt(Envelope event) {
         return !leftKey.isEmpty() && (failedBy.isEmpty() || failedBy.equals(event.name()));

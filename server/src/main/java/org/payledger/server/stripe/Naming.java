@@ -35,6 +35,8 @@ final class Naming {
     private @Nullable Notice told;
     /** The label in a late event, which a later edit has replaced. */
     private @Nullable PaymentName replaced;
+    /** The label that an edit has just given the charge, or that it was fetched with. */
+    private @Nullable PaymentName latest;
 
     Naming(BackgroundGateway ledger, ChargeFile file) {
         this.ledger = ledger;
@@ -52,6 +54,10 @@ final class Naming {
             file.payment = resolve(first, file.state.created());
             if (file.payment.isEmpty() && first.byKey() && mayHaveOutlivedItsKey())
                 file.payment = paymentThatHeard(first);
+            // Earlier notices may have waited for too long.
+            if (!file.payment.isEmpty() && first.byKey() && told != null
+                    && age() > ledger.gateway().rules().windowMicros())
+                file.moves = file.moves.leaving(first);
         } else if (name != null) {
             file.payment = present(file.payment);
         }
@@ -76,6 +82,9 @@ final class Naming {
                     .call(gateway -> gateway.withdraw(Case.Kind.CONTRADICTION, file.id, rivalry(first, former)))
                     .join());
         }
+        boolean isFetched = event.type().isEmpty() && sighting.intent().isEmpty();
+        if (isFetched || (isCharges && replaced == null && PaymentName.editedBy(event).findAny().isPresent()))
+            latest = sighting.name();
         return add(sighting.nameFor(file, event));
     }
 
@@ -207,7 +216,12 @@ final class Naming {
             moveTo(name, payment);
             return agrees;
         }
-        if (payment.isEmpty() && !file.isMistyped()) return contradict(first, name, "");
+        // Late events, and those of the intent, still bear a key that the charge has left.
+        if (file.payment.isEmpty() && first.byKey() && !name.equals(latest) && file.moves.former().contains(name))
+            return true;
+        boolean corrects = file.isMistyped()
+                || (file.payment.isEmpty() && name.equals(latest) && !file.moves.isUnfinished());
+        if (payment.isEmpty() && !corrects) return contradict(first, name, "");
         if (!file.payment.isEmpty()) {
             Tracked named = sale(file.payment).isPresent() ? null : sale(payment).orElse(null);
             if (named == null) return contradict(first, name, "");
@@ -304,9 +318,13 @@ final class Naming {
 
     /** Notices that wait under a key reach its payment unknown to the file. A search needs every shard, so young charges make none. */
     private boolean mayHaveOutlivedItsKey() {
-        if (told == null || file.id.isEmpty() || !file.version6) return false;
-        long now = ledger.call(gateway -> CompletableFuture.completedFuture(gateway.calls.clock())).join();
-        return now - file.state.created() > ledger.gateway().rules().retentionMicros();
+        return told != null && !file.id.isEmpty() && file.version6
+                && age() > ledger.gateway().rules().retentionMicros();
+    }
+
+    private long age() {
+        return ledger.call(gateway -> CompletableFuture.completedFuture(gateway.calls.clock())).join()
+                - file.state.created();
     }
 
     /** The id of the payment that has taken this charge's notices, or else empty. */

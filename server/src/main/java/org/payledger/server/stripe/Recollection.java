@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -70,15 +69,10 @@ record Recollection(BackgroundGateway ledger, Naming naming, ChargeFile file) {
         return requests.stream().filter(one -> one.amount() == release.amount() && Fact.isMadeUp(one.id())).toList();
     }
 
-    /** The requests that may be a release which no event has described. */
-    static List<Fact> likeUndescribedRelease(ChargeFile file, Supplier<List<Fact>> requests) {
-        if (file.state.rest() == 0 || !file.adjustments().lacksRelease()) return List.of();
-        return requests.get().stream().filter(one -> one.amount() == file.state.rest() && Release.mayHaveId(one.id()))
-                .toList();
-    }
-
-    boolean mayHaveUndescribedRelease() {
-        return !likeUndescribedRelease(file, () -> requests(naming.view())).isEmpty();
+    /** Whether a request waits that may be the release of the uncaptured rest. */
+    boolean mayHaveRecordedRest() {
+        return requests(naming.view()).stream()
+                .anyMatch(one -> one.amount() == file.state.rest() && Release.mayHaveId(one.id()));
     }
 
     private boolean isRecorded(Adjustment release) {

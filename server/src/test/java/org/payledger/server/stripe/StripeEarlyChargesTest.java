@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -61,5 +62,32 @@ class StripeEarlyChargesTest extends StripeScript {
         rig.push();
         assertThat(rig.node.get("/v1/payments/" + payment).text("status") + " " + rig.node.balance(LATE))
                 .as("the payment").isEqualTo("succeeded 500");
+    }
+
+    @Test
+    void aKeyWithNoPaymentMayBeCorrectedToAnother() {
+        rig.sale("wrong", 500).pay().relabel(Map.of("payledger_key", LATE));
+        var events = rig.account.take();
+        rig.send(events);
+        rig.payByCard("wrong", 500);
+        rig.send(events);
+        rig.payByCard(LATE, 500);
+        assertThat(List.of(rig.available("wrong"), rig.available(LATE))).containsExactly(0L, 500L);
+        rig.send(events);
+        assertThat(List.of(rig.state("wrong"), rig.state(LATE))).containsExactly("pending 500", "succeeded 500");
+    }
+
+    @Test
+    void whatWaitedTooLongIsWithdrawnThoughItWaitedAgainAndWasApplied() throws InterruptedException {
+        rig.sale(LATE, 500).pay().refund(100);
+        var events = rig.account.take();
+        rig.send(events);
+        rig.ledger.skip(Duration.ofDays(2));
+        rig.tendUntil(() -> rig.exceptions().size() == 2);
+        rig.send(events);
+        rig.payByCard(LATE, 500);
+        rig.send(events);
+        assertThat(rig.state(LATE)).isEqualTo("succeeded 400");
+        assertThat(rig.exceptions()).isEmpty();
     }
 }

@@ -179,11 +179,17 @@ class StripeLookAlikesTest extends StripeScript {
         expect("succeeded 7000");
     }
 
-    @Test
-    void aReleaseWhoseEventNeverComesCannotBeRecordedLast() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soIsOneThatIsRecordedLast(boolean withApi) throws IOException {
+        restart(withApi, false);
         String release = sale().authorize().captureWithOldSdk(7_000).lastRefund.getId();
-        pushAllBut("refund.created");
-        assertThat(record(release, "")).isEqualTo(503);
+        List<Event> late = pushAllBut("refund.created");
+        assertThat(record(release, "")).isEqualTo(withApi ? 422 : 201);
+        if (!withApi) {
+            assertThat(rig.exceptionKinds()).containsExactly("contradiction");
+            rig.send(late);
+        }
         expect("succeeded 7000");
     }
 
@@ -195,5 +201,13 @@ class StripeLookAlikesTest extends StripeScript {
         sale.refund(3_000);
         rig.push();
         expect("succeeded 4000");
+    }
+
+    @Test
+    @KnownIssue(symptom = "succeeded 4000")
+    void aRecordedReleaseCountsOnceBeforeItsEventHasCome() {
+        record(sale().authorize().captureWithOldSdk(7_000).lastRefund.getId(), "");
+        pushAllBut("refund.created");
+        assertThat(rig.state("k")).isEqualTo("succeeded 7000");
     }
 }

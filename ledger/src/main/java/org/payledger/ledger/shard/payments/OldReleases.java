@@ -8,6 +8,7 @@ import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.PaymentState;
 import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Release;
 import org.payledger.ledger.shard.cases.Cases;
 import org.payledger.ledger.shard.cases.PaymentCase;
 import org.payledger.ledger.shard.journal.PaymentPart;
@@ -16,6 +17,7 @@ import org.payledger.ledger.shard.journal.PaymentRows;
 /**
  * Before cluster version 7, no notice told of a charge's {@linkplain Charge.Release release}. A request for the uncaptured
  * rest of such a charge may be that release, so it is listed until it is reported or the charge is heard of again.
+ * So is one whose charge has a release that {@linkplain Release#isMissing no event has described}.
  * An operator who closes that, or one of the {@link OldDoubles}, may have made up for it, and must hear if the ledger does too.
  */
 record OldReleases(PaymentRows rows, Cases cases) {
@@ -45,10 +47,11 @@ record OldReleases(PaymentRows rows, Cases cases) {
     }
 
     private void judge(Recorded payment, PaymentState state, Binding before, Binding after, boolean isReview) {
-        Charge charge = before.charge();
+        Charge charge = after.release().isMissing() ? after.charge() : before.charge();
         if (charge == null || !isPartial(charge) || state.parts() == 0 || state.parts() > MOST_PARTS) return;
         boolean maySettle = givesBack(before, after) || after.release().isKnown() != before.release().isKnown();
-        if (!isReview && !mayHideRelease(charge) && !maySettle) return;
+        Release release = after.release();
+        if (!isReview && !mayHideRelease(charge) && !maySettle && !release.isMissing()) return;
         Charge now = after.charge();
         boolean unheard = now != null && now.isSameAs(charge) && mayHideRelease(now);
         List<PaymentPart> parts = rows.parts(payment.position());
@@ -56,8 +59,9 @@ record OldReleases(PaymentRows rows, Cases cases) {
                 .map(line -> line.fact().id()).collect(Collectors.toSet());
         for (PaymentPart part : parts) {
             if (part instanceof PaymentPart.Refund refund && refund.asked() == charge.amount() - charge.captured()) {
-                cases.state(payment, recorded(refund.id(), charge),
-                        unheard && waiting.contains(refund.id()));
+                boolean inDoubt = unheard || (release.isMissing() && Release.mayHaveId(refund.id())
+                        && release.proofOf(refund.id()) == null);
+                cases.state(payment, recorded(refund.id(), charge), inDoubt && waiting.contains(refund.id()));
             }
             if (part instanceof PaymentPart.Refund refund && refund.noticed() == charge.amount() - charge.captured()) {
                 // An event also says that it knows of no release if Stripe could not be asked.
