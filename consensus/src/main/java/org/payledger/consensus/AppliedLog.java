@@ -43,6 +43,12 @@ public interface AppliedLog {
     /** Whether the replica runs in a lineage, and its log is known not to have an entry of it. */
     CompletableFuture<Boolean> lacks(Arbiter.History history, long index, long hash);
 
+    /**
+     * If the log has dropped an entry of a lineage, the first entry that it knows of that one's term. The mark has no members. Disks
+     * that go back lead to an election, so that is where two histories differ.
+     */
+    CompletableFuture<Optional<LogMark>> termStartOfDropped(Arbiter.History history, long index);
+
     /** If the replica is in a lineage, it stops leading, and does not stand again before its {@link Arbiter} agrees. */
     void suspend(Arbiter.History history);
 

@@ -33,6 +33,21 @@ public interface Arbiter {
         return Claim.NOT_KEPT;
     }
 
+    /** Why this node's replica must count for no majority, by the claims that have been read. It is part of a sentence. */
+    default Optional<String> objectionToCounting(int group, History history) {
+        return Optional.empty();
+    }
+
+    /** Reads the claims again. It completes within seconds, whether or not they could be read. */
+    default CompletableFuture<?> refresh() {
+        return CompletableFuture.completedFuture(true);
+    }
+
+    /** The last entry that the record has of a lineage, or the start if that cannot be read within seconds. */
+    default CompletableFuture<LogMark> endOf(int group, History history) {
+        return CompletableFuture.completedFuture(LogMark.START);
+    }
+
     /**
      * Why this node's replica must not be elected, as part of a sentence for an operator. It does not fail.
      *

@@ -1,6 +1,7 @@
 package org.payledger.consensus.checkpoint;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
@@ -47,8 +48,7 @@ public record Manifest(Position last, Membership members, List<StoredFile> files
     /** Whether this checkpoint is known to have another entry in the place of one that a log has committed. */
     public boolean contradicts(RaftLog log) {
         Position committed = log.at(log.commit());
-        boolean inAnotherTerm = committed.index() < index() && termStarts.reversed().stream()
-                .filter(start -> start.index() <= committed.index()).findFirst()
+        boolean inAnotherTerm = committed.index() < index() && termStartOf(committed.index())
                 .filter(start -> start.term() != committed.term()).isPresent();
         return inAnotherTerm || allTrails().anyMatch(trail -> trail.contradicts(log));
     }
@@ -56,6 +56,10 @@ public record Manifest(Position last, Membership members, List<StoredFile> files
     /** Whether this checkpoint is known to follow from all that a log has committed. */
     public boolean continues(RaftLog log) {
         return allTrails().anyMatch(trail -> trail.confirms(log));
+    }
+
+    public Optional<Position> termStartOf(long index) {
+        return termStarts.reversed().stream().filter(start -> start.index() <= index).findFirst();
     }
 
     public @Nullable Trail trailOf(int node) {

@@ -50,7 +50,7 @@ final class Candidate implements Role {
 
     /** Moves on if it has a quorum. Its own vote counts only once it is synced. */
     void decide() {
-        if (!raft.isStateSynced()) return;
+        if (!raft.isStateSynced() || raft.abstains) return;
         granted.put(raft.self, raft.voice());
         Map<Integer, Voice> known = roster == null ? granted : roster;
         boolean hasQuorum = Quorum.isReached(raft.log.members(), node -> {

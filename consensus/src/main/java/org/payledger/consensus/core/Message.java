@@ -69,7 +69,7 @@ public sealed interface Message {
     record VoteRequest(long term, long ballot, boolean binding, Position last,
             @Since(value = 5, ignorable = true) @Nullable List<Held> holdings) implements Message {}
 
-    /** @param suspended true if the voter is {@linkplain Raft#suspend suspended}, and otherwise null */
+    /** @param suspended true if the voter is {@linkplain Raft#suspend suspended} or knows of a commit that the candidate lacks, or else null */
     @Tag(6)
     record Vote(long term, long ballot, Voice voice, boolean granted,
             @Since(value = 5, ignorable = true) @Nullable List<Held> holdings,

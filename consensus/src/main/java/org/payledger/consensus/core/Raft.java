@@ -38,6 +38,7 @@ public final class Raft {
     long applied;
     /** Binding elections that this replica has stood in since it last knew a leader. */
     int candidacies;
+    boolean abstains;
 
     private final Lineage lineage;
     private final Comeback comeback;
@@ -57,6 +58,7 @@ public final class Raft {
     private long unsureVotesAllowedUntil;
     private long suspendedUntil;
     private long glancedUntil;
+    private Position committedElsewhere = Position.START;
 
     /** Starts as a follower, at time 0. */
     public Raft(Settings settings, HardState state, RaftLog log, boolean sure) {
@@ -184,6 +186,16 @@ public final class Raft {
         suspendedUntil = now + 10 * timing.solitude();
     }
 
+    /** While it abstains it answers nobody and wins no election. It still canvasses, which is how it learns of a later lineage. */
+    public void abstain(boolean abstaining) {
+        abstains = abstaining;
+    }
+
+    /** Says that an entry was once committed. A candidate that is behind it is warned, as by a suspended voter. */
+    public void wasCommitted(Position position) {
+        committedElsewhere = position;
+    }
+
     /** Sets the time. Nothing falls due until {@link #ready}, so that the messages that have arrived come first. */
     public void advanceTo(long nanos) {
         now = nanos;
@@ -215,6 +227,7 @@ public final class Raft {
         if (message instanceof Message.VoteRequest) lastOverheardAt = now;
         holdings.learn(message.holdings());
         if (message.holdings() != null && trust() == Trust.SURE && holdings.of(self) > log.last().index()) doubt();
+        if (abstains) return;
         if (message instanceof Message.VoteRequest request && !request.binding()) {
             send(from, answer(request, Elections.grantsPreVote(this, from, request)));
             return;
@@ -411,6 +424,6 @@ public final class Raft {
 
     private Message.Vote answer(Message.VoteRequest request, boolean granted) {
         return new Message.Vote(term, request.ballot(), voice(), granted, holdings.of(log.members()),
-                isSuspended() ? true : null);
+                isSuspended() || request.last().isBehind(committedElsewhere) ? true : null);
     }
 }

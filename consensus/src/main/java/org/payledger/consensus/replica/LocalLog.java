@@ -17,6 +17,7 @@ import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
 import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Membership;
 import org.payledger.consensus.core.Raft;
 import org.payledger.consensus.core.RaftLog;
 import org.payledger.consensus.replica.Opening.Plan;
@@ -90,6 +91,15 @@ final class LocalLog implements AppliedLog {
             Run<?> run = runs.get();
             return run != null && history.equals(history()) && !holds(run.raft.log(), index, hash);
         }, loop);
+    }
+
+    @Override
+    public CompletableFuture<Optional<LogMark>> termStartOfDropped(History history, long index) {
+        return CompletableFuture.supplyAsync(() -> Optional.ofNullable(runs.get())
+                .filter(run -> history.equals(history()) && index < run.raft.log().base().index())
+                .flatMap(run -> run.checkpointer.latest().termStartOf(index)
+                        .map(start -> LogReader.markOf(run.lineage, start, Membership.NONE))),
+                loop);
     }
 
     @Override

@@ -44,7 +44,7 @@ final class PeerMessages {
             if (message != null && !(hasOnlyHearsay(running) && packet.lineage().forcedQuorums() > 0))
                 site.send(from, Wire.Packet.overruling(lineage, led));
         } else if (message != null) {
-            running.handle(() -> running.raft.step(from, message));
+            running.receive(from, message);
         }
     }
 

@@ -9,6 +9,7 @@ import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.core.Entry;
 import org.payledger.consensus.core.Leader;
 import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Message;
 import org.payledger.consensus.core.Raft;
 import org.payledger.consensus.core.RaftLog;
 import org.payledger.consensus.core.Ready;
@@ -50,6 +51,7 @@ final class Run<A> {
     private final Reads reads;
     private final CheckpointCopy copy;
     private final SoleVoter soleVoter;
+    private final Abstention abstention;
     private final RunStatus status;
     private final long origin;
     private @Nullable Leadership leadership;
@@ -86,7 +88,8 @@ final class Run<A> {
         copy = new CheckpointCopy(site, jobs, raft, checkpointer, applier, machine);
         soleVoter = new SoleVoter(site);
         lookout = new Lookout(site, jobs, log.last().isFounding());
-        status = new RunStatus(site.self(), raft, soleVoter, lookout, lineage.forcedQuorums());
+        abstention = new Abstention(site, raft, Lookout.historyOf(lineage), this::handle);
+        status = new RunStatus(site.self(), raft, soleVoter, lookout, abstention, lineage.forcedQuorums());
     }
 
     /** Has it keep its log and its vote if it meets an entry that damage keeps it from applying. */
@@ -121,8 +124,17 @@ final class Run<A> {
         });
     }
 
+    /** Takes a message of its own lineage. */
+    void receive(int from, Message message) {
+        handle(() -> {
+            abstention.hear(from, message, now);
+            raft.step(from, message);
+        });
+    }
+
     void tick() {
         handle(() -> {
+            abstention.tend(now);
             raft.tick();
             if (writer.needsSeal(now)) raft.requestWrite();
             Leader leader = raft.leadership();

@@ -19,12 +19,14 @@ final class RunStatus {
     private final Raft raft;
     private final SoleVoter soleVoter;
     private final Lookout lookout;
+    private final Abstention abstention;
     private final int forcedQuorums;
     private @Nullable ReplicaStatus last;
     private long targetIndex = -1;
     private long caughtUpAt = -LAG_NANOS;
 
-    RunStatus(int self, Raft raft, SoleVoter soleVoter, Lookout lookout, int forcedQuorums) {
+    RunStatus(int self, Raft raft, SoleVoter soleVoter, Lookout lookout, Abstention abstention, int forcedQuorums) {
+        this.abstention = abstention;
         this.lookout = lookout;
         this.soleVoter = soleVoter;
         this.self = self;
@@ -61,6 +63,7 @@ final class RunStatus {
                 : phase == ReplicaStatus.Phase.CATCHING_UP ? problemOfStanding(latest) : null;
         if (raft.leader() == Raft.NOBODY && lookout.objection() != null && lookout.rivals().isEmpty())
             problem = lookout.objection();
+        if (abstention.objection() != null && raft.log().last().index() > 0) problem = abstention.objection();
         // A voter is shown as benched from the moment that it may be, and until it certainly is not.
         Membership standing = latest.benched().size() > members.benched().size() ? latest : members;
         if (last != null && last.phase() == phase && last.appliedIndex() == applied && last.leader() == raft.leader()

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.payledger.consensus.Arbiter.History;
 import org.payledger.consensus.LogMark;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
@@ -38,6 +39,17 @@ public final class LastState {
     /** Where the archived log ends, whether or not a checkpoint leads there. Empty if no chunk can be read. */
     public static Optional<LastState> among(ShardArchive archive, List<Extent> all) {
         return latest(archive, all, all.stream());
+    }
+
+    /** Where each stretch ends. It blocks. */
+    public static List<LastState> ofEachStretch(ShardArchive archive) throws IOException {
+        List<Extent> all = archive.survey();
+        return all.stream().flatMap(extent -> latest(archive, all, Stream.of(extent)).stream()).toList();
+    }
+
+    public static Optional<LastState> furthestOf(History history, List<LastState> states) {
+        return states.stream().filter(state -> state.extent.stretch().history().equals(history))
+                .max(Comparator.comparingLong(state -> state.last.last()));
     }
 
     /** This state, or else the latest that has a checkpoint to be {@linkplain #rebuild rebuilt} from. */
@@ -80,8 +92,23 @@ public final class LastState {
 
     /** Where its log ends, but for the term, the group's members and where its lineage began. */
     public LogMark end() {
+        return markOf(0, last.last(), last.lastHash());
+    }
+
+    /** The same with its term, unless the last chunk is damaged. It blocks. */
+    public Optional<LogMark> endWithTerm() throws IOException {
+        return archive.entryAt(extent, last.last()).map(entry -> markOf(entry.term(), last.last(), entry.hash()));
+    }
+
+    /** Whether it is known to differ from a log of its lineage that is in the term of this mark where this one ends. It blocks. */
+    public boolean differsFrom(LogMark termStart) throws IOException {
+        if (endWithTerm().filter(end -> end.term() != termStart.term()).isPresent()) return true;
+        return archive.entryAt(extent, termStart.index()).filter(entry -> entry.hash() != termStart.hash()).isPresent();
+    }
+
+    private LogMark markOf(long term, long index, long hash) {
         Stretch stretch = extent.stretch();
-        return new LogMark(stretch.forcedQuorums(), stretch.lineageId(), 0, 0, last.last(), last.lastHash(),
+        return new LogMark(stretch.forcedQuorums(), stretch.lineageId(), 0, term, index, hash,
                 LogMark.START.members());
     }
 

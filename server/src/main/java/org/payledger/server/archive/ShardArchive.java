@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.payledger.consensus.LogEntry;
@@ -103,6 +104,21 @@ public record ShardArchive(ClusterArchive cluster, int shard) {
     List<LogEntry> entries(Stretch stretch, long first) throws IOException {
         String name = chunkName(stretch, first);
         return open(name, first, store().read(name)).entries(store(), name);
+    }
+
+    /** Empty if no sound chunk of the stretch holds it. */
+    Optional<LogEntry> entryAt(Extent extent, long index) throws IOException {
+        long from = extent.checkpoints().stream().mapToLong(Checkpoint.Name::chunk).filter(chunk -> chunk <= index)
+                .max().orElse(1);
+        List<Long> firsts = store()
+                .list(folderOf(extent.stretch()) + LOG, Chunk.nameOf(from - 1), Chunk.nameOf(index + 1)).stream()
+                .map(ObjectStore.Listed::name).filter(Chunk::isName).map(Long::parseLong).toList();
+        if (firsts.isEmpty()) return Optional.empty();
+        try {
+            return entries(extent.stretch(), firsts.getLast()).stream().skip(index - firsts.getLast()).findFirst();
+        } catch (BadObject _) {
+            return Optional.empty();
+        }
     }
 
     String files() {

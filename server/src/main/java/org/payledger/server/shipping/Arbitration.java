@@ -15,17 +15,23 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Arbiter;
 import org.payledger.consensus.Examination;
 import org.payledger.consensus.ForceOrder;
+import org.payledger.consensus.LogMark;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.Chunk;
 import org.payledger.server.archive.Claims;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.Extent;
+import org.payledger.server.archive.LastState;
+import org.payledger.server.archive.ShardArchive;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
@@ -39,7 +45,13 @@ import org.slf4j.LoggerFactory;
  * a failure to read. An election with no sure voter waits until it has read them. It belongs to the cluster's loop.
  */
 final class Arbitration implements Arbiter {
-    private record Reading(List<Extent> extents, Claims claims) {}
+    /** @param ends one for each stretch */
+    private record Reading(List<LastState> ends, Claims claims) {
+        @Nullable
+        LastState endOf(History history) {
+            return LastState.furthestOf(history, ends).orElse(null);
+        }
+    }
 
     private static final Logger LOG = LoggerFactory.getLogger(Arbitration.class);
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -60,6 +72,9 @@ final class Arbitration implements Arbiter {
     /** The claims that this node's replicas have held, which count even if the archive loses them or is moved. */
     private final Set<String> held = new HashSet<>();
     private volatile Claims known = Claims.NONE;
+    /** The reading for replicas that come back, and whether it succeeded in time. */
+    private CompletableFuture<?> refreshing = Chore.DONE;
+    private CompletableFuture<Boolean> refreshed = completedFuture(false);
     private boolean polling;
     private long pollNanos;
     private long waivedUntilNanos;
@@ -98,17 +113,53 @@ final class Arbitration implements Arbiter {
     }
 
     @Override
+    public Optional<String> objectionToCounting(int group, History history) {
+        ArchiveSettings settings = maps.current().archive();
+        return settings == null ? Optional.empty() : objectionOfClaims(group, history, settings);
+    }
+
+    /** It does not join a round's reading, which may have hung since before the node was cut off. */
+    @Override
+    public CompletableFuture<?> refresh() {
+        ClusterMap map = maps.current();
+        ArchiveSettings settings = map.archive();
+        if (settings == null) return Chore.DONE;
+        return Chore.DONE.thenComposeAsync(_ -> {
+            if (refreshing.isDone()) {
+                refreshing = readClaims(settings, map).thenAccept(this::learn);
+                refreshed = briefly(refreshing, settings).handle((_, failure) -> failure == null);
+            }
+            return refreshed;
+        }, loop);
+    }
+
+    @Override
+    public CompletableFuture<LogMark> endOf(int group, History history) {
+        ClusterMap map = maps.current();
+        ArchiveSettings settings = map.archive();
+        if (settings == null || !areClaimsMade()) return completedFuture(LogMark.START);
+        return Chore.DONE.thenComposeAsync(_ -> refreshed, loop).thenComposeAsync(answers -> answers
+                ? briefly(read(group, settings, map).thenCompose(reading -> loop.offload(Loop.Workers.URGENT, () -> {
+                    LastState end = reading.endOf(history);
+                    return end == null ? LogMark.START : end.endWithTerm().orElse(LogMark.START);
+                })), settings)
+                : completedFuture(LogMark.START), loop).exceptionally(_ -> LogMark.START);
+    }
+
+    @Override
     public CompletableFuture<Optional<String>> objectionToElecting(int group, History history, boolean hasSureVoter) {
         ClusterMap map = maps.current();
         ArchiveSettings settings = map.archive();
         if (settings == null) return completedFuture(Optional.empty());
-        return Chore.DONE.thenComposeAsync(_ -> read(group, settings, map), loop).thenCompose(reading -> {
+        return Chore.DONE.thenComposeAsync(_ -> read(group, settings, map), loop).thenComposeAsync(reading -> {
             learn(reading.claims);
             Optional<String> objection = objectionOfClaims(group, history, settings);
             return objection.isPresent()
                     ? completedFuture(objection)
-                    : objectionOfLog(group, history, reading.extents);
-        }).exceptionallyComposeAsync(failure -> (hasSureVoter ? completedFuture(true) : mayDoWithout(group, settings))
+                    : briefly(objectionOfLog(group, reading.endOf(history)), settings);
+        }, loop).exceptionallyComposeAsync(failure -> (hasSureVoter
+                ? completedFuture(true)
+                : mayDoWithout(group, settings))
                 .thenApply(may -> objectionOfClaims(group, history, settings).or(() -> may
                         ? Optional.empty()
                         : Optional.of("it waits for the archive, which alone can show that the shard has not gone on"
@@ -118,19 +169,16 @@ final class Arbitration implements Arbiter {
                 loop);
     }
 
-    /** Reads the claims as often as a leader uploads, unless each of this node's replicas follows a leader that does so. */
+    /** Reads the claims as often as a leader uploads. A node that only follows does too, since its leaders may be unable to. */
     void round(Destination destination) {
         List<ShardHost> leaderless = hosts.all().stream()
                 .filter(host -> host.replica().status().leader() == ReplicaStatus.NO_LEADER).toList();
-        if (polling || loop.nanoTime() - pollNanos < 0
-                || (leaderless.isEmpty() && hosts.all().stream().noneMatch(ShardHost::leads)))
-            return;
+        if (polling || loop.nanoTime() - pollNanos < 0 || hosts.all().isEmpty()) return;
         polling = true;
         // This falls between two rounds.
         pollNanos = loop.nanoTime() + chunkEvery.toNanos() * 7 / 8;
         leaderless.forEach(host -> check.silence().watch(check.at(destination.settings.location()), host.number()));
-        ClusterMap map = maps.current();
-        loop.offload(Loop.Workers.URGENT, () -> claimsAlong(check.trailFrom(destination.settings.location(), map)))
+        readClaims(destination.settings, maps.current())
                 .whenComplete((claims, _) -> {
                     polling = false;
                     if (claims == null) return;
@@ -144,13 +192,29 @@ final class Arbitration implements Arbiter {
      * confirm that it leads.
      */
     void compare(ShardHost host, History history, long index, long hash) {
-        if (!areClaimsMade()) return;
-        var log = host.replica().appliedLog();
-        Runnable confirmed = () -> log.lacks(history, index, hash).thenAcceptAsync(still -> {
+        if (areClaimsMade()) stopIf(host, history, () -> host.replica().appliedLog().lacks(history, index, hash));
+    }
+
+    /** The same for a leader that is about to leave a gap, behind which nobody would look. It fails if the leader lacks that end. */
+    CompletableFuture<?> compareBeforeGap(ShardHost host, History history, ShardArchive archive) {
+        if (!areClaimsMade()) return Chore.DONE;
+        return loop.offload(Loop.Workers.URGENT, () -> LastState.furthestOf(history, LastState.ofEachStretch(archive)))
+                .thenCompose(end -> end.isEmpty()
+                        ? completedFuture(false)
+                        : stopIf(host, history, () -> check.lacks(host, end.get())))
+                .thenAcceptAsync(lacks -> {
+                    if (lacks) throw new Unavailable("it holds entries that the leader lacks", false);
+                }, loop);
+    }
+
+    private CompletableFuture<Boolean> stopIf(ShardHost host, History history,
+            Supplier<CompletableFuture<Boolean>> lacking) {
+        Runnable confirmed = () -> lacking.get().thenAcceptAsync(still -> {
             if (still) suspend(host, history, "the archive holds entries that it lacks");
         }, loop);
-        log.lacks(history, index, hash).thenAccept(lacks -> {
+        return lacking.get().thenApply(lacks -> {
             if (lacks) host.replica().read(confirmed, () -> {});
+            return lacks;
         });
     }
 
@@ -194,13 +258,10 @@ final class Arbitration implements Arbiter {
                         + " `payledger cluster force-quorum` again"));
     }
 
-    private CompletableFuture<Optional<String>> objectionOfLog(int shard, History history, List<Extent> extents) {
+    private CompletableFuture<Optional<String>> objectionOfLog(int shard, @Nullable LastState end) {
         ShardHost host = hosts.get(shard);
-        Optional<Chunk.Head> end = extents.stream().filter(extent -> extent.stretch().history().equals(history))
-                .map(Extent::last).filter(Objects::nonNull).max(Comparator.comparingLong(Chunk.Head::last));
-        if (host == null || end.isEmpty()) return completedFuture(Optional.empty());
-        return host.replica().appliedLog().lacks(history, end.get().last(), end.get().lastHash())
-                .thenApply(lacks -> Optional.of(WENT_BACK).filter(_ -> lacks));
+        if (host == null || end == null) return completedFuture(Optional.empty());
+        return check.lacks(host, end).thenApply(lacks -> Optional.of(WENT_BACK).filter(_ -> lacks));
     }
 
     /** A reading that hangs is not begun again, and its result still counts when it comes. */
@@ -210,14 +271,22 @@ final class Arbitration implements Arbiter {
             reading = loop.offload(Loop.Workers.URGENT, () -> {
                 ArchiveCheck.Trail trail = check.trailFrom(settings.location(), map);
                 if (settings.identity() != null) trail.requireOwn();
-                List<Extent> extents = new ArrayList<>();
+                List<LastState> ends = new ArrayList<>();
                 for (ClusterArchive archive : trail.archives())
-                    extents.addAll(archive.shard(shard).survey());
-                return new Reading(extents, claimsAlong(trail));
+                    ends.addAll(LastState.ofEachStretch(archive.shard(shard)));
+                return new Reading(ends, claimsAlong(trail));
             });
             readings.put(shard, reading);
         }
-        CompletableFuture<Reading> limited = reading.copy();
+        return briefly(reading, settings);
+    }
+
+    private CompletableFuture<Claims> readClaims(ArchiveSettings settings, ClusterMap map) {
+        return loop.offload(Loop.Workers.URGENT, () -> claimsAlong(check.trailFrom(settings.location(), map)));
+    }
+
+    private <T> CompletableFuture<T> briefly(CompletableFuture<T> reading, ArchiveSettings settings) {
+        CompletableFuture<T> limited = reading.copy();
         loop.schedule(PATIENCE_NANOS,
                 () -> limited.completeExceptionally(new IOException(settings.location() + " does not answer")));
         return limited;

@@ -12,6 +12,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.AppliedLog;
+import org.payledger.consensus.AppliedLog.Relation;
+import org.payledger.consensus.LogMark;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.runtime.Loop;
 import org.payledger.server.api.Times;
@@ -146,6 +148,17 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
         });
     }
 
+    /** Whether the replica is in a state's lineage and is known not to hold it, even if its log no longer reaches back that far. */
+    CompletableFuture<Boolean> lacks(ShardHost host, LastState state) {
+        AppliedLog log = host.replica().appliedLog();
+        LogMark end = state.end();
+        return log.lacks(end.history(), end.index(), end.hash())
+                .thenCompose(lacks -> log.termStartOfDropped(end.history(), end.index())
+                        .thenComposeAsync(start -> lacks || start.isEmpty()
+                                ? completedFuture(lacks)
+                                : loop.offload(Loop.Workers.URGENT, () -> state.differsFrom(start.get())), loop));
+    }
+
     /** Whether the replica may be forced as it is. */
     CompletableFuture<Finding> judge(ShardHost host, Present present, ArchiveTerms terms) {
         ClusterArchive archive = present.archive;
@@ -191,7 +204,11 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
     private CompletableFuture<Need> needOf(ShardHost host, LastState state, ArchiveTerms terms, boolean isRival) {
         AppliedLog log = host.replica().appliedLog();
         Need choice = terms.preference() == Preference.REPLICA ? Need.NOTHING : Need.OPERATORS_CHOICE;
-        return log.relationTo(state.end()).thenCompose(relation -> log.endIfForced().thenApplyAsync(forced -> {
+        CompletableFuture<Relation> compared = log.relationTo(state.end())
+                .thenCompose(relation -> relation == Relation.HOLDS
+                        ? lacks(host, state).thenApply(lacks -> lacks ? Relation.DIFFERS : relation)
+                        : completedFuture(relation));
+        return compared.thenCompose(relation -> log.endIfForced().thenApplyAsync(forced -> {
             Age age = forced.map(state::ageBeside).orElse(Age.NOT_EARLIER);
             if (age == Age.EARLIER) return Need.NOTHING;
             return switch (relation) {

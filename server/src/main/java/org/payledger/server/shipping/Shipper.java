@@ -26,6 +26,7 @@ import org.payledger.server.archive.Extent;
 import org.payledger.server.archive.ShardArchive;
 import org.payledger.server.archive.Standing;
 import org.payledger.server.archive.Stretch;
+import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.host.log.Batch;
@@ -237,11 +238,18 @@ final class Shipper {
                     // The first chunk needs such an entry for its time, so it may have to be larger.
                     if (isUnused && !entries.isEmpty() && entries.size() < latest.log().index())
                         return read(from, latest, 2 * chunkBytes);
-                    if (!entries.isEmpty() && !isUnused) return upload(from, entries, latest);
+                    if (!entries.isEmpty() && !isUnused)
+                        return mayFollow(from).thenCompose(_ -> upload(from, entries, latest));
                     if (latest.standing().timeMicros() == 0 || from.last == latest.log().index())
                         freshNanos = latest.takenNanos();
                     return CompletableFuture.completedFuture(false);
                 });
+    }
+
+    private CompletableFuture<?> mayFollow(Tail end) {
+        return end.last > 0 && end.last < end.stretch.firstIndex()
+                ? arbitration.compareBeforeGap(host, end.stretch.history(), archive)
+                : Chore.DONE;
     }
 
     /** Log from before the archive was set was not kept for it. */

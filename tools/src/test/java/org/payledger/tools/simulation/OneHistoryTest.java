@@ -22,6 +22,7 @@ import org.payledger.server.objects.Location;
 import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.server.shipping.CopyRequest;
 import org.payledger.server.shipping.Waiver;
+import org.payledger.simulator.Machine;
 import org.payledger.testkit.KnownIssue;
 
 /** The archive decides which history of a shard may serve. Node 2 is the survivor, and no payment is sent unless a test says so. */
@@ -261,7 +262,6 @@ final class OneHistoryTest {
     }
 
     @Test
-    @KnownIssue(symptom = "the leaders.*Expecting empty")
     void aLeaderNoticesAnotherHistoryAfterAnOutageThatOutlastsItsLog() throws IOException {
         try (var small = new ArchiveScript(Plan.calm().withCheckpointsEvery(1 << 14))) {
             small.depositAndShip();
@@ -275,6 +275,43 @@ final class OneHistoryTest {
             small.script.runFor(40);
 
             assertThat(small.cluster.leadersOf(0)).as("the leaders").isEmpty();
+        }
+    }
+
+    /** With an election in both histories, their terms can be the same. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void disksThatWentBackAreNoticedAfterALongOutageAndTheOperatorChooses(boolean bothElect) throws IOException {
+        try (var small = new ArchiveScript(Plan.calm().withCheckpointsEvery(1 << 14))) {
+            List<Machine> machines = small.cluster.ids().stream().map(small.cluster::machine).toList();
+            small.depositAndShip();
+            if (bothElect) machines.forEach(Machine::losePower);
+            var copies = machines.stream().map(machine -> machine.disk().snapshot()).toList();
+            small.script.start(0, 1, 2);
+            small.depositAndShip();
+            for (int id : small.cluster.ids()) {
+                machines.get(id).losePower();
+                machines.get(id).disk().restore(copies.get(id));
+                small.cluster.invariants.excuseLoss(id);
+                small.bucket.failing.put(id, 1.0);
+                new Waiver(NodeProcess.directoryOn(machines.get(id).disk())).give(machines.get(id).wallMicros());
+            }
+            small.cluster.invariants.forgetStates(0, 0);
+            small.script.start(0, 1, 2);
+            for (int left = 2000; left > 0; left--)
+                small.deposit();
+            small.takeCheckpoints();
+
+            small.bucket.failing.clear();
+            small.script.runFor(20);
+
+            assertThat(small.cluster.leadersOf(0)).isEmpty();
+            assertThat(small.cluster.toString()).contains("have gone back in time");
+            assertThat(small.fetchCopy(0, 0).toString()).contains("in another history");
+            small.script.kill(1, 2);
+            small.script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.REPLICA);
+            small.script.forceWithMap(0, 0);
+            assertThat(small.balanceAfterADeposit()).isEqualTo(2002);
         }
     }
 
@@ -359,7 +396,6 @@ final class OneHistoryTest {
     }
 
     @Test
-    @KnownIssue(symptom = "a leader.*to be false")
     void returningNodesDoNotElectOneThatCannotReadTheClaim() throws IOException {
         archive.bucket.failing.put(0, 1.0);
         List.of(1, 2).forEach(id -> cluster.machine(id).losePower());
@@ -367,6 +403,54 @@ final class OneHistoryTest {
         script.runFor(20);
 
         script.start(1, 2);
+
+        assertNeverLed();
+    }
+
+    @Test
+    void nodesThatWereCutOffDoNotElectOneThatCannotReadTheClaim() throws IOException {
+        cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
+        cluster.ids().forEach(cluster::isolate);
+        Claims.make(stored, Claims.ofTakeOver("new"));
+        script.runFor(20);
+
+        archive.bucket.failing.keySet().retainAll(List.of(0));
+        cluster.simulation.network().heal();
+
+        assertNeverLed();
+    }
+
+    @Test
+    void followersThatReadAClaimStopALeaderThatCannotUntilItIsWithdrawn() throws IOException {
+        archive.bucket.failing.put(cluster.leadersOf(0).getFirst(), 1.0);
+
+        Claims.make(stored, Claims.ofTakeOver("new"));
+        script.runFor(6);
+
+        assertNeverLed();
+        assertThat(problems()).contains("a restore has put the cluster new");
+        archive.bucket.failing.clear();
+        Claims.withdraw(stored, Claims.ofTakeOver("new"));
+        assertThat(archive.balanceAfterADeposit()).isEqualTo(2);
+    }
+
+    @Test
+    void nodesThatKeepCrashingReadAClaimBeforeTheyServe() throws IOException {
+        script.kill(0, 1, 2);
+        Claims.make(stored, Claims.ofTakeOver("new"));
+
+        for (int start = 0; start < 5; start++) {
+            script.start(0, 1, 2);
+            assertThat(cluster.await(() -> !cluster.leadersOf(0).isEmpty(), Duration.ofMillis(900))).as("a leader")
+                    .isFalse();
+            script.kill(0, 1, 2);
+        }
+    }
+
+    @Test
+    void disksThatWentBackDoNotElectALaggardThatCannotReadTheArchive() {
+        archive.bucket.failing.put(2, 1.0);
+        putTheOthersBackAfterADeposit();
 
         assertNeverLed();
     }
