@@ -1,13 +1,19 @@
-# A leader takes another history in the archive for a gap
+# A leader took another history in the archive for a gap
 
-**Found by** an independent tester, a model. It is open.
+**Found by** an independent tester, a model.
 
-**How it shows.** A disk goes back during an outage of the archive, and the operator runs `skip-archive`. The archive returns 60,000 payments later. The shard serves on, an archived payment reads 404, and `status` lists only a gap.
+**How it showed.** A disk went back during an outage of the archive, and the operator ran `skip-archive`. The archive returned 60,000 payments later. The shard served on, an archived payment read 404, and `status` listed only a gap.
 
-**Cause.** The outage has outlasted the log that the nodes keep for the archive, so the leader has no hash to compare with the archive's last.
+**Cause.** The outage had outlasted the log that the nodes keep for the archive, so the leader had no hash to compare with the archive's last.
 
-**Tried.** Comparing the shelved log too changed nothing, since that had gone as well, so it was undone. A chunk's head has a journal position, but that may be from later than its time, so the journal proves nothing either.
+**Fix.** Disks that go back lead to an election, and a leader's first entry is random. Each checkpoint already lists the first entry of the last 1,000 terms. So where the log has dropped the archive's last entry,
+the two are compared by that entry's term, and by the hash with which that term began. A leader does so before it leaves a gap, and so do an election and an order. The order then needs `--prefer`.
 
-**Left to try.** Each checkpoint could carry the hashes that follow the last shipped entry, as it does for a member that is away.
+**What failed.** Comparing the shelved log too changed nothing, since that had gone as well. A chunk's journal position may be from later than its time, so it proves nothing. Keeping the hashes after the
+last shipped entry in each checkpoint was not built, since the histories may part far more than 8,192 entries later. Terms alone do not do, since both histories may have held one election.
 
-**Test.** `OneHistoryTest.aLeaderNoticesAnotherHistoryAfterAnOutageThatOutlastsItsLog`, which is expected to fail.
+**Tests.** `OneHistoryTest.aLeaderNoticesAnotherHistoryAfterAnOutageThatOutlastsItsLog`, which failed first, and `disksThatWentBackAreNoticedAfterALongOutageAndTheOperatorChooses`.
+
+**Cost.** A survey and two chunks are read before each gap.
+
+**What is left.** Nothing is compared if the replica's list of terms began later, as after a repair from the archive, or if the terms agree and the chunk with that term's first entry has gone.

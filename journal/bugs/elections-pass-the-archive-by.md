@@ -11,7 +11,7 @@
 | The same, if that laggard was marked as away | It counted both as sure and as away | A benched voter is no part of a sure majority | The same, after 25 s |
 | Disks that were full during a takeover got room, and the old cluster paid | A halted replica could not be suspended, and reopened as sure | It becomes unsure | `replicasThatWereHaltedByFullDisksHeedAClaim` |
 
-**Open.** Returning nodes still elect a sure one that cannot read the archive, since followers do not read the claims. They could read once at their start, and stop their leader. That has not been tried.
+Returning nodes still elected a sure one that could not read the archive, [until voters read it too](blind-voter-revives-replaced-cluster.md).
 
 **Not chosen.** Making a suspended replica unsure needs no file. But two nodes could then not serve again after a claim had been withdrawn, until the third returned.
 

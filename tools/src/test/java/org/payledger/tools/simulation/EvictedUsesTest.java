@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -121,11 +123,28 @@ final class EvictedUsesTest {
         script.awaitWell();
     }
 
+    /** No order may be obeyed while the archive is down, so one that meets such a fault is given again. */
     private void force() {
         script.awaitWell();
         script.kill(1, 2);
-        script.forceWithMap(0, IntStream.range(0, cluster.map().slots().shards()).toArray());
+        script.runFor(8);
+        int shards = cluster.map().slots().shards();
+        for (int orders = 1; unled(shards).length > 0; orders++) {
+            assertThat(orders).as("the orders").isLessThan(10);
+            Arrays.stream(unled(shards))
+                    .forEach(shard -> cluster.order(0, shard, List.of(1, 2), script.recorded, script.terms));
+            var failed = new HashSet<Integer>();
+            boolean obeyed = cluster.await(() -> {
+                failed.addAll(cluster.bucket.failing.keySet());
+                return unled(shards).length == 0;
+            }, Duration.ofSeconds(15));
+            assertThat(obeyed || failed.contains(0)).as("the order is obeyed: %s", cluster).isTrue();
+        }
         script.start(1, 2);
         script.awaitWell();
+    }
+
+    private int[] unled(int shards) {
+        return IntStream.range(0, shards).filter(shard -> !cluster.leadersOf(shard).contains(0)).toArray();
     }
 }
