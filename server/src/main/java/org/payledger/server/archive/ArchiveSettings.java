@@ -20,6 +20,18 @@ import org.payledger.server.objects.Location;
 public record ArchiveSettings(String location, int restoreDays, @Nullable Integer hotDays,
         @Since(7) @Nullable String identity, @Since(7) @Nullable Boolean hasHistory,
         @Since(7) @Nullable Long sinceMicros, @Since(7) @Nullable String former) {
+    /** What a restored cluster inherits. */
+    public record Days(int restore, @Nullable Integer hot) {
+        public static final int FIRST_VERSION = 7;
+
+        /** Null if there is no archive, or an earlier release may have to read the answer. */
+        public static @Nullable Days of(@Nullable ArchiveSettings settings, int clusterVersion) {
+            return settings == null || clusterVersion < FIRST_VERSION
+                    ? null
+                    : new Days(settings.restoreDays, settings.hotDays);
+        }
+    }
+
     /** The cluster version that brought the archive. */
     public static final int FIRST_VERSION = 6;
     public static final int DEFAULT_RESTORE_DAYS = 30;

@@ -108,7 +108,8 @@ public final class RestorePlanner {
                 Math::max);
         var point = new RestorePoint(timeMicros, origin.rules(), origin.genesis(),
                 new SlotMap(slots.version(), founded, slots.ranges()), List.of(),
-                new RestorePoint.Replays(archive.cluster(), ways.stream().map(Way::route).toList()));
+                new RestorePoint.Replays(archive.cluster(), ways.stream().map(Way::route).toList()), null,
+                ways.getFirst().end.days());
         return new Plan(point, IntStream.range(0, extents.size())
                 .mapToObj(shard -> laterOf(shard, shard < ways.size() ? ways.get(shard).end.position() : 0))
                 .flatMap(Optional::stream).toList());

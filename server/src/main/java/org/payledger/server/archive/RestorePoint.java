@@ -10,6 +10,7 @@ import org.payledger.codec.Since;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Volume;
+import org.payledger.server.archive.ArchiveSettings.Days;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.server.volumes.VolumeFiles;
@@ -23,9 +24,11 @@ import org.payledger.storage.lsm.CheckpointFiles;
  * @param slots as they were shortly before the time; the restored cluster repeats any move that they lack
  * @param cuts by shard
  * @param source of a copied backup. Null if 0.6.0 or an earlier release made it, or its cluster was at an earlier version
+ * @param days null if its cluster had no archive, or was at an earlier version
  */
 public record RestorePoint(long timeMicros, LedgerRules rules, SlotMap genesis, SlotMap slots, List<Cut> cuts,
-        @Since(6) @Nullable Replays replays, @Since(value = 7, ignorable = true) @Nullable Source source) {
+        @Since(6) @Nullable Replays replays, @Since(value = 7, ignorable = true) @Nullable Source source,
+        @Since(Days.FIRST_VERSION) @Nullable Days days) {
     private static final String SUFFIX = ".backup";
     private static final Sealed<RestorePoint> FORMAT = new Sealed<>(0x504c424b, RestorePoint.class);
 
@@ -70,7 +73,7 @@ public record RestorePoint(long timeMicros, LedgerRules rules, SlotMap genesis, 
 
     public RestorePoint(long timeMicros, LedgerRules rules, SlotMap genesis, SlotMap slots, List<Cut> cuts,
             @Nullable Replays replays) {
-        this(timeMicros, rules, genesis, slots, cuts, replays, null);
+        this(timeMicros, rules, genesis, slots, cuts, replays, null, null);
     }
 
     /** Its cluster's id. The backups of a ledger that name no cluster cannot be told apart, and so count as one history. */
@@ -89,7 +92,7 @@ public record RestorePoint(long timeMicros, LedgerRules rules, SlotMap genesis, 
         if (source == null) return this;
         List<String> names = objects.stream().map(each -> each.object().replaceFirst(".*/", "")).toList();
         return new RestorePoint(timeMicros, rules, genesis, slots, cuts, replays,
-                new Source(source.cluster, source.archive, names));
+                new Source(source.cluster, source.archive, names), days);
     }
 
     public static boolean isBackup(String name) {

@@ -3,8 +3,10 @@ package org.payledger.server.archive;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Since;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Forcing;
+import org.payledger.server.archive.ArchiveSettings.Days;
 
 /**
  * What a restore must know of a shard at the end of a chunk, without replaying it. The time and the slots may be from a little
@@ -18,9 +20,11 @@ import org.payledger.ledger.protocol.Forcing;
  * @param forcedMicros its time at each of its own
  * @param restores how often the ledger has been restored, which only shard 0 knows
  * @param slots as the cluster map had them. Only shard 0 says
+ * @param days the same
  */
 public record Standing(long timeMicros, long position, long floor, List<Growth> growth, int founded,
-        List<Forcing> forcings, List<Long> forcedMicros, int restores, @Nullable SlotMap slots) {
+        List<Forcing> forcings, List<Long> forcedMicros, int restores, @Nullable SlotMap slots,
+        @Since(Days.FIRST_VERSION) @Nullable Days days) {
     private static final int MAX_GROWTHS = 16;
 
     /** That a shard knew of so many shards, at the earliest from a time on. */
@@ -43,10 +47,11 @@ public record Standing(long timeMicros, long position, long floor, List<Growth> 
             all.set(0, new Growth(all.getFirst().shards(), 0));
         }
         return new Standing(Math.max(before.timeMicros, endMicros), position, floor, all, founded, forcings,
-                forcedMicros, restores, before.slots);
+                forcedMicros, restores, before.slots, days);
     }
 
     public Standing withSlots(@Nullable SlotMap later) {
-        return new Standing(timeMicros, position, floor, growth, founded, forcings, forcedMicros, restores, later);
+        return new Standing(timeMicros, position, floor, growth, founded, forcings, forcedMicros, restores, later,
+                days);
     }
 }

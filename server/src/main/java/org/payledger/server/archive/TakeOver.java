@@ -3,10 +3,14 @@ package org.payledger.server.archive;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.objects.Location;
 import org.payledger.server.objects.ObjectStore;
@@ -44,6 +48,9 @@ public final class TakeOver implements AutoCloseable {
     private final List<String> unreached = new ArrayList<>();
     private final List<String> successors = new ArrayList<>();
     private final Map<String, ClusterArchive.Move> lastMoves = new HashMap<>();
+    /** For each cluster, those that have claimed it. */
+    private final Map<String, List<String>> claimants = new HashMap<>();
+    private final Set<String> haveRun = new HashSet<>();
     private @Nullable String claim;
 
     private TakeOver(Function<Location, ObjectStore> opener) {
@@ -61,10 +68,9 @@ public final class TakeOver implements AutoCloseable {
         for (int next = 0; next < found.size(); next++) {
             Place place = found.get(next);
             try {
-                // A successor that has never started has no origin, and is claimed all the same.
-                if (sources.stream().anyMatch(source -> source.cluster.equals(place.cluster)))
-                    takeOver.archiveAt(place).origin();
+                takeOver.archiveAt(place).origin();
                 takeOver.leadsOf(place).stream().filter(lead -> !found.contains(lead)).forEach(found::add);
+                if (takeOver.archiveAt(place).lastShard() >= 0) takeOver.haveRun.add(place.cluster);
                 takeOver.places.add(place);
             } catch (IOException e) {
                 takeOver.unreached.add("the archive of the cluster " + place.cluster + " in " + place.location
@@ -81,6 +87,24 @@ public final class TakeOver implements AutoCloseable {
     /** Where it claims. Any other cluster than the source's has taken over before, and may hold later payments. */
     public List<Place> places() {
         return List.copyOf(places);
+    }
+
+    /** The clusters that took over from one, at first hand or not, and have run. */
+    public Set<String> heirsOf(String cluster) {
+        return claimantsOf(cluster).filter(haveRun::contains).collect(Collectors.toSet());
+    }
+
+    /** Whether a cluster has such an heir. The one that is being restored has run, even if it had no archive to show that. */
+    public boolean isReplaced(String cluster, String restored) {
+        return claimantsOf(cluster).anyMatch(each -> each.equals(restored) || haveRun.contains(each));
+    }
+
+    private Stream<String> claimantsOf(String cluster) {
+        List<String> line = new ArrayList<>(List.of(cluster));
+        for (int next = 0; next < line.size(); next++)
+            claimants.getOrDefault(line.get(next), List.of()).stream().filter(each -> !line.contains(each))
+                    .forEach(line::add);
+        return line.stream().skip(1);
     }
 
     /** For each history that the claim may fail to stop, part of a sentence that says why. */
@@ -137,6 +161,7 @@ public final class TakeOver implements AutoCloseable {
         archive.moveAfter(0).ifPresent(move -> lastMoves.merge(place.cluster, move,
                 (one, other) -> one.mapVersion() > other.mapVersion() ? one : other));
         for (String cluster : Claims.in(archive).successors()) {
+            claimants.computeIfAbsent(place.cluster, _ -> new ArrayList<>()).add(cluster);
             if (successors.contains(cluster)) continue;
             successors.add(cluster);
             String location = FORMAT.read(archive.store(),

@@ -7,6 +7,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -24,8 +25,14 @@ import org.payledger.storage.files.FileFailures;
 /**
  * Objects as files under a directory, which several machines may have mounted. Each is written under another name first. A crash
  * can leave that draft, whose name is the object's with a number and {@code .draft} after it.
+ *
+ * @param isGuest whether the directory is another user's, so that whatever is made in a folder must become like that folder
  */
-public record DirectoryStore(Path root) implements ObjectStore {
+public record DirectoryStore(Path root, boolean isGuest) implements ObjectStore {
+    public DirectoryStore(Path root) {
+        this(root, false);
+    }
+
     /** The name of the object that a file is, or is a draft of. */
     public static String withoutDraft(String name) {
         return name.replaceFirst("(\\.[0-9]+)?\\.draft$", "");
@@ -35,13 +42,14 @@ public record DirectoryStore(Path root) implements ObjectStore {
     public void createRoot() throws IOException {
         if (Files.isDirectory(root)) return;
         Path parent = root.toAbsolutePath().resolveSibling("");
-        Disk.createDirectories(parent);
+        createFolders(parent);
         try {
             Files.createDirectories(root,
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         } catch (FileAlreadyExistsException e) {
             throw new IOException(root + " is not a directory", e);
         }
+        handOver(root, 0700);
         Disk.sync(parent);
     }
 
@@ -52,6 +60,7 @@ public record DirectoryStore(Path root) implements ObjectStore {
         boolean created = true;
         try {
             Disk.writeGradually(draft, new ByteArrayInputStream(bytes));
+            handOver(draft, 0644);
             // Unlike a rename, a link never replaces a file, even over NFS.
             Files.createLink(file, draft);
         } catch (FileAlreadyExistsException _) {
@@ -70,6 +79,7 @@ public record DirectoryStore(Path root) implements ObjectStore {
         Path draft = draftOf(file);
         try (InputStream contents = Files.newInputStream(source)) {
             FileFailures.naming(source, "reading it", () -> Disk.writeGradually(draft, contents));
+            handOver(draft, 0644);
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(draft);
@@ -141,11 +151,34 @@ public record DirectoryStore(Path root) implements ObjectStore {
         }
     }
 
+    private void createFolders(Path folder) throws IOException {
+        Path parent = folder.toAbsolutePath().getParent();
+        boolean isNew = isGuest && !Files.isDirectory(folder);
+        if (isNew && parent != null) createFolders(parent);
+        Disk.createDirectories(folder);
+        if (isNew) handOver(folder, 07777);
+    }
+
+    /** Gives a guest's file its folder's owner and group, as far as this user may, and those of its permissions that are in a mask. */
+    private void handOver(Path made, int mask) throws IOException {
+        if (!isGuest) return;
+        Path folder = made.toAbsolutePath().resolveSibling("");
+        for (String name : List.of("unix:gid", "unix:uid", "unix:mode")) {
+            int value = (Integer) Files.getAttribute(folder, name);
+            try {
+                Files.setAttribute(made, name, name.endsWith("mode") ? (value | 0700) & mask : value,
+                        LinkOption.NOFOLLOW_LINKS);
+            } catch (FileSystemException _) {
+                // Only the superuser may give a file away, and some file systems have no owners.
+            }
+        }
+    }
+
     private Path draftOf(Path file) throws IOException {
         Path folder = file.resolveSibling("");
         if (!Files.isDirectory(folder)) {
             createRoot();
-            Disk.createDirectories(folder);
+            createFolders(folder);
         }
         return file.resolveSibling(
                 file.getFileName() + "." + ThreadLocalRandom.current().nextLong(Long.MAX_VALUE) + ".draft");

@@ -62,6 +62,11 @@ public record Location(String text) {
                 S3Store::byEnvironment);
     }
 
+    /** The same, for a command that writes where the nodes must go on writing. */
+    public ObjectStore openAsGuest() {
+        return isBucket(text) ? open() : new DirectoryStore(Path.of(text), true);
+    }
+
     @Override
     public String toString() {
         return text;

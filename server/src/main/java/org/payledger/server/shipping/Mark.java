@@ -12,6 +12,7 @@ import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.archive.ArchiveSettings.Days;
 import org.payledger.server.archive.RestoredShard;
 import org.payledger.server.archive.Standing;
 import org.payledger.server.auth.KeyTable;
@@ -32,7 +33,8 @@ record Mark(LogMark log, Standing standing, Supplier<List<String>> revoked, long
         var standing = new Standing(shard.clock(), status.lastPosition(), new Catalogue(store).floor(),
                 List.of(new Standing.Growth(shard.slots().shards(), 0)), map.slotsAmongFounded().shards(),
                 shard.forcings(), ForcedTimes.in(store, shard.forcedQuorums()),
-                isFirst ? RestoredShard.restoresOf(store) : 0, isFirst ? map.slots() : null);
+                isFirst ? RestoredShard.restoresOf(store) : 0, isFirst ? map.slots() : null,
+                isFirst ? Days.of(map.archive(), map.clusterVersion()) : null);
         return new Mark(host.replica().appliedLog().end(), standing,
                 () -> keys == null ? List.of() : KeyTable.of(Codec.of(Register.class).decode(keys)).revoked(),
                 host.loop().nanoTime());

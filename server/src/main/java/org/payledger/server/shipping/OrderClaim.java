@@ -84,7 +84,14 @@ final class OrderClaim {
 
     private CompletableFuture<Found> read(ClusterArchive archive) {
         return Chore.DONE.thenComposeAsync(_ -> loop.offload(Loop.Workers.URGENT,
-                () -> new Found(Claims.in(archive), archive.shard(shard).survey())), loop);
+                () -> new Found(Claims.in(mounted(archive)), archive.shard(shard).survey())), loop);
+    }
+
+    /** A bare mount point would take a claim or its withdrawal, which no other node could then read. It blocks. */
+    private static ClusterArchive mounted(ClusterArchive archive) throws IOException {
+        if (archive.store().list(archive.folder()).isEmpty())
+            throw new IOException(archive.store().describe(archive.folder()) + " is missing");
+        return archive;
     }
 
     private CompletableFuture<Boolean> write(ClusterArchive archive, Found before) {
@@ -98,7 +105,7 @@ final class OrderClaim {
         madeIn = archive;
         String name = Claims.nameOf(shard, history);
         return loop.offload(Loop.Workers.URGENT, () -> {
-            Claims.make(archive, name);
+            Claims.make(mounted(archive), name);
             return true;
         });
     }
@@ -110,7 +117,7 @@ final class OrderClaim {
 
     private void withdraw(ClusterArchive archive, String name) {
         loop.offload(Loop.Workers.URGENT, () -> {
-            Claims.withdraw(archive, name);
+            Claims.withdraw(mounted(archive), name);
             return true;
         }).whenComplete((_, failure) -> {
             if (failure != null) loop.schedule(PATIENCE_NANOS, () -> withdraw(archive, name));

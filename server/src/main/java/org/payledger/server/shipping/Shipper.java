@@ -210,7 +210,7 @@ final class Shipper {
         SlotMap genesis = maps.current().genesis();
         return new Tail(Stretch.after(LogMark.START, rank), 0, 0, new Standing(0, 0, 0,
                 List.of(new Standing.Growth(genesis.shards(), 0)), 0, List.of(), List.of(), 0,
-                host.number() == 0 ? genesis : null));
+                host.number() == 0 ? genesis : null, null));
     }
 
     private static Tail tailAt(Mark mark, int rank) {

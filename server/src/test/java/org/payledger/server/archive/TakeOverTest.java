@@ -26,7 +26,7 @@ final class TakeOverTest {
     TakeOverTest(@TempDir Path root) throws IOException {
         first = Location.of(root.resolve("first"));
         second = Location.of(root.resolve("second"));
-        old = begun(first);
+        old = begun(first, "old");
     }
 
     @ParameterizedTest
@@ -44,7 +44,7 @@ final class TakeOverTest {
 
     @Test
     void aSecondTakeOverStopsTheFirstOnesClusterToo() throws IOException {
-        takeOver("earlier", () -> {});
+        takeOver("earlier", () -> begun(second, "earlier"));
         takeOver("later", () -> {});
 
         assertThat(Claims.in(new ClusterArchive(second.open(), "earlier")).successor()).contains("later");
@@ -53,7 +53,7 @@ final class TakeOverTest {
 
     @Test
     void claimsTheArchiveThatTheClusterHasMovedTo() throws IOException {
-        ClusterArchive moved = begun(second);
+        ClusterArchive moved = begun(second, "old");
         old.note(new ClusterArchive.Move(7, new ArchiveSettings(second.text(), 1)));
 
         takeOver("new", () -> {});
@@ -88,6 +88,15 @@ final class TakeOverTest {
     }
 
     @Test
+    void aBareDirectoryIsNotTakenForASuccessorsArchive() throws IOException {
+        takeOver("earlier", () -> {});
+        try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
+            assertThat(takeOver.places()).hasSize(1);
+            assertThat(takeOver.unreached()).singleElement().asString().contains("earlier", "origin is missing");
+        }
+    }
+
+    @Test
     void aClusterThatTurnedItsArchiveOffCannotBeStopped() throws IOException {
         old.note(new ClusterArchive.Move(5, null));
         try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
@@ -95,8 +104,8 @@ final class TakeOverTest {
         }
     }
 
-    private static ClusterArchive begun(Location location) throws IOException {
-        var archive = new ClusterArchive(location.open(), "old");
+    private static ClusterArchive begun(Location location, String cluster) throws IOException {
+        var archive = new ClusterArchive(location.open(), cluster);
         archive.begin(new ClusterArchive.Origin(1, 0, LedgerRules.defaults(1), SlotMap.even(1)));
         return archive;
     }
@@ -109,6 +118,6 @@ final class TakeOverTest {
 
     private void upload() throws IOException {
         old.shard(0).append(Stretch.after(LogMark.START, 0), 1, List.of(new LogEntry(1, 1, 0, new byte[0])),
-                new Standing(1, 0, 0, List.of(new Standing.Growth(1, 0)), 1, List.of(), List.of(), 0, null));
+                new Standing(1, 0, 0, List.of(new Standing.Growth(1, 0)), 1, List.of(), List.of(), 0, null, null));
     }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.model.Snapshot;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.archive.ArchiveSettings.Days;
 import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.tools.backup.CutClient.NodeFailure;
@@ -114,7 +115,8 @@ final class BackupRun {
             // A shard records where its slots go before they arrive, and a snapshot counts every shard that is so named.
             if (shards < founded && ledger.snapshot().partitions() > shards) throw shardsAreBeingAdded();
             SlotMap slots = new SlotMap(map.slots().version(), founded, map.slots().ranges());
-            var backup = new RestorePoint(timeMicros, map.rules(), map.genesis(), slots, parts, null, source);
+            var backup = new RestorePoint(timeMicros, map.rules(), map.genesis(), slots, parts, null, source,
+                    Days.of(map.archive(), map.clusterVersion()));
             omitted.forEach(reason -> warn.accept("Some old history cannot be copied: " + reason));
             return omitted.isEmpty() ? backup : backup.without(copier.vault().faultsOfHistory(backup));
         } finally {

@@ -37,7 +37,7 @@ final class Predecessors implements AutoCloseable {
         this.source = source;
         this.successor = successor;
         archive = successor.archive() == null ? null : new Location(successor.archive().location());
-        takeOver = TakeOver.from(find(), Location::open);
+        takeOver = TakeOver.from(find(), Location::openAsGuest);
         unreached.addAll(takeOver.unreached());
         if (unreached.isEmpty() && takeOver.places().isEmpty()) unreached.add("the backup names no archive");
     }
@@ -75,7 +75,7 @@ final class Predecessors implements AutoCloseable {
         try {
             takeOver.withdraw();
             if (archive == null || !hasBegunArchive) return;
-            try (ObjectStore store = archive.open()) {
+            try (ObjectStore store = archive.openAsGuest()) {
                 new ClusterArchive(store, successor.cluster()).abandon(identity());
             }
         } catch (IOException e) {
@@ -91,7 +91,7 @@ final class Predecessors implements AutoCloseable {
     /** The new nodes must then read their claims before they first serve, and a later restore can tell that they never did. */
     private void beginArchive() {
         if (archive == null || hasBegunArchive) return;
-        try (ObjectStore store = archive.open()) {
+        try (ObjectStore store = archive.openAsGuest()) {
             var own = new ClusterArchive(store, successor.cluster());
             own.begin(new ClusterArchive.Origin(identity(), ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
                     successor.rules(), successor.genesis()));
@@ -142,23 +142,21 @@ final class Predecessors implements AutoCloseable {
         }
     }
 
-    /** What a cluster did after it had been replaced is not the ledger's history. */
-    private List<Place> notReplaced() throws IOException {
-        List<Place> places = new ArrayList<>();
-        for (Place place : takeOver.places()) {
-            try (ObjectStore store = place.location().open()) {
-                if (place.cluster().equals(source.point().history())
-                        || Claims.in(new ClusterArchive(store, place.cluster())).successor().isEmpty())
-                    places.add(place);
-            }
-        }
-        return places;
+    /** What a cluster did after it had been replaced is not the ledger's history. A takeover that never ran has replaced nobody. */
+    private List<Place> notReplaced() {
+        return takeOver.places().stream().filter(place -> place.cluster().equals(source.point().history())
+                || !takeOver.isReplaced(place.cluster(), source.point().history())).toList();
     }
 
     private void requireNothingLater(List<Place> places) {
-        long timeMicros = source.point().timeMicros();
-        List<String> later = Sequels.among(places, timeMicros);
-        if (!later.isEmpty()) throw RestoreSource.notLatest(RestoreSource.goesOnIn(later), timeMicros);
+        RestorePoint point = source.point();
+        List<Place> others = new ArrayList<>(places);
+        List<String> later = new ArrayList<>();
+        var own = new Place(source.places().getFirst(), point.history());
+        if (point.replays() != null && others.remove(own))
+            Sequels.ofSource(own, point.timeMicros()).ifPresent(later::add);
+        later.addAll(Sequels.among(others, point.timeMicros(), takeOver.heirsOf(point.history())));
+        if (!later.isEmpty()) throw RestoreSource.notLatest(RestoreSource.goesOnIn(later), point.timeMicros());
     }
 
     private static CommandFailure unclaimed(String why) {

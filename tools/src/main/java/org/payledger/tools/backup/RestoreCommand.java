@@ -86,10 +86,11 @@ public final class RestoreCommand implements Callable<Integer> {
         archive.requireChoiceFor(sites);
         requirePurposeFor(sites);
         ArchiveSettings settings = archive.settings(null);
-        if (takesOver && settings != null) settings = settings.withIdentity(new SecureRandom().nextLong());
         RestoreSource.Found found = RestoreSource.find(from, asOf == null ? null : microsOf(asOf), takesOver,
                 err::println);
         RestorePoint point = found.point();
+        if (settings != null) settings = archive.inheriting(settings, point.days());
+        if (takesOver && settings != null) settings = settings.withIdentity(new SecureRandom().nextLong());
         ClusterMap fresh = ClusterMap.empty(LedgerOptions.replicas(replicas, sites.size()), point.rules(),
                 point.genesis(), point.slots()).withArchive(settings);
         ClusterMap empty = takesOver && !ClusterMap.isCopy(point.history()) ? fresh : fresh.asCopy();
@@ -168,7 +169,7 @@ public final class RestoreCommand implements Callable<Integer> {
             }
             try (ObjectStore target = settings.location().equals(found.location())
                     ? null
-                    : new Location(settings.location()).open()) {
+                    : new Location(settings.location()).openAsGuest()) {
                 return found.withHistory(source.store, new Restoration.History(settings.location(), volumes), target,
                         source.scratch().resolve("volume"), lacking);
             }

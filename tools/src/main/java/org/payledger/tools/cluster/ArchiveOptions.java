@@ -26,11 +26,11 @@ public final class ArchiveOptions {
             + " Required beyond loopback. Default: none; for `up`, D/archive")
     private @Nullable String location;
 
-    @Option(names = "--restore-days", paramLabel = "N", description = DAYS + " Default: 30")
+    @Option(names = "--restore-days", paramLabel = "N", description = DAYS + " Default: 30, or a restored ledger's own")
     private @Nullable Integer days;
 
     @Option(names = "--hot-days", paramLabel = "N", description = HOT
-            + " Default: 40 with a bucket, and otherwise forever")
+            + " Default: a restored ledger's own, or else 40 with a bucket, and otherwise forever")
     private @Nullable String hot;
 
     /** Null for no archive. */
@@ -45,6 +45,14 @@ public final class ArchiveOptions {
                 ? null
                 : new ArchiveSettings(chosen, Objects.requireNonNullElse(days, ArchiveSettings.DEFAULT_RESTORE_DAYS),
                         hot == null ? null : hotDaysOf(hot));
+    }
+
+    /** The same for a restored cluster, which has its source's days unless others are given. */
+    public ArchiveSettings inheriting(ArchiveSettings given, ArchiveSettings.@Nullable Days source) {
+        return source == null
+                ? given
+                : new ArchiveSettings(given.location(), days == null ? source.restore() : days,
+                        hot == null ? source.hot() : given.hotDays());
     }
 
     /** A cluster that may hold real money goes without an archive only if its operator says so. */

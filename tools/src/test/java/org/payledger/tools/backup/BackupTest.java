@@ -287,7 +287,7 @@ class BackupTest {
         RestorePoint last = vault().read(vault().backups().getLast());
         vault().add(
                 new RestorePoint(2 * last.timeMicros(), last.rules(), last.genesis(), last.slots(), last.cuts(), null,
-                        last.source()));
+                        last.source(), null));
         TestCluster.Run refused = TestCluster.command("backup", "--keep", "1", "--to", vault().root.toString(),
                 "--dir", cluster.nodes().root().toString());
         assertThat(refused.status()).isEqualTo(1);

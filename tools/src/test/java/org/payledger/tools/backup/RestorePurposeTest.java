@@ -7,12 +7,17 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.client.LedgerClient;
+import org.payledger.server.archive.ArchiveSettings;
+import org.payledger.server.cluster.Maps;
+import org.payledger.server.config.NodeDirectory;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.TestCluster;
@@ -158,6 +163,76 @@ class RestorePurposeTest {
             assertRefused(takeOver("new", backups), "names no archive", "--old-cluster-is-gone");
         }
         assertThat(ledgers.restore("new", "--take-over", "--from", backups, "--old-cluster-is-gone").status()).isZero();
+    }
+
+    @Test
+    void aSuccessorThatHasRunIsNotPassedOverThoughItHasNoCheckpoint() throws Exception {
+        Path old = stoppedCluster();
+        Path successor;
+        try (TestCluster second = ledgers.startRestored("second", "--take-over", "--from", archive, "--archive",
+                archive)) {
+            archived(second, "bob");
+            successor = ledgers.folderOf(second);
+        }
+        for (Path checkpoint : SmallLedgers.find(successor, "/checkpoints/.*"))
+            Files.delete(checkpoint);
+
+        assertRefused(takeOver("third", old), "may have gone on", successor.toString(), "--as-of");
+    }
+
+    @Test
+    void aTakeoverThatNeverRanDoesNotHideTheClusterThatItClaimed() throws Exception {
+        TestCluster.command("init", "--dir", ledgers.root().resolve("old").toString(),
+                "127.0.0.1:" + LocalCluster.freePorts(2));
+        try (TestCluster old = ledgers.start("old")) {
+            SmallLedgers.backupOf(old, backups);
+        }
+        try (TestCluster second = ledgers.startRestored("second", "--take-over", "--old-cluster-is-gone", "--from",
+                backups, "--archive", archive)) {
+            archived(second, "bob");
+        }
+        assertThat(takeOver("unused", archive).status()).isZero();
+
+        assertRefused(takeOver("stale", backups), "may have gone on", "--as-of");
+    }
+
+    @Test
+    void aTakeoverLeavesItsFoldersToWhoeverHasTheArchive() throws Exception {
+        stoppedCluster();
+        Files.setPosixFilePermissions(archive, PosixFilePermissions.fromString("rwxrwx---"));
+        // Only the superuser can give a file away, and anyone else can share it only through its group.
+        if (Files.getAttribute(archive, "unix:uid").equals(0)) Files.setAttribute(archive, "unix:uid", 7400);
+        List<Path> before = Disk.list(archive);
+
+        assertThat(takeOver("new", archive).status()).isZero();
+
+        assertThat(Disk.list(archive)).filteredOn(folder -> !before.contains(folder)).singleElement()
+                .satisfies(folder -> {
+                    assertThat(Files.readAttributes(folder, "unix:uid,gid,mode"))
+                            .isEqualTo(Files.readAttributes(archive, "unix:uid,gid,mode"));
+                    assertThat(Files.getOwner(folder.resolve("origin"))).isEqualTo(Files.getOwner(archive));
+                });
+    }
+
+    @Test
+    void aRestoredClusterKeepsHistoryForAsLongAsItsSourceUnlessItIsToldOtherwise() throws Exception {
+        TestCluster.command("init", "--dir", ledgers.root().resolve("old").toString(), "--archive", archive.toString(),
+                "--restore-days", "90", "--hot-days", "400", "127.0.0.1:" + LocalCluster.freePorts(2));
+        try (TestCluster old = ledgers.start("old")) {
+            archived(old, "ann");
+            SmallLedgers.backupOf(old, backups);
+        }
+
+        assertThat(daysOf("a", "--from", archive, "--archive", archive)).containsExactly(90, 400);
+        assertThat(daysOf("b", "--from", backups, "--archive", archive, "--restore-days", 7)).containsExactly(7, 400);
+        assertThat(daysOf("c", "--from", archive, "--archive", archive, "--hot-days", 50)).containsExactly(90, 50);
+    }
+
+    private List<Integer> daysOf(String name, Object... options) throws IOException {
+        assertThat(ledgers.restore(name, options).status()).isZero();
+        ArchiveSettings settings = requireNonNull(
+                Maps.load(new NodeDirectory(ledgers.root().resolve(name + "/node-0"))).current().archive());
+        return Arrays.asList(settings.restoreDays(), settings.hotDays());
     }
 
     /** Returns its folder in the archive. */

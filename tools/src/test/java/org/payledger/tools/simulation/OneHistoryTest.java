@@ -133,6 +133,20 @@ final class OneHistoryTest {
     }
 
     @Test
+    void anOrderThatDoesWithoutTheArchiveWritesNothingToABareMountPoint() {
+        var bare = new SimulatedStore(() -> 0);
+        script.kill(0, 1, 2);
+        archive.bucket.apart.put(Bucket.SETTINGS.location(), _ -> bare);
+        script.start(2);
+        script.terms = ArchiveTerms.WITHOUT;
+
+        script.forceWithMap(2, 0);
+        script.runFor(10);
+
+        assertThat(bare.objects).isEmpty();
+    }
+
+    @Test
     void noDateDecidesBetweenASurvivorWithNoClaimAndARivalWithOne() throws IOException {
         script.kill(1, 2);
         script.forceWithMap(0, 0);
