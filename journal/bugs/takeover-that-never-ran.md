@@ -15,4 +15,4 @@ point to `restore`, and its map had no identity, so its nodes did not wait for i
 fix, as the tester's two scripts were.
 
 **What the fix broke.** Another tester, a model, ran the command as root and the nodes as another user, who could not write
-to the new folder. That is open, and has only a step in the manual. The fix stays, since the old bug paid twice.
+to the new folder. That is [fixed too](takeover-locks-nodes-out.md).

@@ -423,7 +423,8 @@ public final class Raft {
     }
 
     private Message.Vote answer(Message.VoteRequest request, boolean granted) {
+        boolean warns = isSuspended() || request.last().isBehind(committedElsewhere);
         return new Message.Vote(term, request.ballot(), voice(), granted, holdings.of(log.members()),
-                isSuspended() || request.last().isBehind(committedElsewhere) ? true : null);
+                warns ? true : null);
     }
 }
