@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.payledger.server.archive.Claims;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.archive.TakeOver;
