@@ -87,8 +87,14 @@ record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingChe
                 return false;
             }
             if (terms.splits().size() > 1) {
-                return terms.splits().stream().anyMatch(
-                        split -> couldLack(split.merchant(), Math.min(split.amount(), refund.amount()), window));
+                // Earlier refunds decide who bears this one, so it may all come at the highest rate, and each part is rounded.
+                long mostFee = Math.min(terms.fee(), terms.splits().size() + terms.splits().stream()
+                        .mapToLong(split -> split.fee() * refund.amount() / Math.max(1, split.amount())).max()
+                        .orElseThrow());
+                return (mostFee > 0 && couldLack("fees:" + terms.currency(), mostFee, window))
+                        || terms.splits().stream().anyMatch(
+                                split -> couldLack(split.merchant(), Math.min(split.amount(), refund.amount()),
+                                        window));
             }
             // The fee's share is rounded against the payment's earlier refunds, so it is known to within one unit.
             long feeShare = terms.fee() * refund.amount() / terms.amount();
