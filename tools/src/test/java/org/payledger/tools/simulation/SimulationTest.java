@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Listing;
 import org.payledger.tools.chaos.history.Operation.Channel;
 import org.payledger.tools.chaos.history.Operation.Notify;
@@ -30,7 +29,6 @@ final class SimulationTest {
     }
 
     @Test
-    @KnownIssue(symptom = "a loop waited for its disk.* 6L")
     void fewSeedsReadTheDiskOnALoop() {
         List<Run.Result> results = runAccidents();
         assertThat(results.stream().filter(result -> result.reached().contains(Rare.READ_ON_A_LOOP)).count())
