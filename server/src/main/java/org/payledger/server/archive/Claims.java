@@ -47,8 +47,12 @@ public record Claims(Set<String> names) {
 
     /** Only for a claim that never served. A deletion alone would not do, since a write that failed may yet take effect. */
     public static void withdraw(ClusterArchive archive, String name) throws IOException {
-        make(archive, name + WITHDRAWN);
+        make(archive, withdrawalOf(name));
         archive.store().delete(objectOf(archive, name));
+    }
+
+    public static String withdrawalOf(String name) {
+        return name + WITHDRAWN;
     }
 
     public static String objectOf(ClusterArchive archive, String name) {

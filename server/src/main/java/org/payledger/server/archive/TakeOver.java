@@ -7,11 +7,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Since;
 import org.payledger.server.objects.Location;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.storage.files.FileFailures;
@@ -37,8 +40,11 @@ public final class TakeOver implements AutoCloseable {
     /** One cluster's folder in one archive. */
     public record Place(Location location, String cluster) {}
 
-    /** @param archive null if the new cluster has none */
-    private record Successor(@Nullable String archive) {}
+    /**
+     * @param archive null if the new cluster has none
+     * @param reachMicros the time up to which the claimed archive had every shard's log
+     */
+    private record Successor(@Nullable String archive, @Since(7) @Nullable Long reachMicros) {}
 
     private static final Sealed<Successor> FORMAT = new Sealed<>(0x504c4154, Successor.class);
 
@@ -84,6 +90,17 @@ public final class TakeOver implements AutoCloseable {
         return takeOver;
     }
 
+    /** How far an archive reached when it was first taken over. No restore has what its cluster did after that time. */
+    public static OptionalLong reachOf(ClusterArchive archive) throws IOException {
+        LongStream.Builder times = LongStream.builder();
+        for (String cluster : Claims.in(archive).successors()) {
+            Long micros = FORMAT.read(archive.store(),
+                    Claims.objectOf(archive, Claims.ofTakeOver(cluster))).reachMicros;
+            if (micros != null) times.add(micros);
+        }
+        return times.build().min();
+    }
+
     /** Where it claims. Any other cluster than the source's has taken over before, and may hold later payments. */
     public List<Place> places() {
         return List.copyOf(places);
@@ -126,9 +143,11 @@ public final class TakeOver implements AutoCloseable {
         claim = name;
         successors.add(cluster);
         try {
-            byte[] bytes = FORMAT.seal(new Successor(archive == null ? null : archive.text()));
-            for (Place place : places)
+            for (Place place : places) {
+                byte[] bytes = FORMAT
+                        .seal(new Successor(archive == null ? null : archive.text(), measure(archiveAt(place))));
                 archiveAt(place).store().create(Claims.objectOf(archiveAt(place), name), bytes);
+            }
             pause.waitOutUploads();
             requireSilence(ends);
             for (Place place : places) {
@@ -183,6 +202,16 @@ public final class TakeOver implements AutoCloseable {
             ends.put(place, heads);
         }
         return ends;
+    }
+
+    /** Null if it has no log. */
+    private static @Nullable Long measure(ClusterArchive archive) throws IOException {
+        List<Long> ends = new ArrayList<>();
+        for (int shard = archive.lastShard(); shard >= 0; shard--) {
+            archive.shard(shard).ends().stream().map(head -> head.end().timeMicros() - 1).max(Long::compare)
+                    .ifPresent(ends::add);
+        }
+        return ends.stream().min(Long::compare).orElse(null);
     }
 
     private void requireSilence(Map<Place, List<Chunk.Head>> before) throws IOException {

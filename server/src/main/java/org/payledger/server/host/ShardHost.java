@@ -58,6 +58,7 @@ import org.payledger.server.host.verification.Proof;
 import org.payledger.server.host.verification.ReplyVerifier;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.StoreUsage;
+import org.payledger.storage.StoreView;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -211,6 +212,11 @@ public final class ShardHost {
         }, () -> result
                 .completeExceptionally(new Unavailable("this replica of shard " + number + " is behind", false)));
         return result;
+    }
+
+    /** The state as it is, however far behind. */
+    public CompletableFuture<StoreView> staleView() {
+        return CompletableFuture.supplyAsync(() -> state.get().store().view(), loop);
     }
 
     public StoreUsage usage() {

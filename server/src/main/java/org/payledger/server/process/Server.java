@@ -222,7 +222,11 @@ public final class Server implements AutoCloseable {
         TimeRoutes.addTo(routes, node.cluster().gossip()::requireDateMicros);
         auditor.addTo(routes);
         keep(new Chore(loop, "list overruled transactions", Duration.ofSeconds(2),
-                new OverruledTransactions(loop, directory, node.cluster().maps(), node.hosts())::round));
+                new OverruledTransactions(loop, directory, node.cluster().maps(), node.hosts(),
+                        node.background())::round));
+        keep(new Chore(loop, "list what a takeover lacks", Duration.ofSeconds(2),
+                new UnarchivedTransactions(loop, directory, node.cluster().maps(), node.hosts(),
+                        node.archiver())::round));
         var cuts = new Cuts(directory.cuts());
         keep(new Chore(loop, "delete finished backups' links", Duration.ofSeconds(1),
                 () -> loop.offload(Loop.Workers.BACKGROUND, () -> {

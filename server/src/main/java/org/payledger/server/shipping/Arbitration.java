@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +30,7 @@ import org.payledger.server.archive.Claims;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.LastState;
 import org.payledger.server.archive.ShardArchive;
+import org.payledger.server.archive.TakeOver;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
@@ -66,7 +68,7 @@ final class Arbitration implements Arbiter {
     private final Duration chunkEvery;
     private final Map<Integer, CompletableFuture<Reading>> readings = new HashMap<>();
 
-    /** The claims that this node's replicas have held, which count even if the archive loses them or is moved. */
+    /** The claims that this node's replicas have held or withdrawn, which count even if the archive loses them or is moved. */
     private final Set<String> held = new HashSet<>();
     private volatile Claims known = Claims.NONE;
     /** The reading for replicas that come back, and whether it succeeded in time. */
@@ -106,7 +108,7 @@ final class Arbitration implements Arbiter {
     @Override
     public Examination guard(int group, ForceOrder order, History next, Examination examination) {
         return new OrderGuard(check, Objects.requireNonNull(hosts.get(group)), ArchiveTerms.of(order),
-                new OrderClaim(loop, group, next, chunkEvery), examination);
+                new OrderClaim(loop, group, next, chunkEvery, this::withdrawn), examination);
     }
 
     @Override
@@ -236,6 +238,21 @@ final class Arbitration implements Arbiter {
             peers.suspendFollowers(host, history);
         }
         host.replica().appliedLog().suspend(history);
+    }
+
+    private void withdrawn(String name) {
+        held.add(Claims.withdrawalOf(name));
+        learn(known);
+    }
+
+    /** Completes with how far the archive reached when a restore took over, if this node has read that one has. */
+    CompletableFuture<OptionalLong> takenOverAsOf() {
+        ClusterMap map = maps.current();
+        ArchiveSettings settings = map.archive();
+        return settings == null || known.successor().isEmpty()
+                ? completedFuture(OptionalLong.empty())
+                : loop.offload(Loop.Workers.URGENT,
+                        () -> TakeOver.reachOf(check.trailFrom(settings.location(), map).archives().getLast()));
     }
 
     private void learn(Claims stored) {

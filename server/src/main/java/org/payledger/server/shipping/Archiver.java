@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -154,6 +155,11 @@ public final class Archiver implements AutoCloseable {
                     ? CompletableFuture.completedFuture(List.of())
                     : present.write(_ -> present.archive.revoked());
         }, loop);
+    }
+
+    /** See {@link Arbitration#takenOverAsOf}. */
+    public CompletableFuture<OptionalLong> takenOverAsOf() {
+        return Chore.DONE.thenComposeAsync(_ -> arbitration.takenOverAsOf(), loop);
     }
 
     public Arbiter arbiter() {

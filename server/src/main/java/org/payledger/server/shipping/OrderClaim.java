@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Arbiter.History;
 import org.payledger.runtime.Loop;
@@ -26,11 +27,14 @@ final class OrderClaim {
     private final int shard;
     /** Every leader that reaches the archive reads the claims within this time. */
     private final long noticeNanos;
+    private final Consumer<String> withdrawn;
     private volatile History history;
     private @Nullable ClusterArchive madeIn;
     private boolean ended;
 
-    OrderClaim(Loop loop, int shard, History next, Duration chunkEvery) {
+    /** @param withdrawn hears the name of each claim that it gives up, which the archive may do much later */
+    OrderClaim(Loop loop, int shard, History next, Duration chunkEvery, Consumer<String> withdrawn) {
+        this.withdrawn = withdrawn;
         this.loop = loop;
         this.shard = shard;
         history = next;
@@ -116,6 +120,7 @@ final class OrderClaim {
     }
 
     private void withdraw(ClusterArchive archive, String name) {
+        withdrawn.accept(name);
         loop.offload(Loop.Workers.URGENT, () -> {
             Claims.withdraw(mounted(archive), name);
             return true;

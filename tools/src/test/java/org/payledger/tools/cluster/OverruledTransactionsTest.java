@@ -5,20 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.model.NewAccount;
 import org.payledger.client.model.NewTransfer;
+import org.payledger.storage.files.Disk;
 
 /** Real processes with no archive force a node that has missed a transfer. */
 @Timeout(300)
 @Isolated
 class OverruledTransactionsTest {
-    @Test
-    void aReturningNodeListsWhatOnlyItsSideAcknowledged(@TempDir Path dir) throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReturningNodeListsWhatOnlyItsSideAcknowledged(boolean isReplaced, @TempDir Path dir) throws Exception {
         try (var cluster = TestCluster.start(dir, 3, 1)) {
             LocalCluster nodes = cluster.nodes();
             LedgerClient ledger = cluster.client().timeout(Duration.ofMinutes(2)).build();
@@ -31,16 +37,59 @@ class OverruledTransactionsTest {
             nodes.stop(0);
             nodes.kill(1);
             cluster.restartUntilItListens(2);
-            assertThat(TestCluster.command("cluster", "force-quorum", "--dir", nodes.directory(2).root().toString(),
-                    "--accept-data-loss", "0").status()).isZero();
+            TestCluster.Run order = TestCluster.command("cluster", "force-quorum", "--dir",
+                    nodes.directory(2).root().toString(),
+                    "--accept-data-loss", "0");
+            assertThat(order.status()).isZero();
+            if (isReplaced) {
+                cluster.turnRootOn(TestCluster.keyIn(order.out()));
+                for (int node = 0; node < 2; node++) {
+                    cluster.run("cluster", "replace", "" + node, "127.0.0.1:" + LocalCluster.freePorts(2));
+                    nodes.start(3 + node);
+                }
+                cluster.run("cluster", "wait");
+            }
 
             nodes.start(0);
 
             Path list = nodes.directory(0).consensus().resolve("set-aside/group-0-lost-1/transactions.jsonl");
-            while (Files.notExists(list))
-                Thread.sleep(100);
-            assertThat(Files.readAllLines(list)).singleElement().asString().contains(lost, "\"ann\"");
+            assertThat(linesOf(list)).singleElement().asString().contains(lost, "\"ann\"");
         }
+    }
+
+    @Test
+    void aClusterThatWasTakenOverListsWhatItsArchiveLacked(@TempDir Path dir) throws Exception {
+        Path archive = dir.resolve("archive");
+        Path away = dir.resolve("away");
+        TestCluster.command("init", "--dir", dir.resolve("old").toString(), "--shards", "1", "--archive",
+                archive.toString(),
+                "127.0.0.1:" + LocalCluster.freePorts(2));
+        try (var cluster = TestCluster.start(dir.resolve("old"))) {
+            LedgerClient ledger = cluster.client().build();
+            ledger.createAccount(NewAccount.customer("ann", "USD", 700)).join().orThrow();
+            payOut(ledger, "kept");
+            Instant kept = ledger.snapshot().asOf();
+            cluster.awaitStatus(status -> Instant
+                    .parse(status.at("/archive/restorable_until").stringValue(Instant.EPOCH.toString())).isAfter(kept));
+            Files.move(archive, away);
+            String lost = payOut(ledger, "lost");
+            cluster.nodes().kill(0);
+            Disk.deleteTree(archive);
+            Files.move(away, archive);
+            assertThat(TestCluster.command("restore", "--take-over", "--from", archive.toString(), "--dir",
+                    dir.resolve("new").toString(), "127.0.0.1:" + LocalCluster.freePorts(2)).status()).isZero();
+
+            cluster.nodes().start(0);
+
+            Path list = cluster.nodes().directory(0).data().resolve("taken-over/shard-0.jsonl");
+            assertThat(linesOf(list)).singleElement().asString().contains(lost);
+        }
+    }
+
+    private static List<String> linesOf(Path list) throws Exception {
+        for (int left = 600; left > 0 && Files.notExists(list); left--)
+            Thread.sleep(100);
+        return Files.readAllLines(list);
     }
 
     private static String payOut(LedgerClient ledger, String key) {

@@ -147,6 +147,24 @@ final class OneHistoryTest {
     }
 
     @Test
+    void aSurvivorIsNotStoppedByTheClaimOfItsOwnDeclinedOrder() throws IOException {
+        script.kill(0, 1);
+        archive.ask(2, 0);
+        script.orderWithMap(2, 0);
+        cluster.demand("the claim", () -> !archive.store.namesWith("/claims/").isEmpty());
+        cluster.demand("a reading of it", () -> problems().contains(CLAIMED));
+        archive.bucket.failing.put(2, 1.0);
+        script.assertDeclined(2, 0, "cannot be used");
+
+        forceWithoutTheArchive();
+        assertLedThroughout(10);
+        archive.bucket.failing.clear();
+
+        assertLedThroughout(20);
+        assertThat(Claims.in(stored).of(0)).hasSize(1);
+    }
+
+    @Test
     void noDateDecidesBetweenASurvivorWithNoClaimAndARivalWithOne() throws IOException {
         script.kill(1, 2);
         script.forceWithMap(0, 0);

@@ -1,0 +1,68 @@
+package org.payledger.server.process;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.payledger.ledger.model.Ids;
+import org.payledger.runtime.Loop;
+import org.payledger.server.cluster.Maps;
+import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.host.Hosts;
+import org.payledger.server.host.ShardHost;
+import org.payledger.server.shipping.Archiver;
+import org.payledger.storage.StoreView;
+import org.payledger.storage.files.Disk;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Once a restore has taken this cluster's place, lists the transactions that its archive lacked then. It belongs to one loop. */
+final class UnarchivedTransactions {
+    private static final Logger LOG = LoggerFactory.getLogger(UnarchivedTransactions.class);
+
+    private final Loop loop;
+    private final Path folder;
+    private final Maps maps;
+    private final Hosts hosts;
+    private final Archiver archiver;
+    /** Where each shard's journal ended when it was listed. It grows while a replica replays its log. */
+    private final Map<Integer, Long> listed = new ConcurrentHashMap<>();
+
+    UnarchivedTransactions(Loop loop, NodeDirectory directory, Maps maps, Hosts hosts, Archiver archiver) {
+        this.loop = loop;
+        this.maps = maps;
+        this.hosts = hosts;
+        this.archiver = archiver;
+        folder = directory.data().resolve("taken-over");
+    }
+
+    CompletableFuture<?> round() {
+        return archiver.takenOverAsOf().thenComposeAsync(reach -> {
+            CompletableFuture<Boolean> all = CompletableFuture.completedFuture(false);
+            if (reach.isEmpty()) return all;
+            for (ShardHost host : hosts.all()) {
+                all = all.exceptionally(_ -> false).thenCompose(_ -> host.staleView()).thenComposeAsync(
+                        view -> loop.offload(Loop.Workers.BACKGROUND,
+                                () -> list(host.number(), view, reach.getAsLong())),
+                        loop);
+            }
+            return all;
+        }, loop);
+    }
+
+    private boolean list(int shard, StoreView view, long afterMicros) throws IOException {
+        try (view) {
+            if (listed.getOrDefault(shard, 0L) == view.lastPosition()) return false;
+            var list = new TransactionList(view, shard, new Ids(maps.current().rules()));
+            long archived = list.lastUpTo(afterMicros);
+            if (archived < view.lastPosition()) {
+                Disk.createDirectories(folder);
+                LOG.warn("The transactions of shard {} that the restored cluster lacks are listed in {}", shard,
+                        list.write(archived, folder.resolve("shard-" + shard + ".jsonl")));
+            }
+            listed.put(shard, view.lastPosition());
+            return true;
+        }
+    }
+}
