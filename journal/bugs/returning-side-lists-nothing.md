@@ -12,3 +12,5 @@ The old nodes cannot go by the archive's present end, since a leader may upload 
 **Tests.** `OverruledTransactionsTest`, in which both cases failed first.
 
 **Cost.** One more survey in a takeover. A cluster that no claim reaches lists nothing, but it also still serves, so its feed can be read.
+
+**What is left.** The only voter of a shard answers before its commit is on disk, and applies such entries again only once it leads. So after a crash its list lacks its last write, as the test showed while it killed its one node.

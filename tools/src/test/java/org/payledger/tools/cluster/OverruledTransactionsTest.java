@@ -73,7 +73,7 @@ class OverruledTransactionsTest {
                     .parse(status.at("/archive/restorable_until").stringValue(Instant.EPOCH.toString())).isAfter(kept));
             Files.move(archive, away);
             String lost = payOut(ledger, "lost");
-            cluster.nodes().kill(0);
+            cluster.nodes().stop(0);
             Disk.deleteTree(archive);
             Files.move(away, archive);
             assertThat(TestCluster.command("restore", "--take-over", "--from", archive.toString(), "--dir",
