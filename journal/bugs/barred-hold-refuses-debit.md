@@ -10,4 +10,4 @@
 
 **Test.** `HiddenStopsTest.clocksThatGoBackByTheLengthOfAFullStopDoNotHideIt`.
 
-**Cost.** Meanwhile, a debit that only a newer hold stands in the way of also gets 503 in place of 402.
+**Cost.** Meanwhile, a debit that only a newer hold stands in the way of also got 503 in place of 402, [until a later fix](new-hold-doubted-after-reboot.md).

@@ -12,4 +12,4 @@
 
 **Cost.** One more step after each loss. A refusal and an `up_to` read one more register, and a payment that succeeds reads none.
 
-**Still open** for a customer's payment or hold that lacks funds.
+A customer's payment or hold [followed later](resent-payment-refused-for-good.md).

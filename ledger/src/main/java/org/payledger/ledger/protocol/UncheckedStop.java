@@ -8,7 +8,7 @@ import org.payledger.ledger.model.Register;
  * A shard's stops of which only the clocks tell the length, until an operator has checked those. It is kept in a register,
  * which the check empties.
  *
- * @param holdsUpTo no hold that was placed by this time is captured, or 0
+ * @param holdsUpTo no hold up to this position in the journal is captured, or 0
  * @param leaptMicros how far ledger time has followed the clocks across such stops
  */
 public record UncheckedStop(long holdsUpTo, long leaptMicros) {

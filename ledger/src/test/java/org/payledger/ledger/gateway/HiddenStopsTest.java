@@ -1,5 +1,6 @@
 package org.payledger.ledger.gateway;
 
+import org.payledger.ledger.model.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -157,6 +158,16 @@ final class HiddenStopsTest extends LedgerScript {
         applied(captureOf(100));
         applied(payment(ann, shop, 1, 0));
         assertWaitsUntilVoided(world, gateway, earlier);
+    }
+
+    @Test
+    void theFundsOfAHoldFromAfterARebootAreNotInDoubt() {
+        captureOf(100);
+        reboot(SECOND, 0);
+        long free = world.await(gateway.account(ann)).orElseThrow().available().longValueExact();
+        captureOf(100);
+        assertThatThrownBy(() -> submit(payment(ann, shop, free, 0))).hasMessageContaining("the time is in doubt");
+        assertThat(submit(payment(ann, shop, free + 1, 0))).isInstanceOf(Outcome.Refused.class);
     }
 
     @Test

@@ -1,5 +1,10 @@
 package org.payledger.ledger.simulation;
 
+import org.payledger.ledger.protocol.Move;
+import org.payledger.ledger.protocol.Consignment;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.Parcel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,7 +27,6 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Resending;
 import org.payledger.ledger.shard.state.RuleVersion;
-import org.payledger.testkit.KnownIssue;
 
 /** From a loss until the operator's word, no answer can contradict a lost success for good. */
 final class ResendingTest extends ForcedLedger {
@@ -122,7 +126,6 @@ final class ResendingTest extends ForcedLedger {
     }
 
     @Test
-    @KnownIssue(symptom = "Expecting code to raise a throwable")
     void aPaymentIsNotRefusedForGoodBeforeItsFunds() {
         open(RuleVersion.LATEST);
         world.await(gateway.createAccount(bob));
@@ -132,6 +135,37 @@ final class ResendingTest extends ForcedLedger {
         applied(key, purchase);
         lose();
         assertPutOff(key, purchase, "insufficient_funds");
+        applied("top-up", new Order.Transfer("funding:USD", bob.id(), 50, USD, Metadata.NONE));
+        applied(key, purchase);
+        assertThat(balance(shop)).isEqualTo(100);
+    }
+
+    @Test
+    void aHoldThatLacksFundsIsRefusedOnlyAfterTheEnd() {
+        losePayout();
+        Order hold = new Order.Hold(ann, shop, FUNDS + 1, USD, 60, Metadata.NONE);
+        assertPutOff(key, hold, "insufficient_funds");
+        world.await(gateway.endResending());
+        assertThat(world.await(gateway.submit(key, hold)))
+                .isEqualTo(new Outcome.Refused<>(new Refusal(Refusal.Reason.INSUFFICIENT_FUNDS, ann), false));
+    }
+
+    @Test
+    void aPageOfAMoveThatWasPackedBeforeTheEndDoesNotUndoIt() {
+        open(RuleVersion.LATEST);
+        world.send(LOSER, Resending.begin(Register.UNSET));
+        int slot = slot();
+        Move move = ((Reply.Moving) world.send(LOSER, new Command.BeginMove(slot, slot + 1, THIRD))).move();
+        var homes = (Reply.Parcels) world.send(LOSER, new Command.Pack(move, new byte[0]));
+        var page = (Reply.Parcels) world.ask(LOSER, new Query.Packed(move, new byte[0]));
+        assertThat(page.parcels()).hasAtLeastOneElementOfType(Parcel.OfResending.class);
+        byte[] all = ((Reply.More) world.ask(THIRD, new Query.NextToDiscard(move))).cursor();
+        long attempt = ((Reply.Expected) world.send(THIRD, new Command.Expect(move, all))).attempt();
+        assertThat(world.await(gateway.endResending())).isTrue();
+        assertThat(world.send(THIRD,
+                new Command.Unpack(move, page.parcels(), new Consignment(attempt, 0, homes.handover()))))
+                .isEqualTo(Reply.OK);
+        assertThat(world.await(gateway.statuses())).extracting(ShardStatus::awaitsResending).containsOnlyNulls();
     }
 
     private void losePayout() {

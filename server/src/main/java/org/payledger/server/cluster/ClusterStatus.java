@@ -98,7 +98,7 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
     private static Stream<String> resending(List<ShardStatus> shards) {
         return shards.stream().filter(shard -> shard.awaitsResending() != null).limit(1)
                 .map(_ -> "Have the requests that a restore or a forced quorum may have lost sent again, and then run "
-                        + Resending.END + ". Until then, new up_to payouts get 503, and so do most requests that"
+                        + Resending.END + ". Until then, new up_to payouts get 503, and so do all requests that"
                         + " lack an account or funds.");
     }
 

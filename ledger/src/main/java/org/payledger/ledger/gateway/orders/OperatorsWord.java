@@ -43,15 +43,20 @@ public record OperatorsWord(Calls calls) {
             List<Integer> shards = IntStream.range(0, statuses.size()).boxed().toList();
             return Futures.all(shards, shard -> register(shard, name))
                     .thenCompose(registers -> check.apply(shards.size())
-                            .thenCompose(_ -> Futures.all(shards, shard -> empty(shard, name, registers.get(shard)))));
+                            .thenCompose(_ -> Futures.all(shards, shard -> empty(shard, name, registers))));
         }).thenCompose(emptied -> EveryShard.statuses(calls).thenApply(statuses -> {
             if (statuses.stream().anyMatch(waits)) throw new Unavailable("a shard has begun to wait anew", false);
             return emptied.contains(true);
         }));
     }
 
-    private CompletableFuture<Boolean> empty(int shard, String name, Register register) {
-        return register.value().length > 0
+    /** A shard that has never waited is told too, since a move's source may be about to pass its own wait on. */
+    private CompletableFuture<Boolean> empty(int shard, String name, List<Register> registers) {
+        Register register = registers.get(shard);
+        boolean isDue = register.isSameAs(Register.UNSET)
+                ? registers.stream().anyMatch(other -> other.value().length > 0)
+                : register.value().length > 0;
+        return isDue
                 ? calls.write(shard, new Command.SetRegister(name, register.version(), new byte[0]))
                         .thenApply(_ -> true)
                 : completedFuture(false);

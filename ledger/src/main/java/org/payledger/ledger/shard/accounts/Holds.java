@@ -93,7 +93,7 @@ public final class Holds {
 
     /** Before {@link #enter}, if no stopwatch has run since the last log entry. */
     public void noteStop(long time) {
-        stops.note(lapsedMicros, time);
+        stops.note(lapsedMicros, time, journal.lastPosition());
     }
 
     private boolean hasDeadlines() {
@@ -159,7 +159,9 @@ public final class Holds {
     /** What such holds have set aside. Those funds may be free, so no debit that they would pay is refused for good. */
     Exact doubted(Account account) {
         Exact held = account.sums().held();
-        return held.signum() == 0 || stops.hidesAges() ? held : ages().doubtedAmount(account);
+        if (held.signum() == 0) return held;
+        long hidden = stops.lastOfHiddenAge();
+        return hidden == 0 ? ages().doubtedAmount(account) : twoAges.doubtedAmount(account, hidden);
     }
 
     public Recorded release(Recorded hold, boolean expired) {

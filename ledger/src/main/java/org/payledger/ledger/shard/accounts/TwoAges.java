@@ -141,6 +141,15 @@ public final class TwoAges implements HoldAges {
         return sum(List.copyOf(doubted.values()));
     }
 
+    /** The same if every hold up to a position is in doubt too. */
+    Exact doubtedAmount(Account account, long position) {
+        Rows.Page<HoldDues> page = byExpiry.upTo(account.id(), Long.MAX_VALUE, AccountHolds.ROWS_PER_PAGE);
+        if (!walk.isComplete() || !page.isLast()) return account.sums().held();
+        return sum(page.rows().stream().filter(
+                row -> RowKeys.positionOf(row.key()) <= position || row.value().mayHaveExpired(clock(), header.clock))
+                .map(Rows.Row::value).toList());
+    }
+
     @Override
     public HoldWalk expiryWalk() {
         return walk;

@@ -101,7 +101,7 @@ public final class Arrivals {
                     passed.note(move, keys.horizon());
                 }
                 case Parcel.OfPassedClaims(long before) -> passed.note(move, before);
-                case Parcel.OfResending _ -> resending.begin();
+                case Parcel.OfResending _ -> resending.inherit();
                 case Parcel.OfUntracedKeys _ ->
                     registers.set(UntracedKeys.set(registers.get(UntracedKeys.REGISTER), true));
             }

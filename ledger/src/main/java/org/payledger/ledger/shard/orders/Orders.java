@@ -78,11 +78,10 @@ public final class Orders {
         if (!command.pays) {
             Order order = Objects.requireNonNull(command.other);
             if (resending.needsAmount(order)) return new Reply.PutOff(null);
-            return resending.unlessPremature(execute(order, command, claimTime, disputed),
-                    order instanceof Order.Sale || order instanceof Order.Hold);
+            return resending.unlessPremature(execute(order, command, claimTime, disputed));
         }
         Reply obstacle = pay(command.payment, null, disputed, command.evidence);
-        if (obstacle != null) return resending.unlessPremature(obstacle, true);
+        if (obstacle != null) return resending.unlessPremature(obstacle);
         // The sender takes the id to have its key's prefix, which earlier releases' rules do not give it.
         return header.follows(RuleVersion.V0_4)
                 ? new Reply.Paid(journal.lastPosition(), header.clock)
@@ -228,7 +227,7 @@ public final class Orders {
     private Reply capture(Recorded hold, Order.Capture order, boolean disputed, List<Evidence> evidence) {
         Cause.Hold terms = (Cause.Hold) hold.cause();
         if (holds.isInDoubt(hold)) return new Reply.Leapt();
-        if (holds.stops.hidesAgeOf(hold.time())) return new Reply.ClocksUnchecked();
+        if (hold.position() <= holds.stops.lastOfHiddenAge()) return new Reply.ClocksUnchecked();
         if (order.amount() > terms.amount()) return Reply.Refused.of(Refusal.Reason.CAPTURE_EXCEEDS_HOLD);
         Reply blocked = terms.processor() == null ? postings.unblocked(book.get(terms.customer()), evidence) : null;
         if (blocked != null) return blocked;

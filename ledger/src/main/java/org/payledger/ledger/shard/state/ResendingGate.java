@@ -1,5 +1,6 @@
 package org.payledger.ledger.shard.state;
 
+import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Refusal;
@@ -29,6 +30,11 @@ public final class ResendingGate {
         if (header.follows(RuleVersion.V0_7)) begin(registers);
     }
 
+    /** Takes the word of a move's source, which may be stale. It is news only to a shard that is newer than the loss. */
+    public void inherit() {
+        if (registers.get(Resending.REGISTER).isSameAs(Register.UNSET)) begin();
+    }
+
     private static void begin(Registers registers) {
         registers.set(Resending.begin(registers.get(Resending.REGISTER)));
     }
@@ -43,16 +49,11 @@ public final class ResendingGate {
                 && transfer.exactly() == null && isUnderWay();
     }
 
-    /**
-     * Withholds a refusal that another lost request could lift.
-     *
-     * @param buys whether a customer waits for it. Those are short of funds all day, and their retries would crowd out the rest
-     */
-    public Reply unlessPremature(Reply reply, boolean buys) {
+    /** Withholds a refusal that another lost request could lift. */
+    public Reply unlessPremature(Reply reply) {
         if (!(reply instanceof Reply.Refused(Refusal refusal, _))) return reply;
         boolean mayBeLifted = switch (refusal.reason()) {
-            case INSUFFICIENT_FUNDS -> !buys;
-            case ACCOUNT_NOT_FOUND, ACCOUNT_BLOCKED, REFUND_EXCEEDS_PAYMENT -> true;
+            case INSUFFICIENT_FUNDS, ACCOUNT_NOT_FOUND, ACCOUNT_BLOCKED, REFUND_EXCEEDS_PAYMENT -> true;
             default -> false;
         };
         return mayBeLifted && isUnderWay() ? new Reply.PutOff(refusal) : reply;

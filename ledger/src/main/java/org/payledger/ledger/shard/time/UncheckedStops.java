@@ -41,14 +41,15 @@ public final class UncheckedStops {
      * Takes the first log entry after a stop, which is about to take the shard's clock to a time.
      *
      * @param lapsedMicros how long a monotonic clock saw the stop last, or 0 if none did
+     * @param position that of the journal's last record
      */
-    public void note(long lapsedMicros, long time) {
+    public void note(long lapsedMicros, long time, long position) {
         if (header.clock < Ageing.BEFORE_ANY_LEDGER) return;
         long leap = Math.max(0, time - header.clock - lapsedMicros);
         boolean barsHolds = lapsedMicros == 0;
         if (!barsHolds && leap < LEAST_REPORTED_MICROS) return;
         UncheckedStop old = Objects.requireNonNullElse(UncheckedStop.in(register), new UncheckedStop(0, 0));
-        set(new UncheckedStop(barsHolds ? header.clock : old.holdsUpTo(), old.leaptMicros() + leap)
+        set(new UncheckedStop(barsHolds ? position : old.holdsUpTo(), old.leaptMicros() + leap)
                 .replacing(register));
     }
 
@@ -59,15 +60,10 @@ public final class UncheckedStops {
             set(new Command.SetRegister(UncheckedStop.REGISTER, register.version(), new byte[0]));
     }
 
-    /** Whether any hold may be older than the clocks say. */
-    public boolean hidesAges() {
-        return hidesAgeOf(1);
-    }
-
-    /** Whether a hold that was placed at a time may be older than the clocks say. */
-    public boolean hidesAgeOf(long placedMicros) {
+    /** The holds up to this position may be older than the clocks say. It is 0 if none may be. */
+    public long lastOfHiddenAge() {
         UncheckedStop stop = latest();
-        return stop != null && placedMicros <= stop.holdsUpTo();
+        return stop == null ? 0 : stop.holdsUpTo();
     }
 
     /** Null if no stop awaits a check. */
