@@ -33,6 +33,7 @@ its test. Those that are still open say so.
 | [A log entry's work](entry-work.md) | An allowance of rows, which puts off only large payments |
 | [Exact imports](exact-imports.md) | Each cell is read by itself, and whatever has two readings is refused |
 | [Two clocks](two-clocks.md) | Nodes remember the last agreed time, which decides between them |
+| [The time daemon](time-daemon.md) | After a reboot, the kernel says whether the clocks can be believed |
 | [Retries behind a balancer](retries-on-new-connections.md) | A retry takes a new connection |
 | [The cost of 0.7.0](cost-of-0.7.0.md) | None shown when warm, and about 7% of CPU when cold |
 | [Moving slots](moving-slots.md) | Copy claims first, and pause only for account homes |

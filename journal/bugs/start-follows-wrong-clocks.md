@@ -1,6 +1,6 @@
 # Ledger time follows a majority of wrong clocks at a start
 
-**Open,** but no longer silent.
+**Fixed where [a time daemon](../time-daemon.md) runs, and open elsewhere.**
 
 **Found by** a developer, a model, who had stated it as a limit.
 
@@ -8,7 +8,7 @@
 
 **Cause.** After a reboot, the nodes read just what they would after a stop of that length.
 
-**What was considered.** None of these was built.
+**What was considered.** The first was [tried](../time-daemon.md#options).
 
 | Option | Why not |
 |---|---|

@@ -1,12 +1,13 @@
 package org.payledger.ledger.protocol;
 
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.ledger.model.Register;
 
 /**
- * A shard's stops of which only the clocks tell the length, until an operator has checked those. It is kept in a register,
- * which the check empties.
+ * A shard's stops of which only the clocks tell the length, until an operator or a time daemon has checked those. It is
+ * kept in a register, which the check empties.
  *
  * @param holdsUpTo no hold up to this position in the journal is captured, or 0
  * @param leaptMicros how far ledger time has followed the clocks across such stops
@@ -17,6 +18,11 @@ public record UncheckedStop(long holdsUpTo, long leaptMicros) {
     public static final String CHECK = "`payledger cluster advance-time`";
 
     private static final Codec<UncheckedStop> CODEC = Codec.of(UncheckedStop.class);
+
+    /** Whether clocks that are so far behind a trusted one count as right. Any further behind could hide as much of a stop. */
+    public static boolean passesCheck(long behindMicros) {
+        return behindMicros <= TimeUnit.SECONDS.toMicros(1) && -behindMicros <= TimeUnit.MINUTES.toMicros(1);
+    }
 
     public static @Nullable UncheckedStop in(Register register) {
         return register.value().length == 0 ? null : CODEC.decode(register.value());

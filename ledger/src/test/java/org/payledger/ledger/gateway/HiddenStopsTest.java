@@ -1,6 +1,5 @@
 package org.payledger.ledger.gateway;
 
-import org.payledger.ledger.model.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;

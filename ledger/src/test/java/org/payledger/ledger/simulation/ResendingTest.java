@@ -1,10 +1,5 @@
 package org.payledger.ledger.simulation;
 
-import org.payledger.ledger.protocol.Move;
-import org.payledger.ledger.protocol.Consignment;
-import org.payledger.ledger.protocol.Query;
-import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.protocol.Parcel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +20,11 @@ import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Consignment;
+import org.payledger.ledger.protocol.Move;
+import org.payledger.ledger.protocol.Parcel;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Resending;
 import org.payledger.ledger.shard.state.RuleVersion;
 

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.protocol.UncheckedStop;
 import org.payledger.server.http.Fields;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Response;
@@ -14,8 +15,6 @@ import org.payledger.server.http.Routes;
 /** The operator's word that the clocks are right. Ledger time then follows them however far, and holds go by them across a stop. */
 public final class TimeRoutes {
     private static final long TOLERANCE_MICROS = TimeUnit.MINUTES.toMicros(1);
-    /** Clocks that are further behind the operator's could hide as much of a stop. */
-    private static final long CHECKED_MICROS = TimeUnit.SECONDS.toMicros(1);
 
     private TimeRoutes() {}
 
@@ -39,7 +38,7 @@ public final class TimeRoutes {
     /** The caller read its own clock after it was told the nodes', so no delay can hide that those are behind. */
     private static CompletableFuture<Boolean> confirm(Gateway gateway, long to, long date, Fields body) {
         long ahead = to - Math.min(date, Times.parse(body.string("clock"), "clock"));
-        if (ahead <= CHECKED_MICROS && ahead >= -TOLERANCE_MICROS) return gateway.confirmClocks();
+        if (UncheckedStop.passesCheck(ahead)) return gateway.confirmClocks();
         return gateway.statuses().thenApply(shards -> {
             if (shards.stream().allMatch(shard -> shard.uncheckedLeapMicros() == null)) return false;
             throw body.invalid("to", "is " + TimeUnit.MICROSECONDS.toSeconds(Math.abs(ahead)) + " s "

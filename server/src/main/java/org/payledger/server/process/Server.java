@@ -112,6 +112,8 @@ public final class Server implements AutoCloseable {
         Disk.createDirectories(directory.data());
         directory.requireOneFileSystem();
         NativeLibraries.load(directory.data());
+        var start = new SynchronisedStart(directory.synchronised(), TimeDaemon::read, InstantSource.system());
+        start.await(pause -> LockSupport.parkNanos(pause.toNanos()));
         FirstStates.fetch(directory, config.node(), maps.current());
         var certificates = Certificates.load(directory, config);
         expiry = certificates.expiry();
@@ -136,6 +138,11 @@ public final class Server implements AutoCloseable {
         auditor = keep(new Auditor(new AuditSite(maps, hosts, node.background(), node.volumes()), environment.network(),
                 registry));
         keep(new ExceptionCounts(first, hosts, node.background().gateway(), registry));
+        keep(new Chore(first, "note whether the clock is synchronised", SynchronisedStart.NOTE_EVERY,
+                () -> first.offload(Loop.Workers.BACKGROUND, start::renewNote)));
+        var clockCheck = new ClockCheck(node.background().gateway(), TimeDaemon::read);
+        keep(new Chore(first, "check the clocks", Duration.ofSeconds(1),
+                () -> clockCheck.round(hosts.all().stream().filter(ShardHost::leads).map(ShardHost::number).toList())));
         var census = new Census(environment.network(), this::report);
         Routes routes = operatorsRoutes(first, census);
         var clusterTime = new DoubtedTime(node.cluster().gossip()::clockMicros, node.cluster().gossip()::doubtedMicros,

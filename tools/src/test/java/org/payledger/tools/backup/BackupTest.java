@@ -41,6 +41,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Placement;
+import org.payledger.server.process.TimeDaemon;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.lsm.CheckpointFiles;
 import org.payledger.tools.cli.MapAnswers;
@@ -74,6 +75,13 @@ class BackupTest {
     }
 
     private static void aCaptureWaitsForACheckOfTheClocks(TestCluster restored, LedgerClient ledger, String hold) {
+        // A machine's time daemon makes the check by itself.
+        if (TimeDaemon.read().isEmpty()) onlyARightClockPassesTheCheck(ledger);
+        restored.run("cluster", "advance-time");
+        ledger.captureHold("capture", hold, new Capture(1, 0)).join().orThrow();
+    }
+
+    private static void onlyARightClockPassesTheCheck(LedgerClient ledger) {
         // A time alone proves nothing, since it may have been on its way for as long as the clocks are behind.
         String clock = ledger.post("/v1/cluster/time", Map.of("to", Instant.now().toString()), "time").path("clock")
                 .asString("");
@@ -82,8 +90,6 @@ class BackupTest {
         assertThatThrownBy(() -> ledger.post("/v1/cluster/time", slow, "time"))
                 .hasMessageContaining("correct whichever is wrong");
         assertThat(ledger.get("/v1/status", "to_do").path("to_do").toString()).contains("cluster advance-time");
-        restored.run("cluster", "advance-time");
-        ledger.captureHold("capture", hold, new Capture(1, 0)).join().orThrow();
     }
 
     private static Map<String, BigInteger> balances(LedgerClient ledger, Instant asOf) {

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +19,8 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.server.process.ClockCheck;
+import org.payledger.server.process.TimeDaemon;
 import org.payledger.simulator.Machine;
 import org.payledger.testkit.KnownIssue;
 
@@ -299,6 +302,53 @@ final class LedgerTimeTest extends LedgerTimeScript {
                 .hasMessageContaining("cluster advance-time");
         call(cluster, Gateway::confirmClocks);
         assertApplied(cluster, "capture", capture);
+    }
+
+    @Test
+    @KnownIssue(symptom = "cluster advance-time")
+    void aCaptureNeedsNoOperatorAfterARebootWithNoTimeDaemon() {
+        Cluster cluster = started(Plan.calm());
+        openAccounts(cluster);
+        Order capture = captureOf(cluster, "hold", HOLD_SECONDS);
+        cluster.ids().forEach(id -> cluster.machine(id).losePower());
+        assertApplied(started(cluster), "capture", capture);
+    }
+
+    /** The clocks come back right, or so far behind that the late hold looks young. The daemon knows the true time. */
+    @ParameterizedTest
+    @CsvSource({"0, 10, true", "-40, 10, false", "0, 2000, false", "700, 10, false"})
+    void aTimeDaemonEndsThatWaitOnlyIfItBearsOutLedgerTime(int stepSeconds, long errorMillis, boolean ends) {
+        Cluster cluster = started(Plan.calm());
+        openAccounts(cluster);
+        assertApplied(cluster, "more", new Order.Transfer("funding:USD", "ann", 10, "USD", Metadata.NONE));
+        Order late = captureOf(cluster, "late", 30);
+        Order timely = captureOf(cluster, "timely", 3600);
+        cluster.ids().forEach(id -> cluster.machine(id).losePower());
+        cluster.scheduler.runFor(Duration.ofSeconds(40));
+        shiftClocks(cluster, Duration.ofSeconds(stepSeconds));
+        call(started(cluster), gateway -> gateway.tick(0));
+        call(cluster, gateway -> new ClockCheck(gateway, () -> Optional.of(new TimeDaemon.Reading(
+                cluster.machine(0).wallMicros() - stepSeconds * 1_000_000L, errorMillis * 1000))).round(List.of(0)));
+        assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("late capture", late)))
+                .hasMessageContaining(stepSeconds < 0 ? "cluster advance-time" : "hold");
+        if (ends) {
+            assertApplied(cluster, "capture", timely);
+        } else {
+            assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("capture", timely)))
+                    .hasMessageContaining("cluster advance-time");
+        }
+    }
+
+    /** The twin of {@link #clocksThatAreDaysAheadAtAStartDoNotMoveLedgerTime}. */
+    @Test
+    void theFirstPaymentAfterAStopOfDaysHasTheRightDate() {
+        Cluster cluster = started(Plan.calm());
+        openAccounts(cluster);
+        cluster.ids().forEach(id -> cluster.machine(id).losePower());
+        cluster.scheduler.runFor(Duration.ofDays(6));
+        Recorded paid = assertApplied(started(cluster), "pay",
+                new Order.Transfer("ann", "shop", 10, "USD", Metadata.NONE));
+        assertThat(cluster.machine(0).wallMicros() - paid.time()).isLessThan(1_000_000);
     }
 
     private static List<Integer> followersOf(Cluster cluster) {

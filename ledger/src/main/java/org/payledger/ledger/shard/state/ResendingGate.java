@@ -1,9 +1,9 @@
 package org.payledger.ledger.shard.state;
 
-import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.Register;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Resending;
 import org.payledger.ledger.store.Store;
