@@ -16,17 +16,26 @@ final class ZoneSpread {
      * @param leaving the node that is drained, or that the last node of {@code after} replaces
      */
     static ClusterMap checked(ClusterMap before, ClusterMap after, int leaving, List<NodeReport> reports) {
-        ClusterMap done = after;
-        for (Member node : after.members()) {
-            if (node.state() == Member.State.JOINING && Objects.equals(node.replaces(), leaving)
-                    && after.member(leaving).state() == Member.State.ACTIVE)
-                done = done.started(node.id());
-        }
-        if (isEnough(before) && !isEnough(done) && reports.stream().anyMatch(report -> report.node() == leaving)) {
+        // Another node's replacement may start or not.
+        List<Member> joiners = after.members().stream().filter(node -> node.state() == Member.State.JOINING).toList();
+        ClusterMap done = replaced(after,
+                joiners.stream().filter(node -> Objects.equals(node.replaces(), leaving)).toList());
+        boolean staysEnough = isEnough(done) && isEnough(replaced(done, joiners))
+                && joiners.stream().allMatch(node -> isEnough(replaced(done, List.of(node))));
+        if (isEnough(before) && !staysEnough && reports.stream().anyMatch(report -> report.node() == leaving)) {
             throw new IllegalArgumentException("without node " + leaving + ", one zone would hold most of a shard's"
                     + " replicas: start a node in its zone or in a new one first. To accept that instead, stop the node first");
         }
         return after;
+    }
+
+    private static ClusterMap replaced(ClusterMap map, List<Member> joiners) {
+        ClusterMap done = map;
+        for (Member node : joiners) {
+            Integer old = node.replaces();
+            if (old != null && done.member(old).state() == Member.State.ACTIVE) done = done.started(node.id());
+        }
+        return done;
     }
 
     /** A cluster that has only ever had one zone was meant to be so. */

@@ -21,6 +21,10 @@ class ZoneSpreadTest {
         ClusterMap unstarted = Clusters.adding(map, "zone-2", null);
         assertThatThrownBy(() -> ZoneSpread.checked(unstarted, unstarted.draining(2), 2, reports))
                 .hasMessageContaining("one zone would hold most");
+        ClusterMap replacing = Clusters.adding(map, "zone-1", 0);
+        assertAllowed(map, replacing, 0, reports);
+        assertThatThrownBy(() -> ZoneSpread.checked(replacing, replacing.draining(3), 3, reports))
+                .hasMessageContaining("one zone would hold most");
         assertAllowed(map, map.draining(3), 3, reports);
         assertAllowed(map, Clusters.adding(map, "zone-9", 2), 2, reports);
         assertAllowed(map, map.draining(2), 2, List.of());
