@@ -116,6 +116,20 @@ by that payout: the second notice books a debt of 300, just as any refund does w
 
 Moving nothing is right in the usual history, and the second notice puts the other right. The test looks only between the two notices.
 
+A second reader, also a model, tried to refute this argument, which it had not written. **It stands.**
+
+| Attempt | Result |
+|---|---|
+| Err the other way, and count both until something joins them | Nothing ever does in the usual history. The customer would keep 600 for one refund of 300, and could spend it |
+| The request has moved its money, so is the balance of 700 not a missed write? | The notice got 200, so in the second history it is. But 700 is also what that history would show had the request's own notice come first, and no input tells which came |
+| Stripe's running total, or its list of the charge's refunds | Either helps once both refunds exist, and the adapter uses both. The caller may not have asked the processor yet, and then both show one refund of 300 in both histories. The ledger's own format has neither |
+| Healing has read all events up to now, and found no second | The same: nothing bounds the time between a request to the ledger and the one to the processor |
+| The request got a made-up id, and the notice has another | A caller need not pass that id on, so the usual notice has another too |
+| List each presumed pair as an exception | That decides nothing, and would list every ordinary refund with no id. The payment shows `presumed` |
+
+The test's history is exactly the pair, since its notice has no time, label or charge. The argument does rest on one choice: that
+a request with no id is accepted at all. Refusing those ends the pair, but breaks every released client that leaves the id out.
+
 ## A key that expired under 0.3.0
 
 An old payment was made under a key that has since paid again, or under another key. A refund that names the key is in doubt in the first history, and plain in the second.

@@ -101,7 +101,6 @@ final class MovedNoticesTest extends LedgerScript {
     }
 
     @Test
-    @KnownIssue(symptom = "the exceptions.*UNMATCHED")
     void aNoticeThatIsSentAgainAfterOneWithLargerSumsIsWithdrawn() {
         lose(100, 0);
         sweepAfter(2 * DAY);

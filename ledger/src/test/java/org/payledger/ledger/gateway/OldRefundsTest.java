@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -11,12 +12,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Release;
 import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.testkit.KnownIssue;
 
 /** What the walk after an upgrade from cluster version 6 does for the refunds that came before it. */
 final class OldRefundsTest {
@@ -147,5 +150,17 @@ final class OldRefundsTest {
         ledger.notify(payment, new Notice.Captured(charge.with(Release.NONE_KNOWN)));
         ledger.sweepAfter(0);
         assertThat(ledger.openKinds()).containsExactly(Case.Kind.CONTRADICTION);
+    }
+
+    @Test
+    @KnownIssue(symptom = "the exceptions.*UNMATCHED")
+    void aNoticeThatWasListedBeforeTheUpgradeIsWithdrawnOnceItIsApplied() {
+        ledger.version = RuleVersion.V0_6;
+        var notice = new Notice.Refund(Charge.own("c", 1000), new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 5), "", 0);
+        ledger.await(ledger.gateway.notifyByKey("order", notice, () -> true));
+        ledger.sweepAfter(TimeUnit.DAYS.toMicros(2));
+        ledger.notify(upgradeAfter("ask id=own amount=1"), notice);
+        ledger.sweepAfter(TimeUnit.MINUTES.toMicros(2));
+        assertThat(ledger.openKinds()).as("the exceptions").isEmpty();
     }
 }

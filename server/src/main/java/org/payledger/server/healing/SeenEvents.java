@@ -20,8 +20,8 @@ import org.payledger.server.routing.BackgroundGateway;
  * expired, and only this tells it from one that was listed late. One for which there is no room counts as late.
  */
 final class SeenEvents {
-    private static final int REGISTERS = 256;
-    private static final int PER_REGISTER = 1024;
+    static final int REGISTERS = 256;
+    static final int PER_REGISTER = 1024;
     /** Longer than the last sweep's age, and the widest window. */
     private static final int DAYS = 33;
     private static final Codec<Stored> CODEC = Codec.of(Stored.class);

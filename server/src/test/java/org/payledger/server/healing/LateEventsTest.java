@@ -13,11 +13,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -25,7 +27,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Notice;
 import org.payledger.server.api.MemoryLedger;
+import org.payledger.server.api.Notification;
 import org.payledger.server.api.TestNode;
 import org.payledger.server.config.HealingConfig;
 import org.payledger.server.routing.BackgroundGateway;
@@ -147,6 +152,20 @@ class LateEventsTest {
         }
         assertThat(refunded()).isZero();
         assertThat(node.get("/v1/exceptions").json().required("data")).isEmpty();
+    }
+
+    @Test
+    @Timeout(180)
+    @KnownIssue(symptom = "healing_gap")
+    void anAppliedEventIsNotListedThoughVeryManyWereDroppedBeforeIt() throws Exception {
+        var seen = new SeenEvents(background, list.name());
+        var other = new Notification("other", true, Notice.of(new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 1)));
+        var window = new EventList.Window(start, start + 1, true);
+        background.call(_ -> CompletableFuture.allOf(IntStream
+                .range(0, SeenEvents.REGISTERS * SeenEvents.PER_REGISTER * 5 / 4)
+                .mapToObj(number -> seen.add("e-" + number, other, window)).toArray(CompletableFuture<?>[]::new)))
+                .join();
+        anAppliedEventWhoseKeyHasExpiredMovesNothingAndIsNotListed();
     }
 
     @Test

@@ -2,6 +2,8 @@ package org.payledger.tools.reconcile;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.payledger.codec.Codec;
@@ -18,6 +20,9 @@ import org.payledger.tools.reconcile.Clue.Row;
  * label. Any thread may add.
  */
 final class Attribution implements AutoCloseable {
+    /** Each asks every shard, and a report may be full of another system's rows. */
+    private static final int MOST_SEARCHES = 100_000;
+
     /** What is known of one of the processor's ids. */
     public sealed interface Mention {
         String source();
@@ -48,16 +53,23 @@ final class Attribution implements AutoCloseable {
     private final Spill<Mention> mentions;
     private final Workers lookUps;
     private final Function<String, List<Clue>> timelines;
+    private final Function<String, Optional<String>> collected;
     private final Consumer<Clue> placed;
     private final KeyUses keyUses;
     private final Consumer<Row> unplaced;
+    private final AtomicInteger searches = new AtomicInteger();
 
-    /** @param timelines gives the clues of a payment, and blocks */
-    Attribution(int maxLoaded, Workers lookUps, Function<String, List<Clue>> timelines, Consumer<Clue> placed,
+    /**
+     * @param timelines gives the clues of a payment, and blocks
+     * @param collected gives the payment that a charge has collected, and blocks
+     */
+    Attribution(int maxLoaded, Workers lookUps, Function<String, List<Clue>> timelines,
+            Function<String, Optional<String>> collected, Consumer<Clue> placed,
             KeyUses keyUses, Consumer<Row> unplaced) throws IOException {
         mentions = new Spill<>(Codec.of(Mention.class), Mention::source, maxLoaded);
         this.lookUps = lookUps;
         this.timelines = timelines;
+        this.collected = collected;
         this.placed = placed;
         this.keyUses = keyUses;
         this.unplaced = unplaced;
@@ -88,6 +100,7 @@ final class Attribution implements AutoCloseable {
         for (Mention mention : group) {
             if (!(mention instanceof Booked booked)) continue;
             if (owners.size() == 1) place(booked, owners.getFirst());
+            else if (owners.isEmpty() && needsSearch(booked.row)) lookUps.run(() -> search(booked.row));
             else
                 byLabel(booked);
         }
@@ -107,6 +120,16 @@ final class Attribution implements AutoCloseable {
                 byLabel(isOwners ? new Booked(row.of(owner.payment), true, "") : booked);
             });
         }
+    }
+
+    /** A slow charge may be booked in a period that has no news of it. */
+    private boolean needsSearch(Row row) {
+        return row.payment().isEmpty() && row.category() == Clue.Category.CHARGE && row.isOwn()
+                && searches.incrementAndGet() <= MOST_SEARCHES;
+    }
+
+    private void search(Row row) {
+        collected.apply(row.source()).map(row::of).ifPresentOrElse(placed, () -> unplaced.accept(row));
     }
 
     private static boolean hasFailed(Followed owner, List<Clue> timeline) {

@@ -145,9 +145,9 @@ public sealed interface Clue {
         }
     }
 
-    /** A row may be this payment's or another's, so neither can be judged. */
+    /** A row may be this payment's or another's, so neither can be judged by that side's report. */
     @Tag(4)
-    record Contested(String payment) implements Clue {}
+    record Contested(String payment, Side side) implements Clue {}
 
     /** What a transaction says, if it bears on settlement. */
     static Optional<Clue> of(Transaction transaction) {

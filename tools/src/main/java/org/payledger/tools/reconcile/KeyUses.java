@@ -96,7 +96,7 @@ final class KeyUses implements AutoCloseable {
         for (Keyed keyed : Clue.only(Keyed.class, ofOneKey)) {
             if (uses.size() > 1) {
                 found.accept(Difference.ofOneAmong(uses, keyed.row));
-                uses.forEach(payment -> placed.accept(new Clue.Contested(payment)));
+                uses.forEach(payment -> placed.accept(new Clue.Contested(payment, keyed.row.place().side())));
             } else if (!uses.isEmpty()) {
                 placed.accept(keyed.row.of(uses.getFirst()));
             } else if (keyed.isRetained) {

@@ -119,7 +119,8 @@ final class Reconciliation {
     void run(PaymentKeys keys) throws IOException {
         try (var spill = new Spill<>(Codec.of(Clue.class), Clue::family, MAX_LOADED_CLUES);
                 var keyUses = new KeyUses(MAX_LOADED_CLUES, lookUps, this::timeline, spill::add, found);
-                var attribution = new Attribution(MAX_LOADED_CLUES, lookUps, this::timeline, spill::add, keyUses,
+                var attribution = new Attribution(MAX_LOADED_CLUES, lookUps, this::timeline, this::paymentOf,
+                        spill::add, keyUses,
                         row -> found
                                 .accept(Difference.unknown(row.payment().isEmpty() ? row.of("(none named)") : row)))) {
             var sides = new Workers(2);
@@ -221,10 +222,20 @@ final class Reconciliation {
     /** The feed of a period lacks what came before and after it, so doubtful payments are judged on their timeline. */
     private void judge(List<Clue> clues, Executor blocking) {
         progress.add(1);
-        if (isOutOfScope(clues) || clues.stream().allMatch(Reconciliation::isNeighbours)
-                || clues.stream().anyMatch(Clue.Contested.class::isInstance))
+        List<Clue.Contested> contests = Clue.only(Clue.Contested.class, clues);
+        if (contests.stream().anyMatch(contest -> contest.side() == Side.OWN)) return;
+        if (contests.isEmpty()) {
+            judge(clues, judge, blocking);
             return;
-        List<Difference> differences = differences(clues);
+        }
+        Period period = judge.period();
+        judge(clues.stream().filter(clue -> !(clue instanceof Clue.Contested || isNeighbours(clue))).toList(),
+                new Judge(period.from(), period.to(), period.lateness()), blocking);
+    }
+
+    private void judge(List<Clue> clues, Judge by, Executor blocking) {
+        if (isOutOfScope(clues) || clues.stream().allMatch(Reconciliation::isNeighbours)) return;
+        List<Difference> differences = differences(clues, by);
         boolean sure = wholeLedger || (differences.isEmpty() && clues.stream().anyMatch(Clue.Made.class::isInstance)
                 && clues.stream().noneMatch(Reconciliation::mayDependOnLaterNews));
         if (sure) {
@@ -235,11 +246,11 @@ final class Reconciliation {
             List<Clue> whole = clues.stream().filter(Row.class::isInstance)
                     .collect(Collectors.toCollection(ArrayList::new));
             whole.addAll(timeline(clues.getFirst().payment()));
-            if (!isOutOfScope(whole)) differences(whole).forEach(found);
+            if (!isOutOfScope(whole)) differences(whole, by).forEach(found);
         });
     }
 
-    private List<Difference> differences(List<Clue> clues) {
+    private List<Difference> differences(List<Clue> clues, Judge by) {
         for (Clue.Made made : Clue.only(Clue.Made.class, clues)) {
             if (isOfProcessor(made)) {
                 metProcessor = true;
@@ -248,7 +259,7 @@ final class Reconciliation {
                         .map(row -> Difference.ofOtherProcessor(row, made.payer())).toList();
             }
         }
-        return judge.judge(clues);
+        return by.judge(clues);
     }
 
     /** A request may yet be paired with the notice of another refund, and a refund's return may yet be heard of. */
@@ -284,6 +295,13 @@ final class Reconciliation {
         if (!Syntax.isKey(key)) return Optional.empty();
         return ledger.firstAnswer(key).flatMap(answer -> answer.body().path("id").stringValueOpt())
                 .filter(id -> id.startsWith(Ids.HOLD)).flatMap(this::captureOf);
+    }
+
+    /** The only payment that a charge has collected, if there is one. It blocks. */
+    private Optional<String> paymentOf(String charge) {
+        if (!Syntax.isKey(charge)) return Optional.empty();
+        List<String> ids = ledger.paymentsWithCharge(charge).stream().limit(2).map(Payment::id).toList();
+        return ids.size() == 1 ? Optional.of(ids.getFirst()) : Optional.empty();
     }
 
     private List<Clue> timeline(String payment) {

@@ -10,6 +10,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -27,6 +28,7 @@ import org.payledger.client.model.Notification;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.cluster.ClusterDirectory;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.Site;
@@ -36,6 +38,7 @@ import org.payledger.tools.cluster.TestCluster;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(120)
 class ExpiredKeysTest {
+    private static final String HEADER = "category,source_id,gross,currency,payment_key\n";
     private static final long SECOND_MICROS = 1_000_000;
 
     private final Path dir;
@@ -118,6 +121,39 @@ class ExpiredKeysTest {
         assertThat(reconcile(key, edge, end, "refund,re_held,-3.00,usd,#")).isEqualTo("0");
     }
 
+    @Test
+    void aNeighboursRowUnderAReusedKeyHidesNoDifference() throws Exception {
+        String key = UUID.randomUUID().toString();
+        Instant start = now();
+        collect(pay(key), "ch_one");
+        awaitExpiry(key);
+        collect(pay(key), "ch_two");
+        Path next = Files.writeString(dir.resolve("next.csv"), HEADER + "refund,re_next,-1.00,usd," + key + "\n");
+        assertThat(reconcile(List.of("--next", next.toString()), key, start, now(), "charge,ch_one,1.00,usd,#"))
+                .isEqualTo("4 differs missing_in_report");
+    }
+
+    @Test
+    void anUnlabelledRowFindsADebitThatBeganBeforeItsPeriod() throws Exception {
+        assertThat(reconcileAmidADebit("py_paid", "succeeded")).startsWith("3");
+    }
+
+    @Test
+    @KnownIssue(symptom = "4 missing_in_ledger")
+    void anUnlabelledRowFindsADebitThatHasNotSucceeded() throws Exception {
+        assertThat(reconcileAmidADebit("py_slow", "pending")).startsWith("3");
+    }
+
+    private String reconcileAmidADebit(String charge, String end) throws IOException, InterruptedException {
+        String payment = pay(charge);
+        tell(payment, charge, "pending");
+        Instant start = now();
+        pay(charge + "-other");
+        Instant edge = now();
+        tell(payment, charge, end);
+        return reconcile("", start, edge, "charge," + charge + ",10.00,usd,");
+    }
+
     private Instant now() {
         return ledger.snapshot().asOf().plus(1, ChronoUnit.MICROS);
     }
@@ -131,10 +167,15 @@ class ExpiredKeysTest {
     }
 
     private void collect(String payment, String charge) throws IOException, InterruptedException {
+        tell(payment, charge, "succeeded");
+    }
+
+    private void tell(String payment, String charge, String status) throws IOException, InterruptedException {
         assertThat(cluster.sendFromStripe("""
-                {"id": "evt", "type": "charge.succeeded", "data": {"object": {"id": "%s", "currency": "usd",
-                 "amount": 1000, "captured": true, "amount_captured": 1000, "status": "succeeded",
-                 "metadata": {"payledger_payment": "%s"}}}}""".formatted(charge, payment))).contains("applied");
+                {"id": "evt", "type": "charge.%s", "data": {"object": {"id": "%s", "currency": "usd",
+                 "amount": 1000, "captured": true, "amount_captured": 1000, "status": "%s",
+                 "metadata": {"payledger_payment": "%s"}}}}""".formatted(status, charge, status, payment)))
+                .contains("applied");
     }
 
     private void awaitExpiry(String key) throws InterruptedException {
@@ -144,10 +185,16 @@ class ExpiredKeysTest {
 
     /** The exit code, and then the findings in alphabetical order. */
     private String reconcile(String key, Instant from, Instant to, String... rows) throws IOException {
+        return reconcile(List.of(), key, from, to, rows);
+    }
+
+    private String reconcile(List<String> options, String key, Instant from, Instant to, String... rows)
+            throws IOException {
         Path report = Files.writeString(dir.resolve("report.csv"),
-                "category,source_id,gross,currency,payment_key\n" + String.join("\n", rows).replace("#", key) + "\n");
-        var run = TestCluster.command("reconcile", report.toString(), "--json", "--dir",
-                cluster.nodes().root().toString(), "--from", from.toString(), "--to", to.toString(), "--lateness", "0");
+                HEADER + String.join("\n", rows).replace("#", key) + "\n");
+        var run = TestCluster.command(Stream.concat(Stream.of("reconcile", report.toString(), "--json", "--dir",
+                cluster.nodes().root().toString(), "--from", from.toString(), "--to", to.toString(), "--lateness", "0"),
+                options.stream()).toArray(String[]::new));
         return run.status() + run.out().lines().map(Json.MAPPER::readTree).filter(line -> line.has("part"))
                 .map(line -> " " + line.path("finding").asString("excused")).sorted().collect(Collectors.joining());
     }

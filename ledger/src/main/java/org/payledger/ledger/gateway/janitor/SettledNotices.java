@@ -47,6 +47,8 @@ final class SettledNotices {
             Fact.Type.REFUND_SUCCEEDED,
             Fact.Type.DISPUTE_LOST, Fact.Type.DISPUTE_OPENED, Fact.Type.DISPUTE_WON, Fact.Type.DISPUTE_OPENED);
     private static final Pattern CAPTURE = Pattern.compile("payment\\.succeeded for (\\d+) by (.*)");
+    private static final Pattern SUMS = Pattern
+            .compile("((?:refund|dispute)\\..* of (.*)), with (\\d{1,18}) captured(?: and (\\d{1,18}) reinstated)?");
 
     private final Gateway gateway;
     private final int shard;
@@ -136,12 +138,24 @@ final class SettledNotices {
         return all.stream();
     }
 
-    /** A charge's captured total includes any smaller one. */
+    /** A charge's captured total includes any smaller one, and so does what a dispute has reinstated. */
     private static boolean isAmong(String notice, Set<String> facts) {
+        if (facts.contains(notice)) return true;
+        Matcher sums = SUMS.matcher(notice);
+        if (sums.matches()) {
+            return isAmong("payment.succeeded for " + sums.group(3) + " by " + sums.group(2), facts)
+                    && facts.stream().map(SUMS::matcher)
+                            .anyMatch(known -> known.matches() && known.group(1).equals(sums.group(1))
+                                    && reinstated(known) >= reinstated(sums));
+        }
         Matcher capture = CAPTURE.matcher(notice);
-        if (!capture.matches()) return facts.contains(notice);
+        if (!capture.matches()) return false;
         return facts.stream().map(CAPTURE::matcher)
                 .anyMatch(known -> known.matches() && known.group(2).equals(capture.group(2))
                         && Long.parseLong(known.group(1)) >= Long.parseLong(capture.group(1)));
+    }
+
+    private static long reinstated(Matcher sums) {
+        return sums.group(4) == null ? 0 : Long.parseLong(sums.group(4));
     }
 }
