@@ -1,5 +1,9 @@
 package org.payledger.ledger.gateway;
 
+import org.payledger.ledger.model.Outcome;
+
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -121,6 +125,19 @@ final class NeededShardsTest extends LedgerScript {
         leaveOnly(besideFees);
         assertThatCode(() -> notify(payment, Fact.Type.REFUND_SUCCEEDED, "re", 100)).as("the refund")
                 .doesNotThrowAnyException();
+    }
+
+    /** Whatever lets the test above pass lets this payout overdraw, or makes it wait. */
+    @Test
+    void aPayoutOfFeesNeedsNoShardThatHasNoneAndOverdrawsNothing() {
+        Recorded payment = value(submit(keyOn(besideFees), paymentBesideFees()));
+        applied(transfer("fees:USD", "funding:USD", 10));
+        applied(payment(customer(homeOfFees, 100), merchant(homeOfFees), 100, 10));
+        leaveOnly(besideFees);
+        boolean refunded = catchThrowable(() -> notify(payment, Fact.Type.REFUND_SUCCEEDED, "re", 100)) == null;
+        leaveOnly(homeOfFees);
+        assertThat(submit(keyOn(homeOfFees), transfer("fees:USD", "funding:USD", 10)))
+                .isInstanceOf(refunded ? Outcome.Refused.class : Outcome.Applied.class);
     }
 
     @Test
