@@ -29,6 +29,7 @@ its test. Those that are still open say so.
 | [The archive's identity](archive-identity.md) | The map names one archive, and no node ships to another |
 | [Which history a restore takes](choosing-a-history.md) | It asks, and a backup records its cluster |
 | [Captured money](captured-money.md) | Only a captured total confirms a card payment |
+| [Limits of the adapter](limits-of-the-adapter.md) | Why four limits of Stripe's adapter and of healing stay |
 | [Which request a refund carries out](refund-labels.md) | Labels are sets, and the linked rows are worked out afresh |
 | [A log entry's work](entry-work.md) | An allowance of rows, which puts off only large payments |
 | [Exact imports](exact-imports.md) | Each cell is read by itself, and whatever has two readings is refused |

@@ -25,7 +25,6 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.simulation.World;
-import org.payledger.testkit.KnownIssue;
 
 /** A move of slots, or a gateway's death, changes nothing that a caller can see of parked facts and exceptions. */
 final class MovedNoticesTest extends LedgerScript {

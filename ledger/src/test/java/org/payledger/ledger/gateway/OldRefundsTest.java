@@ -156,6 +156,8 @@ final class OldRefundsTest {
     @KnownIssue(symptom = "the exceptions.*UNMATCHED")
     void aNoticeThatWasListedBeforeTheUpgradeIsWithdrawnOnceItIsApplied() {
         ledger.version = RuleVersion.V0_6;
+        ledger.await(ledger.gateway.tick(0));
+        ledger.sweepAfter(0);
         var notice = new Notice.Refund(Charge.own("c", 1000), new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 5), "", 0);
         ledger.await(ledger.gateway.notifyByKey("order", notice, () -> true));
         ledger.sweepAfter(TimeUnit.DAYS.toMicros(2));

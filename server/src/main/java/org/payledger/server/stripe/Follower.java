@@ -81,7 +81,9 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                 ? api.object(Sighting.Kind.REFUND, reported.refund(), file.account).orElse(null)
                 : null;
         if (refund == null) {
-            file.notes = file.notes.withReport(reported);
+            boolean returns = reported.way() == Turn.Way.RETURNED && file.version6
+                    && event.before().path("status").stringValue("").equals("succeeded");
+            file.notes = returns ? file.notes.withReturn(reported) : file.notes.withReport(reported);
             return false;
         }
         file.add(Sighting.ofFetched(file.id, List.of(refund), event));

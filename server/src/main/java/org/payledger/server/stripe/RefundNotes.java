@@ -24,6 +24,9 @@ import tools.jackson.databind.JsonNode;
 record RefundNotes(List<Total> totals, List<Failure> failures, List<String> takenBack, List<Turn> turns) {
     static final RefundNotes NONE = new RefundNotes(List.of(), List.of(), List.of(), List.of());
 
+    /** One return has two events, whose times may differ a little. */
+    private static final long ONE_RETURN_MICROS = 1_000_000;
+
     /**
      * @param time its event's
      * @param event the name of that event, from cluster version 6. It is empty for an edit of the charge, which announces no refund
@@ -107,6 +110,15 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
     /** Takes what an event shows, in the order of the events' own times. */
     RefundNotes withReport(Turn reported) {
         return with(reported, (known, news) -> Turn.ORDER.compare(known, news) >= 0 ? known : known.followedBy(news));
+    }
+
+    /** Takes the very event of a return. If the file has an earlier return, the success between them is late. */
+    RefundNotes withReturn(Turn reported) {
+        return with(reported,
+                (known, news) -> known.way == Turn.Way.RETURNED && news.time - known.time > ONE_RETURN_MICROS
+                        ? known.followedBy(new Turn(news.refund, known.time, Turn.Way.SUCCEEDED, List.of(), 0))
+                        : known)
+                .withReport(reported);
     }
 
     private RefundNotes with(Turn turn, BinaryOperator<Turn> join) {

@@ -141,6 +141,10 @@ class LateEventsTest {
 
     @Test
     void anAppliedEventWhoseKeyHasExpiredMovesNothingAndIsNotListed() throws Exception {
+        sweepAnAppliedEventAfterItsKeyHasExpired();
+    }
+
+    private void sweepAnAppliedEventAfterItsKeyHasExpired() throws Exception {
         listRefund("k", 1);
         try (var _ = healer()) {
             awaitStart();
@@ -165,7 +169,7 @@ class LateEventsTest {
                 .range(0, SeenEvents.REGISTERS * SeenEvents.PER_REGISTER * 5 / 4)
                 .mapToObj(number -> seen.add("e-" + number, other, window)).toArray(CompletableFuture<?>[]::new)))
                 .join();
-        anAppliedEventWhoseKeyHasExpiredMovesNothingAndIsNotListed();
+        sweepAnAppliedEventAfterItsKeyHasExpired();
     }
 
     @Test

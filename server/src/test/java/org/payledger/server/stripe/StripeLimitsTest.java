@@ -71,7 +71,6 @@ class StripeLimitsTest extends StripeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "the second return")
     void aReturnThatOvertakesTheSuccessBeforeItIsListedAgain() {
         Sale sale = sale().pay();
         comeBack(sale.refund(3_000));
