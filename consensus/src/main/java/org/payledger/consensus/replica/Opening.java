@@ -104,7 +104,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         boolean ordered = directory.orders().isGiven();
         prepare(plan);
         if (plan instanceof Plan.Mend(LogMark mark, Path state, OptionalInt origin)) {
-            ReplicaFiles.requireEntry(site, mark);
+            ReplicaFiles.requireEntry(site, mark, origin.isPresent());
             LOG.warn("Group {} replaces its damaged state with a copy as of entry {}", site.group(), mark.index());
             machine.restore(null);
             directory.origin().write(new Origin(origin.orElse(site.self()), nonce | 1));

@@ -81,11 +81,18 @@ record ReplicaFiles(Log log, Manifest checkpoint) implements Closeable {
                 EarlierFiles::new);
     }
 
-    /** Throws a {@link Halt} unless the log holds a mark's entry, and therefore all that the replica has after it. Damaged log before that entry is given up. */
-    static void requireEntry(Site site, LogMark mark) throws IOException {
+    /**
+     * Throws a {@link Halt} unless the log holds a mark's entry, and therefore all that the replica has after it. Damaged log
+     * before that entry is given up.
+     *
+     * @param isOfPeer whether the mark may instead lie beyond a sound log. A peer's committed state then covers that log, as a
+     *     leader's would, but an archive that is ahead may hold another history
+     */
+    static void requireEntry(Site site, LogMark mark, boolean isOfPeer) throws IOException {
         site.directory().checkNotCondemned();
         try (Log log = openLog(site, new EarlierFiles())) {
-            if (!LogReader.positionOf(mark).equals(log.at(mark.index()))
+            boolean isBeyond = isOfPeer && mark.index() >= log.firstIndex() + log.summaries().size();
+            if (!(isBeyond || LogReader.positionOf(mark).equals(log.at(mark.index())))
                     || !LogReader.lineageOf(mark).equals(log.state().lineage())) {
                 throw new Halt(Halt.Remedy.RESTART,
                         "its log does not hold entry " + mark.index() + ", with which the copy ends");
@@ -114,6 +121,11 @@ record ReplicaFiles(Log log, Manifest checkpoint) implements Closeable {
         }
         // A checkpoint that was copied from a peer, or taken ahead of the log's fsync, replaces the log.
         if (!meetsCheckpoint()) log.reset(checkpoint.index() + 1);
+        HardState state = log.state();
+        if (state.term() < checkpoint.last().term()) {
+            log.write(new HardState(state.lineage(), checkpoint.last().term(), HardState.NO_BALLOT, state.damaged()), 0,
+                    List.of());
+        }
         boolean sure = finding == DiskFreshnessMarker.Finding.CURRENT && !log.state().damaged();
         if (sure) site.witness().vouch(log, generation, nowMicros);
         else

@@ -126,6 +126,28 @@ class RepairTest {
     }
 
     @Test
+    void oneSoundReplicaMendsOneThatLagsBesideOneWhoseLogIsDamaged() throws IOException {
+        int sound = group.leader();
+        int behind = group.followers().getFirst();
+        int torn = group.followers().getLast();
+        group.await(group.replica(behind).checkpoint());
+        group.kill(behind);
+        group.await(group.propose(sound, 1));
+        group.write(3);
+        long last = group.replica(sound).lastIndex();
+        group.kill(sound, torn);
+        spoil(behind, Harm.MANIFEST);
+        spoil(torn, Harm.RECENT_LOG);
+        group.startAll();
+
+        group.write(1);
+        group.awaitAgreement();
+        group.runFor(60_000);
+        group.hint.forEach(this::assertWell);
+        assertThat(group.replica(behind).lastIndex()).isGreaterThan(last);
+    }
+
+    @Test
     void replicasThatAreMendedByOneThatLagsKeepWhatItLacks() throws IOException {
         int behind = group.followers().getFirst();
         List<Integer> damaged = List.of(group.leader(), group.followers().getLast());
