@@ -70,7 +70,7 @@ public interface DurableStore extends Store, AutoCloseable {
      */
     void fetch(Consumer<StoreReader> reads, Runnable wake);
 
-    /** Rises whenever a flush or a merge ends, after which rows that were in memory may be only on disk. */
+    /** Rises whenever a flush or a merge ends, or a filter or an index leaves memory. Reads that needed no disk may then need it. */
     long layerChanges();
 
     /** Whether the node's filters have outgrown its memory, so that new keys are looked for on disk. Any thread may ask. */

@@ -38,6 +38,7 @@ import org.payledger.server.host.log.Caller.Refusal;
 import org.payledger.server.host.log.CheckedFrame;
 import org.payledger.server.host.log.EarlyReads;
 import org.payledger.server.host.log.Frame;
+import org.payledger.server.host.log.LastFetch;
 import org.payledger.server.host.log.MergeWatch;
 import org.payledger.server.host.log.Proposals;
 import org.payledger.server.host.log.ReadAhead;
@@ -384,9 +385,8 @@ public final class ShardHost {
 
     private final class Machine implements StateMachine<List<Caller>> {
         private final Survivor.Examiner examiner;
-        /** The entry whose rows a worker was last sent for. Any that are still missing are waited for. */
-        private long fetchedIndex;
         private final EarlyReads earlyReads = new EarlyReads(state);
+        private final LastFetch lastFetch = new LastFetch(state);
 
         Machine(Survivor.Examiner examiner) {
             this.examiner = examiner;
@@ -395,7 +395,7 @@ public final class ShardHost {
         @Override
         public long restore(@Nullable Path checkpoint) throws IOException {
             state.restore(checkpoint);
-            fetchedIndex = 0;
+            lastFetch.forget();
             long time = state.get().shard().clock();
             long digest = state.get().shard().digest();
             long index = state.get().store().checkpointIndex();
@@ -430,16 +430,9 @@ public final class ShardHost {
         @Override
         public boolean isReadyFor(long index, ByteBuffer entry, Runnable wake) {
             reached(index - 1);
-            ShardState.Open open = state.get();
-            if (!open.store().hasRoom(wake)) return false;
+            if (!state.get().store().hasRoom(wake)) return false;
             if (earlyReads.awaits(index, wake)) return false;
-            if (index == fetchedIndex || readAhead.hasFetched(entry)) return true;
-            Batch batch = Batch.decode(entry);
-            Consumer<StoreReader> missing = open.shard().prefetcher().prefetch(batch.calls(), batch::beginOn);
-            if (missing == null) return true;
-            fetchedIndex = index;
-            state.fetch(missing, wake);
-            return false;
+            return readAhead.hasFetched(entry) || lastFetch.isDone(index, entry, wake);
         }
 
         @Override

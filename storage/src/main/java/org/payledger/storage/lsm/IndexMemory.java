@@ -50,6 +50,7 @@ final class IndexMemory {
     private volatile long heldBytes;
     private volatile long busyBytes;
     private volatile long changes;
+    private volatile long drops;
     private volatile boolean paging;
     private volatile boolean shortOfRoom;
 
@@ -98,7 +99,9 @@ final class IndexMemory {
         for (Claim claim : ordered) {
             boolean wanted = held + claim.region.bytes() <= room && !(claim.need == Need.SEALED && shortOfRoom);
             if (wanted) held += claim.region.bytes();
+            boolean isDropped = !wanted && claim.region.isHeld();
             if (wanted != claim.region.isWanted()) claim.region.want(wanted);
+            if (isDropped) drops = drops + 1;
         }
         heldBytes = held;
         if (paging || held < all) changes = changes + 1;
@@ -131,6 +134,11 @@ final class IndexMemory {
     /** Rises whenever a region that was passed over may have been chosen. */
     long changes() {
         return changes;
+    }
+
+    /** Rises whenever a region that is still in use has had to leave memory. */
+    long drops() {
+        return drops;
     }
 
     /** Whether some were not chosen. */

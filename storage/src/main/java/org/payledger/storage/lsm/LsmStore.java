@@ -216,7 +216,7 @@ final class LsmStore implements DurableStore {
 
     @Override
     public long layerChanges() {
-        return forest.layerChanges();
+        return forest.layerChanges() + storage.indexes.drops();
     }
 
     @Override

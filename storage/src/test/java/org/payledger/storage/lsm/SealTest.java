@@ -141,6 +141,19 @@ class SealTest {
     }
 
     @Test
+    void aStoreTellsThatItsFiltersHaveBeenPushedOutOfMemory() {
+        live(3);
+        restart(INDEX_BYTES);
+        assertThat(readsOfNewKeys()).isZero();
+        long before = store.layerChanges();
+
+        node.storage.addResidentBytes(1L << 40);
+        node.storage.indexes.choose();
+        assertThat(readsOfNewKeys()).isPositive();
+        assertThat(store.layerChanges()).isGreaterThan(before);
+    }
+
+    @Test
     void aNewKeyCostsOneReadHoweverManyRunsAreSealed() {
         live(30);
         assertThat(summaries()).hasSizeGreaterThan(2);

@@ -20,17 +20,9 @@ final class SimulationTest {
     /** These seeds take the accidents of disks, clocks and operators in turn, and draw the commoner faults besides. */
     @Test
     void keepsEveryPromise() {
-        List<Run.Result> results = runAccidents();
+        List<Run.Result> results = LongStream.range(Fault.FULL_DISK.ordinal(), Fault.values().length).parallel()
+                .mapToObj(Run::of).toList();
         assertThat(results.stream().flatMap(result -> result.reached().stream())).containsAll(Rare.IN_A_FEW_SEEDS);
-    }
-
-    private static List<Run.Result> runAccidents() {
-        return LongStream.range(Fault.FULL_DISK.ordinal(), Fault.values().length).parallel().mapToObj(Run::of).toList();
-    }
-
-    @Test
-    void fewSeedsReadTheDiskOnALoop() {
-        List<Run.Result> results = runAccidents();
         assertThat(results.stream().filter(result -> result.reached().contains(Rare.READ_ON_A_LOOP)).count())
                 .as("seeds in which a loop waited for its disk").isLessThanOrEqualTo(results.size() / 4);
     }
