@@ -263,6 +263,7 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
 
     private void poll() {
         if (closed) return;
+        cache.retry();
         renew().thenCompose(this::repair)
                 .whenComplete((_, _) -> loop.schedule(MILLISECONDS.toNanos(pollMillis()), this::poll));
     }

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
@@ -27,6 +28,7 @@ final class KeyCache implements AutoCloseable {
     private final Path mark;
     private final Loop loop;
     private final AtomicReference<@Nullable Register> unsaved = new AtomicReference<>();
+    private final AtomicBoolean failed = new AtomicBoolean();
     private volatile Register saved = Register.UNSET;
 
     KeyCache(Path file, Loop loop) {
@@ -59,6 +61,15 @@ final class KeyCache implements AutoCloseable {
     /** Returns at once. The last copy that was given is the last to be written. */
     void save(Register register) {
         unsaved.set(register);
+        writeSoon();
+    }
+
+    /** Tries again if the last write has failed, as on a full disk. */
+    void retry() {
+        if (failed.getAndSet(false)) writeSoon();
+    }
+
+    private void writeSoon() {
         loop.offload(Loop.Workers.BACKGROUND, Executors.callable(this::write));
     }
 
@@ -76,6 +87,8 @@ final class KeyCache implements AutoCloseable {
             if (!isCoveredByLists()) FORMAT.write(mark, new byte[0]);
         } catch (IOException e) {
             LOG.warn("Could not write {}: {}", file, e.toString());
+            unsaved.compareAndSet(null, register);
+            failed.set(true);
         }
     }
 }

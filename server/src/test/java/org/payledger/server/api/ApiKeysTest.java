@@ -254,6 +254,21 @@ class ApiKeysTest {
     }
 
     @Test
+    void aRevocationThatCouldNotBeSavedIsSavedOnceTheDiskWorks() throws IOException, InterruptedException {
+        Path obstacle = Files.createDirectory(here.resolve("keys.draft"));
+        try (TestNode node = new TestNode(ledger, here)) {
+            String root = "/v1/api_keys/" + node.get("/v1/api_keys").json().at("/data/0/id").asString();
+            node.call("DELETE", root, "", bearer(create(node, "admin").text("secret")));
+            // Long enough for the last change of the keys to have been tried.
+            Thread.sleep(3000);
+            assertThat(node.server().hasSavedRootRevocation()).isFalse();
+            Files.delete(obstacle);
+            while (!node.server().hasSavedRootRevocation())
+                Thread.sleep(50);
+        }
+    }
+
+    @Test
     void aKeyThatRevokedItselfLearnsWhetherThatBindsEveryNode() {
         try (TestNode node = new TestNode(ledger, here)) {
             Answer key = create(node, "admin");
