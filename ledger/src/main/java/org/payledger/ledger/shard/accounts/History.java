@@ -160,11 +160,12 @@ public final class History {
     private List<Mark> marksBefore(Account account, long after, long before, int count) {
         List<Mark> found = List.of();
         for (long low = after, high = before; low < high && found.size() < count;) {
-            long middle = low + (high - low) / 2;
+            // The first look tells when the marks begin. A whole statement starts in 1970, some 20 halvings earlier.
+            long middle = low == after ? low : low + (high - low) / 2;
             List<Mark> some = marksAfter(account, middle, 0, count + 1).stream().filter(mark -> mark.time < before)
                     .toList();
             if (some.size() > count) {
-                low = middle + 1;
+                low = Math.max(middle, some.getFirst().time) + 1;
             } else {
                 high = middle;
                 found = some;
