@@ -29,6 +29,9 @@ import org.payledger.storage.files.SealedFile;
  * @param history null if no volume has been found
  */
 public record Restoration(String location, RestorePoint point, List<String> revoked, @Nullable History history) {
+    /** How many shards one process fetches at a time. Each takes a core, and memory for a store. */
+    public static final int AT_ONCE = Math.clamp(Runtime.getRuntime().maxMemory() >> 28, 1,
+            Runtime.getRuntime().availableProcessors());
     private static final SealedFile FORMAT = new SealedFile(0x504c4152, 1);
     private static final Codec<Restoration> CODEC = Codec.of(Restoration.class);
 

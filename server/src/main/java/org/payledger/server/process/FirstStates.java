@@ -22,9 +22,6 @@ import org.slf4j.LoggerFactory;
 /** Fetches the shards that a restore has left to this node, and founds its replicas of them. A restart goes on where it stopped. */
 final class FirstStates {
     private static final Logger LOG = LoggerFactory.getLogger(FirstStates.class);
-    /** Each takes a core, and memory for a store. */
-    private static final int AT_ONCE = Math.clamp(Runtime.getRuntime().maxMemory() >> 28, 1,
-            Runtime.getRuntime().availableProcessors());
 
     private FirstStates() {}
 
@@ -35,7 +32,7 @@ final class FirstStates {
         LOG.info("Fetching the shards {} as of {} from {}", map.shardsOn(node),
                 Times.format(restoration.point().timeMicros()), restoration.location());
         try (ObjectStore store = new Location(restoration.location()).open();
-                ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE)) {
+                ExecutorService threads = Executors.newFixedThreadPool(Restoration.AT_ONCE)) {
             AllAtOnce.run(map.shardsOn(node), threads, shard -> {
                 if (Consensus.hasLog(directory.consensus(), shard)) return false;
                 Path work = directory.archiveCopy(shard);

@@ -183,7 +183,7 @@ public final class RestoreCommand implements Callable<Integer> {
         PrintWriter err = spec.commandLine().getErr();
         try (ObjectStore store = new Location(restoration.location()).open();
                 Progress progress = new Progress(err, "bytes")) {
-            return directory.found(empty, sites, nodes.security(), JvmOptions.forSites(sites),
+            return directory.foundSideBySide(empty, sites, nodes.security(), JvmOptions.forSites(sites),
                     (shard, into) -> restoration.fetch(store, shard, into,
                             new SplittableRandom(new SecureRandom().nextLong()),
                             new Restoration.Listener(progress::add, err::println)));

@@ -8,9 +8,13 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Consensus;
+import org.payledger.server.archive.AllAtOnce;
 import org.payledger.server.archive.Restoration;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.cluster.ClusterMap;
@@ -83,6 +87,19 @@ public record ClusterDirectory(Path root) {
         return create(empty, sites, security, jvmOptions, (files, map) -> {
             for (int shard = 0; shard < map.placements().size(); shard++)
                 files.found(map, shard, seed);
+        });
+    }
+
+    /** The same with several shards at a time, since each may have a long log to replay. */
+    public ClusterMap foundSideBySide(ClusterMap empty, List<Site> sites, Security security, String jvmOptions,
+            Seed seed) throws IOException {
+        return create(empty, sites, security, jvmOptions, (files, map) -> {
+            try (ExecutorService threads = Executors.newFixedThreadPool(Restoration.AT_ONCE)) {
+                AllAtOnce.run(IntStream.range(0, map.placements().size()).boxed().toList(), threads, shard -> {
+                    files.found(map, shard, seed);
+                    return true;
+                });
+            }
         });
     }
 
@@ -217,7 +234,7 @@ public record ClusterDirectory(Path root) {
                 Consensus.found(node(id).consensus(), shard, id, holders);
             return;
         }
-        Path state = Files.createDirectory(root.resolve("seed"));
+        Path state = Files.createDirectory(root.resolve("seed-" + shard));
         seed.write(shard, state);
         for (int id : holders)
             Consensus.found(node(id).consensus(), shard, id, holders, state);
