@@ -28,7 +28,6 @@ import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.state.RuleVersion;
-import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.Batch;
 import org.payledger.server.host.log.Batches;
