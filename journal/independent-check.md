@@ -452,7 +452,7 @@ At 80a84682, ten further runs held: five forced quorums, three of overlapping fa
 | A node computed the TLS handshakes of callers that had left, at several milliseconds each. After 3,000, a new caller waited 10 s, and a caller that redialled after 2 s never settled. This is probably why the earlier run with TLS did not | Mended in c5d5a40e. That caller settled in one further run. A handshake had cost 6-8 ms of CPU, and 10-22 ms on a new node |
 | `verify --history` named only the first damaged object of a shard | Mended in ab1f1211, and rechecked |
 | `restore` exits with 0 though some old history is damaged, and said so only at the top of its output | Since ab1f1211 the manual says that it exits with 0 |
-| `reconcile` takes 18-57 s for at most 3,000 rows of Stripe's scenario, whose history is in several small volumes. Three at once on crowded cores gave no verdict. 55,000 rows that were evicted together take 7 s | **Open.** The cause is not known |
+| `reconcile` takes 18-57 s for at most 3,000 rows of Stripe's scenario, whose history is in several small volumes. Three at once on crowded cores gave no verdict. 55,000 rows that were evicted together take 7 s | [Fixed](bugs/old-pages-never-finish.md) |
 | Ten nodes at 3,000 payments a second, which shared eight cores with two other clusters, had moved 2,389 of 5,461 slots after 200 s. **That run failed,** and its feed was not read | **Open,** and a [known wait](../docs/known-issues.md#requests-that-wait). With the cores to itself, the growth took about a minute |
 
 Other runs failed through the scripts:

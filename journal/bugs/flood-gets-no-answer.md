@@ -23,7 +23,7 @@ The cost is that greedy readers on thousands of connections can take that much o
 | Refusals get all the time that they need, after 20 ms | 39,000 | All were answered, but a third fewer were paid. A larger flood would take the rest |
 | A refusal closes a connection that has many requests behind it, measured with 128 on each | 84,000 | Callers learn at once, but 72% had a closed connection in place of a 429, and each close costs a new handshake |
 
-**Tests.** `AdmissionTest.answersEveryConnectionWithinThreeSecondsThoughEachAsksAgainAtOnce` had waits of 10.5 s without the fix. `answersAllOfALargeFloodWithinThreeSeconds` is expected to fail: its refusals alone would take 6.75 s of the 6 that it has.
+**Tests.** `AdmissionTest.answersEveryConnectionWithinThreeSecondsThoughEachAsksAgainAtOnce` had waits of 10.5 s without the fix. `answersAllOfALargeFloodWithinThreeSeconds` has passed since [what cannot be refused in time is cut off](../admission.md).
 
 **No collapse was found**, in which a node stays busy and serves next to nothing. Lone nodes took [half an hour of full load](../memory-bounds.md) beside 3,000 greedy callers with the same API key, and
 no payment waited over 17 s. In two of the four runs, 35 and 53 of some millions of reads had no final answer within a minute. A fault run on four shared cores was offered more than it could take for seven minutes, and answered about 2,600 requests a second to the end.

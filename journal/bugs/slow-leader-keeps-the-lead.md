@@ -26,5 +26,8 @@ busy measures no stalls at all. A node now tells of its worst second in the last
 **Cost.** One loop reads a file of the kernel's about 40 times a second. A node that sends its callers elsewhere cuts their streams.
 
 **What is left.** A processor that is simply slower withholds nothing, and is judged by a median of 15 s.
-A tester stopped a lightly loaded leader for 14 ms of every 20, and it kept the lead for 17 s or more, while payments took about 7 ms. With 70 ms of every 100 the lead moved in 0.2 s.
-A stopped process shows only as its timer's lateness, which is small for short stops. This is not fixed. The manual's new sentence had claimed it, and was corrected.
+
+**Short stops.** An independent tester, a model, stopped a lightly loaded leader for 14 ms of every 20, and it kept the lead for 17 s or more, while payments took about 7 ms. With 70 ms of every 100 the lead moved in 0.2 s.
+A stopped process shows only as its timer's lateness, which is small for short stops. The timer fell due every 25 ms on average and was then 4 ms late, which is under the fifth that counts as harm.
+So once it is 5 ms late, and neither work nor a wait for a core explains that, the next eight waits are a tenth as long. A node that is never stopped samples as before.
+`aLeaderThatIsStoppedForMostOfEveryTwentyMillisecondsHandsOver` failed before, and `leadershipStaysWhenAllMachinesAreThrottledAlike` guards the other side. Stops of under 10 ms can still go unnoticed, and delay a step by no more than that.

@@ -25,6 +25,10 @@ public final class HindranceMeter {
 
     /** Each wait is random, or it would fall into step with a throttle's period. */
     private static final long LONGEST_WAIT_NANOS = MILLISECONDS.toNanos(50);
+    /** A stop shows only if a timer falls due in it, so after one, some waits are short enough to meet most of the next. */
+    private static final long LONGEST_SHORT_WAIT_NANOS = MILLISECONDS.toNanos(5);
+    private static final int SHORT_WAITS = 8;
+    private static final long SHORTEST_STOP_NANOS = MILLISECONDS.toNanos(4);
     /** Any timer may be so late. */
     private static final long SLACK_NANOS = MILLISECONDS.toNanos(1);
     /** No sample counts for more, so one long pause is not held against a node. */
@@ -77,6 +81,7 @@ public final class HindranceMeter {
     private Share spell = new Share();
     private long excessNanos;
     private long sampledNanos;
+    private int shortWaitsLeft;
     private boolean warned;
     private long harmEndsNanos;
     private long usedNanos;
@@ -108,7 +113,7 @@ public final class HindranceMeter {
     }
 
     private void sample() {
-        long wait = loop.random().nextLong(LONGEST_WAIT_NANOS);
+        long wait = loop.random().nextLong(shortWaitsLeft > 0 ? LONGEST_SHORT_WAIT_NANOS : LONGEST_WAIT_NANOS);
         loop.schedule(wait, () -> {
             long elapsed = loop.nanoTime() - sampledNanos;
             long used = core.usedNanos.getAsLong() - usedNanos;
@@ -117,7 +122,11 @@ public final class HindranceMeter {
             usedNanos += used;
             wantedNanos += wanted;
             // A process that is stopped or throttled waits in no queue of the kernel's, so only the timer tells.
-            add(elapsed, Math.min(elapsed, Math.max(wanted, elapsed - wait - SLACK_NANOS)), used);
+            long late = elapsed - wait - SLACK_NANOS;
+            shortWaitsLeft = late - Math.max(wanted, used) >= SHORTEST_STOP_NANOS
+                    ? SHORT_WAITS
+                    : Math.max(0, shortWaitsLeft - 1);
+            add(elapsed, Math.min(elapsed, Math.max(wanted, late)), used);
             judge();
             sample();
         });

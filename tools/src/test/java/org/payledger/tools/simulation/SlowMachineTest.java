@@ -88,6 +88,47 @@ final class SlowMachineTest {
         }
     }
 
+    @Test
+    void aLeaderThatIsStoppedForMostOfEveryTwentyMillisecondsHandsOver() {
+        try (var script = new Script(1)) {
+            Cluster cluster = script.cluster;
+            int slow = cluster.map().preferredLeaderOf(0);
+            cluster.demand("the usual leader", () -> cluster.leadersOf(0).equals(List.of(slow)));
+            throttleFinely(cluster, List.of(slow), 2);
+            for (int second = 0; second < 20; second++) {
+                assertThat(cluster.leadersOf(0)).hasSize(1).doesNotContain(slow);
+                throttleFinely(cluster, List.of(slow), 1);
+            }
+            assertLeadsAgain(cluster, slow);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void leadershipStaysWhenAllMachinesAreThrottledAlike(long seed) {
+        try (var script = new Script(seed)) {
+            Cluster cluster = script.cluster;
+            int usual = cluster.map().preferredLeaderOf(0);
+            script.runFor(40);
+            for (int second = 0; second < 30; second++) {
+                throttleFinely(cluster, second < 15 ? cluster.ids() : List.of(), 1);
+                assertThat(cluster.leadersOf(0)).containsExactly(usual);
+                assertThat(tooSlowForCallers(cluster)).isEmpty();
+            }
+        }
+    }
+
+    private static void throttleFinely(Cluster cluster, List<Integer> nodes, int seconds) {
+        List<SimulatedProcess> processes = nodes.stream().map(node -> requireNonNull(cluster.machine(node).process()))
+                .toList();
+        for (int period = 0; period < 50 * seconds; period++) {
+            processes.forEach(SimulatedProcess::pause);
+            cluster.scheduler.runFor(Duration.ofMillis(14));
+            processes.forEach(SimulatedProcess::resume);
+            cluster.scheduler.runFor(Duration.ofMillis(6));
+        }
+    }
+
     /** The seed decides in which order the nodes forget their stalls. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
