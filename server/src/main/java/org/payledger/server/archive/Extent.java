@@ -24,9 +24,19 @@ public record Extent(Stretch stretch, List<Checkpoint.Name> checkpoints, Chunk.@
 
     /** The same, but not beyond where a stretch that outranks it has taken its place. */
     long untilMicrosAmong(List<Extent> all) {
+        return cappedAmong(all, untilMicros());
+    }
+
+    /** The same, or as far as a checkpoint shows that the shard ran, though the log there is missing. */
+    long seenMicrosAmong(List<Extent> all) {
+        return cappedAmong(all,
+                Math.max(untilMicros(), checkpoints.isEmpty() ? -1 : checkpoints.getLast().timeMicros()));
+    }
+
+    private long cappedAmong(List<Extent> all, long timeMicros) {
         return all.stream().filter(other -> Stretch.BY_RANK.compare(other.stretch, stretch) > 0)
                 .mapToLong(other -> Math.min(other.fromMicros(), other.partedFrom(stretch)) - 1)
-                .reduce(untilMicros(), Math::min);
+                .reduce(timeMicros, Math::min);
     }
 
     /** When a forced quorum made this lineage another. A lineage that was given up may have run far beyond that. */

@@ -8,9 +8,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Forcing;
 import org.payledger.server.api.Times;
@@ -36,6 +38,9 @@ public final class RestorePlanner {
 
     /** @param beginMicros the time at which the chunk before {@code end} ended */
     private record Way(RestorePoint.Route route, Checkpoint start, long beginMicros, Standing end) {}
+
+    /** How far apart the logs of shards that stopped together may end, if one was changing its leader. */
+    private static final long LAST_UPLOADS_MICROS = TimeUnit.SECONDS.toMicros(30);
 
     private final ClusterArchive archive;
     private final ClusterArchive.Origin origin;
@@ -115,22 +120,51 @@ public final class RestorePlanner {
                 .flatMap(Optional::stream).toList());
     }
 
-    /** The damage that keeps some shard's log from reaching beyond a time, if there is any. */
-    public Optional<String> damageAfter(long timeMicros) {
+    /**
+     * Why the ledger's history may go on after a time, beyond the last uploads of a cluster that stopped. It is part of a
+     * sentence.
+     */
+    public Optional<String> missingAfter(long timeMicros) {
+        return damageAfter(timeMicros)
+                .or(() -> neededAfter(timeMicros).flatMap(shard -> gapAfter(shard, timeMicros).stream()).findFirst())
+                .or(() -> earlyEndAt(timeMicros));
+    }
+
+    private Optional<String> damageAfter(long timeMicros) {
         Comparator<Stretch> latest = Stretch.BY_RANK.thenComparingLong(Stretch::firstIndex);
         return extents.stream().flatMap(all -> all.stream().max(Comparator.comparing(Extent::stretch, latest)).stream())
                 .filter(extent -> extent.untilMicros() <= timeMicros).map(Extent::damage).filter(Objects::nonNull)
                 .findFirst();
     }
 
-    /** A shard whose log goes on beyond a time, after a gap, and has no checkpoint there. */
-    public Optional<Integer> shardWithGapAfter(long timeMicros) {
-        return IntStream.range(0, extents.size()).filter(shard -> extents.get(shard).stream()
-                .filter(later -> later.checkpoints().isEmpty() && later.untilMicros() > timeMicros)
-                .anyMatch(later -> extents.get(shard).stream().map(Extent::stretch)
-                        .anyMatch(earlier -> Stretch.BY_LINEAGE.compare(earlier, later.stretch()) == 0
-                                && earlier.firstIndex() < later.stretch().firstIndex())))
-                .boxed().findFirst();
+    private Stream<Integer> neededAfter(long timeMicros) {
+        return IntStream.range(0, extents.size()).boxed()
+                .filter(shard -> Coverage.neededFrom(coverage, origin.genesis().shards(), shard) <= timeMicros + 1);
+    }
+
+    private Optional<String> gapAfter(int shard, long timeMicros) {
+        List<Extent> all = extents.get(shard);
+        if (all.stream().allMatch(extent -> extent.last() == null))
+            return Optional.of("the archive has nothing of shard " + shard + "'s log");
+        return all.stream()
+                .filter(extent -> extent.fromMicros() > timeMicros && extent.seenMicrosAmong(all) > timeMicros)
+                .findFirst()
+                .map(extent -> "the log of shard " + shard
+                        + " goes on after a gap, and has no checkpoint at its start in "
+                        + archive.store().describe(archive.shard(shard).folderOf(extent.stretch()))
+                        + ". If the cluster used another archive meanwhile, give that to --from");
+    }
+
+    private Optional<String> earlyEndAt(long timeMicros) {
+        List<Integer> ended = neededAfter(timeMicros)
+                .filter(shard -> coverage.get(shard).untilMicros() <= timeMicros).toList();
+        if (ended.isEmpty()) return Optional.of("every shard's log goes on, but no later time can be restored");
+        long seen = extents.stream().flatMapToLong(all -> all.stream().mapToLong(each -> each.seenMicrosAmong(all)))
+                .max().orElse(-1);
+        return seen - timeMicros <= LAST_UPLOADS_MICROS
+                ? Optional.empty()
+                : Optional.of("the ledger ran until at least " + Times.format(seen)
+                        + ", but the archived log of the shards " + ended + " ends before that");
     }
 
     /** What can be restored, as part of a sentence. */

@@ -168,6 +168,20 @@ public final class TakeOver implements AutoCloseable {
         claim = null;
     }
 
+    /** The archives of the clusters that have claimed one. */
+    public static List<Place> successorsOf(ClusterArchive archive) throws IOException {
+        List<Place> found = new ArrayList<>();
+        for (String cluster : Claims.in(archive).successors()) {
+            String location = archiveOf(cluster, archive);
+            if (location != null) found.add(new Place(new Location(location), cluster));
+        }
+        return found;
+    }
+
+    private static @Nullable String archiveOf(String successor, ClusterArchive claimed) throws IOException {
+        return FORMAT.read(claimed.store(), Claims.objectOf(claimed, Claims.ofTakeOver(successor))).archive;
+    }
+
     @Override
     public void close() {
         stores.values().forEach(ObjectStore::close);
@@ -183,8 +197,7 @@ public final class TakeOver implements AutoCloseable {
             claimants.computeIfAbsent(place.cluster, _ -> new ArrayList<>()).add(cluster);
             if (successors.contains(cluster)) continue;
             successors.add(cluster);
-            String location = FORMAT.read(archive.store(),
-                    Claims.objectOf(archive, Claims.ofTakeOver(cluster))).archive;
+            String location = archiveOf(cluster, archive);
             if (location == null) unreached.add("the cluster " + cluster + " took over before, with no archive");
             else
                 leads.add(new Place(new Location(location), cluster));

@@ -38,7 +38,6 @@ final class Predecessors implements AutoCloseable {
         archive = successor.archive() == null ? null : new Location(successor.archive().location());
         takeOver = TakeOver.from(find(), Location::openAsGuest);
         unreached.addAll(takeOver.unreached());
-        if (unreached.isEmpty() && takeOver.places().isEmpty()) unreached.add("the backup names no archive");
     }
 
     /**
@@ -46,9 +45,9 @@ final class Predecessors implements AutoCloseable {
      * @param isOldClusterGone the operator's word, which stands in for an archive that cannot be claimed
      */
     void claim(boolean wantsLatest, boolean isOldClusterGone, Consumer<String> say) throws IOException {
-        if (!isOldClusterGone && !unreached.isEmpty()) throw unclaimed(String.join("; ", unreached));
         List<Place> rivals = wantsLatest ? notReplaced() : List.of();
         requireNothingLater(rivals);
+        if (!isOldClusterGone && !unreached.isEmpty()) throw unclaimed(String.join("; ", unreached));
         if (takeOver.places().isEmpty()) {
             beginArchive();
             return;
@@ -115,6 +114,8 @@ final class Predecessors implements AutoCloseable {
         if (point.replays() != null) places.add(new Place(source.places().getFirst(), point.history()));
         else if (point.source() instanceof RestorePoint.Source(String cluster, String location, _) && location != null)
             places.add(new Place(new Location(location), cluster));
+        else
+            unreached.add("the backup names no archive");
         if (ClusterMap.isCopy(point.history())) return List.copyOf(places);
 
         Set<Location> locations = new LinkedHashSet<>(source.places());

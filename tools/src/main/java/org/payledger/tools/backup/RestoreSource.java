@@ -191,10 +191,7 @@ final class RestoreSource {
         RestorePlanner.Plan plan = asOf == null ? planner.newest() : planner.at(asOf);
         if (asOf == null) {
             long timeMicros = plan.point().timeMicros();
-            Optional<String> later = sequelOf(cluster, timeMicros).or(() -> planner.damageAfter(timeMicros))
-                    .or(() -> planner.shardWithGapAfter(timeMicros).map(shard -> "the log of shard " + shard
-                            + " goes on after a gap, and has no checkpoint there. If the cluster used another archive"
-                            + " meanwhile, give that to --from"));
+            Optional<String> later = sequelOf(cluster, timeMicros).or(() -> planner.missingAfter(timeMicros));
             if (later.isPresent()) throw notLatest(later.get(), timeMicros);
         }
         return new Found(List.of(vault.location), plan.point(), plan.later());

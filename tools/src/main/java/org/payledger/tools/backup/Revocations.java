@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.RestorePoint;
+import org.payledger.server.archive.TakeOver;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.Location;
 import org.payledger.server.objects.ObjectStore;
@@ -77,6 +78,7 @@ final class Revocations {
     private void noteSuccessorsOf(ClusterArchive archive, Location place) throws IOException {
         try {
             archive.movedTo(place).forEach(next -> note(new Lead(next, archive.cluster())));
+            TakeOver.successorsOf(archive).forEach(next -> note(new Lead(next.location(), next.cluster())));
         } catch (BadObject e) {
             warnOf(CommandFailure.describe(e));
         }

@@ -89,6 +89,27 @@ class RevocationsTest {
         }
     }
 
+    @Test
+    void aClaimLeadsToTheRevocationsOfTheClusterThatTookOver(@TempDir Path root) throws Exception {
+        var ledgers = new SmallLedgers(root);
+        Path next = root.resolve("next");
+        String leaked;
+        Path backup;
+        try (TestCluster old = ledgers.startNew("old")) {
+            leaked = old.client().build().createApiKey("leaked", "read-write").id();
+            backup = SmallLedgers.backupOf(old, ledgers.archive());
+        }
+        try (TestCluster second = ledgers.startRestored("second", "--take-over", "--from", ledgers.archive(),
+                "--archive", next)) {
+            revoke(second, leaked, next);
+        }
+        try (TestCluster third = ledgers.startRestored("third", "--from", backup)) {
+            assertThat(third.run("keys", "list")).doesNotContain(leaked);
+        }
+        Disk.deleteTree(next);
+        assertThat(ledgers.restore("warned", "--from", backup).err()).contains("may be merely off", next.toString());
+    }
+
     private static void revoke(TestCluster cluster, String key, Path archive) throws Exception {
         cluster.run("keys", "revoke", key);
         SmallLedgers.await(cluster, "restorable_until");

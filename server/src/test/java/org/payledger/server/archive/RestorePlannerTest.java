@@ -1,0 +1,77 @@
+package org.payledger.server.archive;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.consensus.LogEntry;
+import org.payledger.consensus.LogMark;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.objects.Location;
+
+/** Whether the latest time that can be restored is the end of the history. Shard 0's log is whole, and ends after 1,000 s. */
+final class RestorePlannerTest {
+    private static final Stretch FIRST = Stretch.after(LogMark.START, 0);
+    private static final Stretch FORCED = new Stretch(1, 1, 7, 1);
+
+    private final ClusterArchive archive;
+
+    RestorePlannerTest(@TempDir Path root) throws IOException {
+        archive = new ClusterArchive(Location.of(root).open(), "old");
+        archive.begin(new ClusterArchive.Origin(1, 0, LedgerRules.defaults(1), SlotMap.even(2)));
+        archive.shard(0).addEmptyCheckpoint(FIRST, 1);
+        archive.shard(1).addEmptyCheckpoint(FIRST, 1);
+        log(0, FIRST, 1000, List.of());
+    }
+
+    @Test
+    void logsThatEndAnUploadApartLackNothing() throws IOException {
+        log(1, FIRST, 996, List.of());
+        assertThat(missing()).isEmpty();
+    }
+
+    @Test
+    void aLogThatEndsLongBeforeAnotherIsNamed() throws IOException {
+        log(1, FIRST, 900, List.of());
+        assertThat(missing()).get().asString().contains("the shards [1]");
+    }
+
+    @Test
+    void aCheckpointShowsThatTheEndOfEveryLogIsMissing() throws IOException {
+        log(1, FIRST, 1000, List.of());
+        archive.shard(1).addEmptyCheckpoint(FIRST, SECONDS.toMicros(3600));
+        assertThat(missing()).get().asString().contains("the shards [0, 1]");
+    }
+
+    @Test
+    void aForcedLineageWithNoCheckpointIsNamed() throws IOException {
+        log(1, FIRST, 990, List.of());
+        log(1, FORCED, 1000, List.of(SECONDS.toMicros(995)));
+        assertThat(missing()).get().asString().contains("shard 1", "no checkpoint");
+    }
+
+    @Test
+    void whatALineageDidAfterItWasGivenUpIsNotMissing() throws IOException {
+        log(1, FIRST, 5000, List.of());
+        log(1, FORCED, 1000, List.of(SECONDS.toMicros(500)));
+        archive.shard(1).addEmptyCheckpoint(FORCED, SECONDS.toMicros(501));
+        assertThat(missing()).isEmpty();
+    }
+
+    private Optional<String> missing() throws IOException {
+        var planner = new RestorePlanner(archive, Runnable::run, _ -> {});
+        return planner.missingAfter(planner.newest().point().timeMicros());
+    }
+
+    private void log(int shard, Stretch stretch, long endSeconds, List<Long> forcedMicros) throws IOException {
+        archive.shard(shard).append(stretch, 1, List.of(new LogEntry(1, 1, 0, new byte[0])),
+                new Standing(SECONDS.toMicros(endSeconds), 0, 0, List.of(new Standing.Growth(2, 0)), 2, List.of(),
+                        forcedMicros, 0, null, null));
+    }
+}
