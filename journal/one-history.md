@@ -30,9 +30,16 @@ A survivor with no claim stops when it meets a rival's, until it is ordered agai
 
 **What remains.** A majority that cannot reach the archive, of which one never stopped, an operator's overruling, nodes of 0.6.0, and clusters with no archive. Only a lease would stop the first, and an outage of the archive would then stop every shard.
 
-**Waits that claims do not end.** These were reasoned out, and not built.
+**Waits that claims do not end.** Only the first was built.
 
 - A lone survivor that reboots holds the latest claim, and perhaps the archive's last entry. Yet its disk may be from before others joined it and served during an outage of the archive. A mark in the archive before each first new
   member would tell, but an outage would then keep the shard at one copy, which is worse than a second order.
+  We tried letting it serve on its claim. `OneHistoryTest.aLoneSurvivorServesAgainAfterAReboot` then passed, but in `aSurvivorsDiskFromBeforeOthersJoinedDoesNotServeOnItsClaim` it led without an acknowledged deposit, so that was undone.
 - A last copy that lacks a move of slots or a forced quorum, which the archive lacks too, is short of data. A claim holds none.
-- A new shard that has lost most of its founders has no log in the archive, whether it never served or served during an outage.
+- A new shard that has lost most of its founders has no log in the archive, whether it never served or served during an outage (`ReshapingTest.aNewShardThatLostItsFoundersWhileItWaitedNeedsNoOrder`).
+
+**Archives that nothing names.** These were reasoned out too. In each, all that the command can read is the same as in a history in which it must go on.
+
+- An archive that missed the note of a move is byte for byte that of a cluster which died then. Only a move that waits for its note would tell, and an archive that is lost could then never be replaced.
+- A survivor and a map that both missed the first archive are those of a cluster that never had one. Setting it could wait for every node, but one dead node would then keep the ledger from its protection, and an old disk would still not know.
+- A move back by 0.6.0 left neither a note nor a time, so its old log looks like one that is merely behind.

@@ -18,4 +18,4 @@ A halt in the last case was rejected, since plain damage would then need an oper
 
 **Cost.** A second fsync before each answer, and up to 80 KB in a manifest for each absent member. Trails begin at cluster version 7.
 
-**What is left.** The loss itself is not prevented. A fork that added nothing to the journal, or whose place in it has left for the archive, still passes if it lies beyond the trail, as it can when every running replica had restarted and knew nothing of the absent one.
+**What is left.** The loss itself is not prevented. A fork that added nothing to the journal, or whose place in it has left for the archive, still passes if it lies beyond the trail, which [has since been lengthened](fork-beyond-the-trail.md).

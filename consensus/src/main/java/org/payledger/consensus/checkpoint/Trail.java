@@ -13,7 +13,9 @@ import org.payledger.consensus.core.RaftLog;
  */
 public record Trail(int node, long first, List<Long> hashes) {
     /** A member that has fallen silent is sent entries for a second more, which is far fewer than these. */
-    private static final int MOST_HASHES = 8192;
+    private static final int MARGIN = 8192;
+    /** Keeps a manifest small enough to send. */
+    private static final int MOST_HASHES = 1 << 18;
 
     public Trail {
         hashes = List.copyOf(hashes);
@@ -23,13 +25,15 @@ public record Trail(int node, long first, List<Long> hashes) {
      * A member's trail up to an index.
      *
      * @param held how far the member is known to have the log, or 0
+     * @param openedAt where this replica's log ended when it started. It has forgotten what the member took up to there
      */
-    public static Trail of(int node, long held, @Nullable Trail before, RaftLog log, long upTo) {
+    public static Trail of(int node, long held, long openedAt, @Nullable Trail before, RaftLog log, long upTo) {
         long base = log.base().index();
         boolean goesOn = before != null && (held <= before.first || held < base);
         Trail start = before != null && goesOn ? before : new Trail(node, Math.clamp(held, base, upTo), List.of());
         List<Long> hashes = new ArrayList<>(start.hashes);
-        for (long index = start.last() + 1; index >= base && index <= upTo && hashes.size() < MOST_HASHES; index++)
+        long end = Math.min(upTo, Math.max(start.first, openedAt) + MARGIN - 1);
+        for (long index = start.last() + 1; index >= base && index <= end && hashes.size() < MOST_HASHES; index++)
             hashes.add(log.at(index).hash());
         return new Trail(node, start.first, hashes);
     }

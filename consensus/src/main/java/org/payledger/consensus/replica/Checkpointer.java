@@ -55,6 +55,7 @@ final class Checkpointer {
     private final Applier<?> applier;
     private final StateMachine<?> machine;
     private final Damage damage;
+    private final long openedAt;
     /** The latest checkpoint, and those that peers are copying. */
     private final NavigableMap<Long, Manifest> kept = new TreeMap<>();
     private final List<CompletableFuture<Void>> wanted = new ArrayList<>();
@@ -79,6 +80,7 @@ final class Checkpointer {
         this.jobs = jobs;
         this.raft = raft;
         log = raft.log();
+        openedAt = log.last().index();
         this.applier = applier;
         this.machine = machine;
         disk = files.log();
@@ -293,7 +295,8 @@ final class Checkpointer {
     private @Nullable List<Trail> trailsUpTo(Position last) {
         if (site.roster().clusterVersion() < Manifest.VERSION_OF_TRAILS) return null;
         return log.members().all().stream().filter(node -> node != site.self())
-                .map(node -> Trail.of(node, raft.heldBy(node), latest().trailOf(node), log, last.index())).toList();
+                .map(node -> Trail.of(node, raft.heldBy(node), openedAt, latest().trailOf(node), log, last.index()))
+                .toList();
     }
 
     private void finish() {

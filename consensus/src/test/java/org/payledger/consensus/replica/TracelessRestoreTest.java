@@ -42,6 +42,24 @@ class TracelessRestoreTest {
     }
 
     @Test
+    void theForkIsNoticedThoughNobodyRemembersHowFarTheReplicaHadGot() {
+        group.version = 7;
+        group.checkpointLogBytes = 4 << 20;
+        group.kill(0, 1, 2);
+        group.startAll();
+        for (int round = 0; round < 90; round++) {
+            group.write(1);
+            for (int entry = 0; entry < 100; entry++)
+                group.propose(group.leader(), 0);
+        }
+        group.awaitAgreement();
+        int witness = forkBehindACheckpoint();
+        group.start(witness);
+        group.node(witness).diary().hidesEnding = true;
+        group.awaitProblem(witness, "may have been acknowledged");
+    }
+
+    @Test
     void withNoHashToGoByTheStatesAreComparedOnlyAfterTheReplay() {
         int witness = forkBehindACheckpoint();
         group.start(witness);

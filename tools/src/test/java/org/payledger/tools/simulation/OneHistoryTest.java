@@ -260,6 +260,28 @@ final class OneHistoryTest {
         assertThat(cluster.leadersOf(0)).as("the leaders").isNotEmpty();
     }
 
+    /** To the survivor, this looks just like the reboot above. */
+    @Test
+    void aSurvivorsDiskFromBeforeOthersJoinedDoesNotServeOnItsClaim() throws IOException {
+        script.kill(0, 1);
+        archive.ask(2, 0);
+        script.forceWithMap(2, 0);
+        archive.depositAndShip();
+        cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
+        var alone = cluster.machine(2).disk().snapshot();
+        script.start(0, 1);
+        script.awaitWell();
+        archive.deposit();
+
+        cluster.ids().forEach(id -> cluster.machine(id).losePower());
+        cluster.machine(2).disk().restore(alone);
+        cluster.invariants.excuseLoss(2);
+        archive.bucket.failing.clear();
+        script.start(2);
+
+        assertNeverLed();
+    }
+
     @Test
     void anOutageOfTheArchiveStopsNoShardWhoseNodesRestartInTurn() {
         cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));

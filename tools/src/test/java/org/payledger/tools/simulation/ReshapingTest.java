@@ -12,6 +12,7 @@ import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.cluster.Member.State;
 import org.payledger.simulator.disk.SimulatedDisk;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.simulation.Invariants.Excuse;
@@ -118,21 +119,22 @@ final class ReshapingTest {
         }
     }
 
+    /** The founders that are left cannot tell whether the lost one and an earlier disk of the other have served. */
+    @Test
+    @KnownIssue(symptom = "its leaders.*not to be empty")
+    void aNewShardThatLostItsFoundersWhileItWaitedNeedsNoOrder() {
+        try (var script = new Script(1)) {
+            loseTheFoundersWhileTheyWait(script);
+            assertThat(script.cluster.leadersOf(1)).as("its leaders").isNotEmpty();
+        }
+    }
+
     /** A founder that has restarted cannot know that it never held the shard, so the other one has no majority. */
     @Test
     void aNewShardThatLostItsFoundersWhileItWaitedCanBeForced() {
         try (var script = new Script(1)) {
             Cluster cluster = script.cluster;
-            script.runFor(3);
-            script.change(0, map -> map.withShards(2));
-            cluster.demand("its founders", () -> cluster.map().isFounding(1));
-            script.kill(2);
-            script.runFor(3);
-            script.kill(1);
-            script.start(1);
-            script.runFor(10);
-            script.add(0, 3, 2);
-            script.runFor(30);
+            loseTheFoundersWhileTheyWait(script);
             assertThat(cluster.map().holdersOf(0)).containsExactlyInAnyOrder(0, 1, 3);
             assertThat(cluster.leadersOf(1)).isEmpty();
 
@@ -140,6 +142,20 @@ final class ReshapingTest {
             script.awaitWell();
             assertThat(cluster.map().member(2).state()).isEqualTo(State.REMOVED);
         }
+    }
+
+    private static void loseTheFoundersWhileTheyWait(Script script) {
+        Cluster cluster = script.cluster;
+        script.runFor(3);
+        script.change(0, map -> map.withShards(2));
+        cluster.demand("its founders", () -> cluster.map().isFounding(1));
+        script.kill(2);
+        script.runFor(3);
+        script.kill(1);
+        script.start(1);
+        script.runFor(10);
+        script.add(0, 3, 2);
+        script.runFor(30);
     }
 
     @Test
