@@ -9,6 +9,9 @@
 
 The old nodes cannot go by the archive's present end, since a leader may upload its backlog just before it reads the claim. Nor do they list all that follows an `--as-of`, which could fill their disks, and which a copy can restore.
 
+The claim first recorded where the log ended. An independent tester, a model, showed that the list then lacked the payments in a new archive that had no checkpoint yet. It now records the latest time that
+can be restored (`TakeOverTest.logWithNoCheckpointDoesNotCountAsArchived`).
+
 **Tests.** `OverruledTransactionsTest`, in which both cases failed first.
 
 **Cost.** One more survey in a takeover. A cluster that no claim reaches lists nothing, but it also still serves, so its feed can be read.

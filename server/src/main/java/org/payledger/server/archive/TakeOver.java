@@ -42,7 +42,7 @@ public final class TakeOver implements AutoCloseable {
 
     /**
      * @param archive null if the new cluster has none
-     * @param reachMicros the time up to which the claimed archive had every shard's log
+     * @param reachMicros the time up to which the claimed cluster could be restored
      */
     private record Successor(@Nullable String archive, @Since(7) @Nullable Long reachMicros) {}
 
@@ -145,7 +145,7 @@ public final class TakeOver implements AutoCloseable {
         try {
             for (Place place : places) {
                 byte[] bytes = FORMAT
-                        .seal(new Successor(archive == null ? null : archive.text(), measure(archiveAt(place))));
+                        .seal(new Successor(archive == null ? null : archive.text(), measure(place.cluster)));
                 archiveAt(place).store().create(Claims.objectOf(archiveAt(place), name), bytes);
             }
             pause.waitOutUploads();
@@ -217,14 +217,17 @@ public final class TakeOver implements AutoCloseable {
         return ends;
     }
 
-    /** Null if it has no log. */
-    private static @Nullable Long measure(ClusterArchive archive) throws IOException {
-        List<Long> ends = new ArrayList<>();
-        for (int shard = archive.lastShard(); shard >= 0; shard--) {
-            archive.shard(shard).ends().stream().map(head -> head.end().timeMicros() - 1).max(Long::compare)
-                    .ifPresent(ends::add);
+    /** The latest time to which any of a cluster's archives can restore it. If none can, the date when the first was begun. */
+    private long measure(String cluster) throws IOException {
+        long reach = -1;
+        long begun = Long.MAX_VALUE;
+        for (Place place : places) {
+            if (!place.cluster.equals(cluster)) continue;
+            var planner = new RestorePlanner(archiveAt(place), Runnable::run, _ -> {});
+            reach = planner.spans().stream().mapToLong(Span::untilMicros).reduce(reach, Math::max);
+            begun = Math.min(begun, planner.origin().begunMicros());
         }
-        return ends.stream().min(Long::compare).orElse(null);
+        return reach < 0 ? begun : reach;
     }
 
     private void requireSilence(Map<Place, List<Chunk.Head>> before) throws IOException {

@@ -36,7 +36,7 @@ final class TakeOverTest {
 
         assertThatThrownBy(() -> takeOver("new", () -> {
             assertThat(Claims.in(old).successors()).hasSize(pauses.get());
-            if (pauses.incrementAndGet() == duringPause) upload();
+            if (pauses.incrementAndGet() == duringPause) upload(old, 1);
         })).isInstanceOf(TakeOver.Declined.class).hasMessageContaining("still uploads");
 
         assertThat(Claims.in(old).successor()).isEmpty();
@@ -97,6 +97,20 @@ final class TakeOverTest {
     }
 
     @Test
+    void logWithNoCheckpointDoesNotCountAsArchived() throws IOException {
+        var stretch = Stretch.after(LogMark.START, 0);
+        old.shard(0).addEmptyCheckpoint(stretch, 0);
+        upload(old, 100);
+        ClusterArchive moved = begun(second, "old");
+        old.note(new ClusterArchive.Move(7, new ArchiveSettings(second.text(), 1)));
+        upload(moved, 200);
+
+        takeOver("new", () -> {});
+
+        assertThat(TakeOver.reachOf(moved)).hasValue(99);
+    }
+
+    @Test
     void aClusterThatTurnedItsArchiveOffCannotBeStopped() throws IOException {
         old.note(new ClusterArchive.Move(5, null));
         try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
@@ -116,8 +130,8 @@ final class TakeOverTest {
         }
     }
 
-    private void upload() throws IOException {
-        old.shard(0).append(Stretch.after(LogMark.START, 0), 1, List.of(new LogEntry(1, 1, 0, new byte[0])),
-                new Standing(1, 0, 0, List.of(new Standing.Growth(1, 0)), 1, List.of(), List.of(), 0, null, null));
+    private static void upload(ClusterArchive to, long micros) throws IOException {
+        to.shard(0).append(Stretch.after(LogMark.START, 0), 1, List.of(new LogEntry(1, 1, 0, new byte[0])),
+                new Standing(micros, 0, 0, List.of(new Standing.Growth(1, 0)), 1, List.of(), List.of(), 0, null, null));
     }
 }
