@@ -30,12 +30,14 @@ A survivor with no claim stops when it meets a rival's, until it is ordered agai
 
 **What remains.** A majority that cannot reach the archive, of which one never stopped, an operator's overruling, nodes of 0.6.0, and clusters with no archive. Only a lease would stop the first, and an outage of the archive would then stop every shard.
 
-**Waits that claims do not end.** Only the first was built.
+**Waits that claims do not end.** The first two were tried.
 
 - A lone survivor that reboots holds the latest claim, and perhaps the archive's last entry. Yet its disk may be from before others joined it and served during an outage of the archive. A mark in the archive before each first new
   member would tell, but an outage would then keep the shard at one copy, which is worse than a second order.
   We tried letting it serve on its claim. `OneHistoryTest.aLoneSurvivorServesAgainAfterAReboot` then passed, but in `aSurvivorsDiskFromBeforeOthersJoinedDoesNotServeOnItsClaim` it led without an acknowledged deposit, so that was undone.
 - A last copy that lacks a move of slots or a forced quorum, which the archive lacks too, is short of data. A claim holds none.
+  With the check of earlier forced quorums left out, `ForcedTogetherTest.theLastCopyCanBeForcedThoughItMissedAForcedQuorum` passed. But a retry got 503 once the rival in `MilestonesTest` was obeyed, and nothing showed that
+  mendings which relied on the lost survivor stay right, so that was undone. No second payment was seen.
 - A new shard that has lost most of its founders has no log in the archive, whether it never served or served during an outage (`ReshapingTest.aNewShardThatLostItsFoundersWhileItWaitedNeedsNoOrder`).
 
 **Archives that nothing names.** These were reasoned out too. In each, all that the command can read is the same as in a history in which it must go on.
