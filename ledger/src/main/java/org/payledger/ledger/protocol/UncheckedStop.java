@@ -1,6 +1,5 @@
 package org.payledger.ledger.protocol;
 
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.ledger.model.Register;
@@ -18,11 +17,6 @@ public record UncheckedStop(long holdsUpTo, long leaptMicros) {
     public static final String CHECK = "`payledger cluster advance-time`";
 
     private static final Codec<UncheckedStop> CODEC = Codec.of(UncheckedStop.class);
-
-    /** Whether clocks that are so far behind a trusted one count as right. Any further behind could hide as much of a stop. */
-    public static boolean passesCheck(long behindMicros) {
-        return behindMicros <= TimeUnit.SECONDS.toMicros(1) && -behindMicros <= TimeUnit.MINUTES.toMicros(1);
-    }
 
     public static @Nullable UncheckedStop in(Register register) {
         return register.value().length == 0 ? null : CODEC.decode(register.value());

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.protocol.UncheckedStop;
+import org.payledger.ledger.model.ClockTolerance;
 import org.payledger.server.http.Fields;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Response;
@@ -38,7 +38,7 @@ public final class TimeRoutes {
     /** The caller read its own clock after it was told the nodes', so no delay can hide that those are behind. */
     private static CompletableFuture<Boolean> confirm(Gateway gateway, long to, long date, Fields body) {
         long ahead = to - Math.min(date, Times.parse(body.string("clock"), "clock"));
-        if (UncheckedStop.passesCheck(ahead)) return gateway.confirmClocks();
+        if (ClockTolerance.allows(ahead)) return gateway.confirmClocks();
         return gateway.statuses().thenApply(shards -> {
             if (shards.stream().allMatch(shard -> shard.uncheckedLeapMicros() == null)) return false;
             throw body.invalid("to", "is " + TimeUnit.MICROSECONDS.toSeconds(Math.abs(ahead)) + " s "

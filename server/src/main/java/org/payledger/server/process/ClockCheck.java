@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.ClockTolerance;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.protocol.UncheckedStop;
 
@@ -29,6 +30,6 @@ public record ClockCheck(Gateway gateway, Supplier<Optional<TimeDaemon.Reading>>
     }
 
     private static boolean bearsOut(TimeDaemon.Reading truth, long time) {
-        return UncheckedStop.passesCheck(truth.micros() + truth.errorMicros() - time);
+        return ClockTolerance.allows(truth.micros() + truth.errorMicros() - time);
     }
 }
