@@ -30,6 +30,31 @@ the same in both. Serving loses a payment in the first history. Waiting means, i
 So `aLeaderThatDiedAsItAnsweredKeepsThatEntry` shows a choice. Its leader was only killed, and a write with no sync would have outlived that. It now
 loses power, where the record takes a second fsync before every answer. That would raise an alarm after the loss and prevent nothing, so 0.6.0 did not pay it. [Release 0.7.0 does](recording-commits.md).
 
+### A second reading
+
+A developer, a model, who had not written the argument tried again for 0.7.0, by reading. **It stands, but its last step was too strong.** Waiting need not give up every crash, so the choice was checked for each way to wait.
+
+| Attempt | Result |
+|---|---|
+| Commit on all three, and on two only once the third has been benched | It survives a crash, and the third replica then has the entry. But the pair returns one step later: the benching is itself an entry on two replicas, and the follower is put back to before it. It would narrow the window, and make every payment wait for the slowest disk |
+| Let no benching count for 5 s, so that a machine which is put back over it sees its clock leap | The limit is a clock that comes back with the machine, and that can be after any time |
+| A new leader first reads the archive, which now arbitrates | An entry is acknowledged before it is shipped, so the leader can die between. Every failover would also need the archive |
+| Ship each entry before its answer | That is exact, and is the fourth voter again. No payment may wait for the archive |
+
+Any entry that is acknowledged while one of three replicas is away is on two machines. If one dies and the other forgets, nothing that runs has a trace of it.
+
+## A refusal that was lost
+
+The same reader checked [the argument](resending.md#why-a-lost-refusal-can-still-pay) that a refused key can pay after a loss. **It stands for a refusal that was in the lost entries alone,** which is its test's history.
+
+| Attempt | Result |
+|---|---|
+| Decide resent requests against the state at the loss | The test's payout would be refused again. But so would one that a lost deposit had funded, and a resent deposit looks like a new one |
+| Refuse every unknown key until the resending ends | The lost successes have unknown keys too |
+| Write each refusal to a second shard first | One more copy, which a restore, or the loss of the same two machines, takes as well |
+| Let a new attempt name the key that it replaces | It stops the double payment, but only for a caller who adds the field. That caller could as well not resend the refused key |
+| Read the archive's abandoned lineages | **This narrows the [case of a lost survivor](bugs/lost-refusal-hides-a-payment.md).** If that survivor shipped its refusal, and the operator then prefers a rival, the archive has a trace. The rival has paid already, so it could only be listed. That is not built |
+
 ## Nodes that are destroyed, or out of reach
 
 A survivor and the operator's map both know three nodes. The other two are destroyed, or they grew the cluster and are now silent, with all

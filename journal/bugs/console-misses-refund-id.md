@@ -12,3 +12,5 @@ ones. The console asks `GET /v1/payments?refund=`, which gets 503 until that wal
 **Test.** `ConsoleTest.findsAPaymentByItsRefundsId`, and `OldRefundsTest.aSearchByAnyIdOfARefundWaitsForTheWalk`.
 
 **Cost.** A row with a key of 25 bytes for each such id, which is never evicted.
+
+**What is left.** A lost piece of history keeps the walk from ending. The ledger lets refunds of different payments share an id, so that piece may hold a match for any search. An answer without it could be incomplete, so the search stays at 503.

@@ -14,9 +14,30 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.testkit.KnownIssue;
 
 /** The walk over the records from before cluster version 7. */
 final class OldRecordsTest extends LedgerScript {
+    @Test
+    @KnownIssue(symptom = "the search is answered")
+    void aNewRefundIsFoundThoughHistoryFromBeforeTheUpgradeIsLost() {
+        world.follow(RuleVersion.V0_6);
+        var archive = new HeapArchive(world);
+        gateway.calls.readHistoryFrom(archive);
+        Order payment = payment(customer(0, 1000), merchant(0), 100, 0);
+        applied(payment);
+        sweepAfter(40 * DAY);
+        world.await(new Evictor(gateway.calls, 0).run(new Query.Evictable(0, true),
+                era -> completedFuture(archive.write(0, era))));
+        archive.isDown = true;
+        world.follow(RuleVersion.LATEST);
+        applied(new Order.Refund(applied(payment).id(), "new", 30, Metadata.NONE));
+        sweepAfter(0);
+        boolean isAnswered = world.await(gateway.searches().payments(SearchBy.REFUND, "new", null, 10)
+                .handle((_, failure) -> failure == null));
+        assertThat(isAnswered).as("the search is answered").isTrue();
+    }
+
     @Test
     void historyThatCannotBeReadKeepsNothingElseOutOfTheIndexAfterAnUpgrade() {
         world.follow(RuleVersion.V0_6);

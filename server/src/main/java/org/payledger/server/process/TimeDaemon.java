@@ -19,10 +19,14 @@ public final class TimeDaemon {
     // The layout of Linux's struct timex on 64-bit machines.
     private static final int TIMEX_BYTES = 208;
     private static final int MAX_ERROR_AT = 24;
+    private static final int ESTIMATE_AT = 32;
     private static final int STATUS_AT = 40;
     private static final int SECONDS_AT = 72;
     private static final int FRACTION_AT = 80;
+    private static final int STA_UNSYNC = 0x40;
     private static final int STA_NANO = 0x2000;
+    /** Until it has reached a server, ntpd gives its 16 seconds where the kernel expects microseconds. */
+    private static final long FIRST_ESTIMATE_OF_NTPD = 16;
     /** The kernel's bound from a boot, or a setting of the clock, until a daemon gives a better one. */
     private static final long UNSYNCHRONISED_MICROS = 16_000_000;
 
@@ -48,9 +52,13 @@ public final class TimeDaemon {
 
     static Optional<Reading> parse(MemorySegment timex) {
         long error = timex.get(JAVA_LONG, MAX_ERROR_AT);
-        if (error >= UNSYNCHRONISED_MICROS) return Optional.empty();
+        int status = timex.get(JAVA_INT, STATUS_AT);
+        if ((status & STA_UNSYNC) != 0 || error >= UNSYNCHRONISED_MICROS
+                || timex.get(JAVA_LONG, ESTIMATE_AT) == FIRST_ESTIMATE_OF_NTPD) {
+            return Optional.empty();
+        }
         long fraction = timex.get(JAVA_LONG, FRACTION_AT);
-        boolean inNanos = (timex.get(JAVA_INT, STATUS_AT) & STA_NANO) != 0;
+        boolean inNanos = (status & STA_NANO) != 0;
         return Optional.of(new Reading(
                 timex.get(JAVA_LONG, SECONDS_AT) * 1_000_000 + (inNanos ? fraction / 1000 : fraction), error));
     }

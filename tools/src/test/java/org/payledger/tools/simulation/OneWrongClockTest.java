@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.testkit.KnownIssue;
 
 /** Clocks are put right one at a time, while the nodes run. */
 final class OneWrongClockTest extends LedgerTimeScript {
@@ -61,6 +62,29 @@ final class OneWrongClockTest extends LedgerTimeScript {
             cluster.machine(id).shiftClock(Duration.ofHours(1));
             assertAllKnowTheTime(cluster);
         }
+    }
+
+    @Test
+    @KnownIssue(symptom = "held after its expiry")
+    void besideADeadNodeAClockThatIsSlewedBackDuringAnOutageFreesNoHoldLate() {
+        Cluster cluster = withTwoClocksApartBy(Duration.ZERO);
+        runUntil(cluster, placeHoldAndSlewInAnOutage(cluster, -4) + Duration.ofMillis(1200).toNanos());
+        assertThat(held(cluster)).as("held after its expiry").isZero();
+    }
+
+    @Test
+    void besideADeadNodeAClockThatIsSlewedAheadDuringAnOutageFreesNoHoldEarly() {
+        Cluster cluster = withTwoClocksApartBy(Duration.ZERO);
+        runUntil(cluster, placeHoldAndSlewInAnOutage(cluster, 4) - Duration.ofMillis(500).toNanos());
+        assertThat(held(cluster)).isEqualTo(10);
+    }
+
+    private long placeHoldAndSlewInAnOutage(Cluster cluster, int seconds) {
+        long expiry = placeHold(cluster);
+        simulation.network().cut(0, 1);
+        slew(cluster, 1, seconds);
+        simulation.network().heal();
+        return expiry;
     }
 
     /** By a twelfth, as chrony does. */
