@@ -20,3 +20,7 @@ In two further runs no hold ended early, but ledger time was still 0.3 s ahead, 
 
 A third tester, a model, showed that a clock which had once been wrong never got its say back, and that the third clock could not undo a vote of two after an outage. A hold ended 2.9 s early or 4.3 s late.
 Suspicion now lasts 15 s, and such a vote can be undone for 10 s (`MedianPaceTest`).
+
+**Still open.** Beside a dead node, a clock that is slewed back while the other two are cut apart frees a hold late (`besideADeadNodeAClockThatIsSlewedBackDuringAnOutageFreesNoHoldLate`).
+Letting the faster of two set the pace was tried, and the hold still ended late. Why was not traced. But the two see only that their clocks have parted by 4 s, just as if the other had been slewed ahead.
+So a rule that is on time in one history is early in the other, and late is the safe side.

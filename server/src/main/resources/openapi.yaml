@@ -1153,6 +1153,7 @@ paths:
                 properties:
                   time: {type: string, format: date-time, description: Ledger time now.}
                   clock: {type: string, format: date-time, description: The nodes' clocks now.}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/cluster/resending:
     delete:
       operationId: endResending
@@ -1170,6 +1171,7 @@ paths:
                 required: [ended]
                 properties:
                   ended: {type: boolean, description: Whether any shard was still waiting.}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/cluster/cuts:
     post:
       operationId: requestCut

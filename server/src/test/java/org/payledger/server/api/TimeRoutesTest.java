@@ -3,7 +3,6 @@ package org.payledger.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
@@ -24,7 +23,7 @@ final class TimeRoutesTest {
             String hold = node
                     .keyed("/v1/holds", "hold", "{'customer':'c','merchant':'m','amount':10,'currency':'USD'}").json()
                     .required("id").asString();
-            ledger.handle(0, ShardPort.Access.WRITE,
+            ledger.handle(0, ShardPort.Access.START,
                     MemoryLedger.frameOf(new UncheckedStop(Long.MAX_VALUE, 0).replacing(Register.UNSET)));
             IntSupplier capture = () -> node.keyed("/v1/holds/" + hold + "/capture", "capture", "{'amount':10,'fee':0}")
                     .status();

@@ -75,8 +75,7 @@ final class OneWrongClockTest extends LedgerTimeScript {
     @Test
     void besideADeadNodeAClockThatIsSlewedAheadDuringAnOutageFreesNoHoldEarly() {
         Cluster cluster = withTwoClocksApartBy(Duration.ZERO);
-        runUntil(cluster, placeHoldAndSlewInAnOutage(cluster, 4) - Duration.ofMillis(500).toNanos());
-        assertThat(held(cluster)).isEqualTo(10);
+        assertHoldEndsAt(cluster, placeHoldAndSlewInAnOutage(cluster, 4));
     }
 
     private long placeHoldAndSlewInAnOutage(Cluster cluster, int seconds) {

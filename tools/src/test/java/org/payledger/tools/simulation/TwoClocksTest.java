@@ -13,7 +13,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.Order;
-import org.payledger.testkit.KnownIssue;
 
 /** Node 2 is dead, and node 1's clock is wrong. */
 final class TwoClocksTest extends LedgerTimeScript {
