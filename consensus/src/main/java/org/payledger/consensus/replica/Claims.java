@@ -20,6 +20,7 @@ final class Claims {
 
     /** In election timeouts. It is well within the time that the claimant waits for the verdict. */
     private static final int PROBE_TIMEOUTS = 2;
+    private static final String STILL_HEARS = "still hears node ";
 
     private Claims() {}
 
@@ -66,13 +67,17 @@ final class Claims {
                     Run<?> run = local == null ? null : local.run();
                     for (int i = 0; i < gone.size(); i++) {
                         if (probes.get(i).resultNow() || (run != null && run.raft.hears(gone.get(i)))) {
-                            return Verdict.objecting(site, "still hears node " + gone.get(i)
+                            return Verdict.objecting(site, STILL_HEARS + gone.get(i)
                                     + ", which was taken for gone. Repair the network, or stop that node");
                         }
                     }
                     if (local != null) return local.peers.judge(from, claim, found);
                     return Verdict.of(site, found.log || found.leftovers ? Answer.NOT_YET : Answer.HAS_NOTHING);
                 }).thenApply(Verdict::encode);
+    }
+
+    static boolean stillHears(Verdict verdict) {
+        return String.valueOf(verdict.objection()).startsWith(STILL_HEARS);
     }
 
     static Verdict unreadable(Site site, String why) {

@@ -70,7 +70,7 @@ final class ForcedQuorum {
     /** In election timeouts: how long the group is given to elect a leader, and how long peers are then given to bind. */
     private static final int ELECTION_TIMEOUTS = 15;
     private static final int BINDING_TIMEOUTS = 10;
-    /** In election timeouts: how long a replica that has agreed takes no order of its own. */
+    /** In election timeouts: how long a replica that has agreed takes no order of its own, unless it is released. */
     private static final int AGREEMENT_TIMEOUTS = 50;
     private static final long LIFE_NANOS = TimeUnit.MINUTES.toNanos(2);
 
@@ -82,7 +82,8 @@ final class ForcedQuorum {
     private @Nullable String news;
     private boolean decided;
     private boolean pledged;
-    private long boundUntil;
+    /** Until when it stands by its agreement to each peer's order. */
+    private final Map<Integer, Long> boundUntil = new TreeMap<>();
     /** Where the log ended when this copy was found wanting beside a peer that has one too. */
     private @Nullable Position wanting;
 
@@ -121,7 +122,8 @@ final class ForcedQuorum {
         long since = last.equals(wanting) ? now + timeouts(AGREEMENT_TIMEOUTS + ELECTION_TIMEOUTS) : now;
         notice = new Notice(given, since,
                 since + Math.max(ForceOrder.WATCH.toNanos(), timeouts(ELECTION_TIMEOUTS + BINDING_TIMEOUTS)));
-        if (now < boundUntil) decline("a peer has the same order, and a better claim");
+        if (boundUntil.values().stream().anyMatch(until -> now < until))
+            decline("a peer has the same order, and a better claim");
         if (ageMicros > DiskFreshnessMarker.MAX_AGE_MICROS) decline("it may have been given before a pause");
         if (notice != null && given.map() != null) learn(notice, given.map());
     }
@@ -136,8 +138,18 @@ final class ForcedQuorum {
         if (notice != null) {
             LOG.error("Group {} declines to force a quorum: {}", site.group(), why);
             refuse(ForceOrder.DECLINED + why);
+            notice.agreed.keySet().forEach(this::release);
         }
         done();
+    }
+
+    /** Hears that a peer's order has been declined. */
+    void releasedBy(int peer) {
+        boundUntil.remove(peer);
+    }
+
+    private void release(int node) {
+        site.ask(node, new Request.Release());
     }
 
     /** @param hadOrders whether the files have been examined for an order that they never obeyed */
@@ -215,12 +227,9 @@ final class ForcedQuorum {
         if (run != null && !overruled) {
             Position own = run.raft.log().last();
             if (run.raft.leader() != Raft.NOBODY) return Verdict.of(site, Answer.HAS_LEADER);
-            if (run.lineage.overrules(claim.lineage()) && own.index() == 0) {
-                return Verdict.objecting(site,
-                        "has no copy, but has heard of a forced quorum that this one lacks. Force a copy"
-                                + " from after that, or if none is left, stop that node and give the order here again");
-            }
-            if (run.lineage.overrules(claim.lineage()) || claim.last().isBehind(own)) {
+            // Hearsay holds up no order, since nobody may hold that lineage any more.
+            boolean counts = own.index() > 0 || claim.purpose() == Purpose.INQUIRE;
+            if ((counts && run.lineage.overrules(claim.lineage())) || claim.last().isBehind(own)) {
                 return Verdict.of(site, Answer.HAS_MORE);
             }
             if (claim.purpose() != Purpose.INQUIRE && notice != null && notice.since <= clock.advance()
@@ -233,7 +242,7 @@ final class ForcedQuorum {
         }
         if (claim.purpose() != Purpose.INQUIRE) {
             decline("node " + peer + " has the same order, and a better claim");
-            boundUntil = clock.advance() + timeouts(AGREEMENT_TIMEOUTS);
+            boundUntil.put(peer, clock.advance() + timeouts(AGREEMENT_TIMEOUTS));
         }
         if (claim.purpose() == Purpose.BIND) {
             site.witness().revoke();
@@ -254,12 +263,17 @@ final class ForcedQuorum {
                 && open.agreed.keySet().containsAll(needed(open, run)) && !isBare(open, run) && !mayMissNodes(open);
         var terms = new Request.Terms(binding ? Purpose.BIND : Purpose.ANNOUNCE,
                 Claims.peers(site, run).stream().filter(open::isGone).toList());
+        // A node that was stopped just before the order counts as heard for this long.
+        boolean isEarly = now - open.since <= site.timing().solitude();
         for (int node : Claims.audience(site, run)) {
             boolean settled = binding ? open.bound.contains(node) : open.agreed.containsKey(node);
             if (settled || !open.awaited.add(node)) continue;
             Claims.put(site, run, node, terms).whenComplete((verdict, _) -> {
                 open.awaited.remove(node);
-                if (verdict != null && notice == open && !decided) hear(open, node, verdict, binding);
+                if (verdict == null || (isEarly && Claims.stillHears(verdict))) return;
+                if (notice == open && !decided) hear(open, node, verdict, binding);
+                else if (notice == null && verdict.agrees() && verdict.supports(site.roster().newestVersion()))
+                    release(node);
             });
         }
     }

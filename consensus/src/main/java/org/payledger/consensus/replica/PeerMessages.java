@@ -65,6 +65,10 @@ final class PeerMessages {
             case Request.Compare _ -> run == null
                     ? Jobs.refusal(LocalReplica.NOT_RUNNING)
                     : CompletableFuture.completedFuture(Wire.LINEAGES.encode(lineage));
+            case Request.Release _ -> {
+                order.releasedBy(from);
+                yield answer(Request.Answer.AGREED);
+            }
             case Request.Whence _ -> CompletableFuture.completedFuture(OriginFile.CODEC.encode(replica.origin()));
             case Request.OfCheckpoint part ->
                 run == null ? Jobs.refusal(LocalReplica.NOT_RUNNING) : run.checkpointer.serve(part);

@@ -78,6 +78,10 @@ sealed interface Request {
     @Tag(9)
     record Whence() implements Request {}
 
+    /** Says that the sender's order has been declined, so that the peer may take one. Release 0.6.0 refuses it. */
+    @Tag(10)
+    record Release() implements Request {}
+
     /** What is asked about a checkpoint. */
     enum Part {
         MANIFEST,
