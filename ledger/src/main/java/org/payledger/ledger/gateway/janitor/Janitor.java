@@ -70,6 +70,7 @@ public final class Janitor {
     private final int shard;
     private final List<Chore> chores;
     private final Reclaimer reclaimer;
+    private final Summer summer;
     private final SettledNotices settled;
     private @Nullable LossRecovery mender;
     private @Nullable OldLossReview review;
@@ -90,9 +91,9 @@ public final class Janitor {
         settled = new SettledNotices(gateway, shard);
         StrayLinks strayLinks = new StrayLinks(calls, shard, gateway.rules().idleMicros());
         SharedHorizon horizon = new SharedHorizon(gateway);
-        Summer summer = new Summer(calls, shard);
+        summer = new Summer(calls, shard);
         chores = List.of(new Chore(
-                cursor -> calls.write(shard, new Command.Tick()).thenAccept(reply -> saw(reply, summer))
+                cursor -> calls.write(shard, new Command.Tick()).thenAccept(this::saw)
                         .thenApply(_ -> cursor)),
                 new Chore(SUMMED_PAGES_PER_RUN, _ -> summer.step().thenApply(more -> new byte[more ? 1 : 0])),
                 new Chore(BACKFILL_PAGES_PER_RUN, _ -> hasRecordsToIndex
@@ -136,6 +137,7 @@ public final class Janitor {
         if (mender == null || count != forcedQuorums) {
             mender = new LossRecovery(gateway, shard, count);
             review = new OldLossReview(gateway, shard);
+            summer.lookAgain();
         }
         forcedQuorums = count;
     }
@@ -155,7 +157,7 @@ public final class Janitor {
         chores.forEach(Chore::run);
     }
 
-    private void saw(Reply tick, Summer summer) {
+    private void saw(Reply tick) {
         if (tick instanceof Reply.Status(var status) && status.version() != null
                 && status.version() >= Calls.VERSION_6) {
             hasVersion6 = true;

@@ -27,6 +27,11 @@ final class Summer {
         lastPosition = position;
     }
 
+    /** A forced quorum may have lost the sums that were kept. */
+    void lookAgain() {
+        idleAt = null;
+    }
+
     /** Returns whether there is more to do. */
     CompletableFuture<Boolean> step() {
         if (lastPosition == 0 || (idleAt != null && Math.abs(lastPosition - idleAt) < Query.Summing.WORTH_KEEPING)) {

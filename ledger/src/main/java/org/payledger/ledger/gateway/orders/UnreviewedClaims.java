@@ -38,13 +38,14 @@ final class UnreviewedClaims {
                 : completedFuture(List.of()));
     }
 
-    /** A shard's fences name them, unless it may have lost some or came later. */
+    /** A shard's fences name them, unless it may have lost some or came later. A restore may have left one of those out. */
     private List<Integer> mayHaveBeenForced(Milestones own) {
         List<Milestones.Fence> fences = own.older().fences();
+        int known = Math.max(calls.shards(), own.shardsNamed());
         IntStream shards = own.older().oldLossMicros() != null || fences.isEmpty()
                 ? IntStream.range(0, calls.shards())
                 : fences.stream().mapToInt(Milestones.Fence::shard).distinct();
-        return shards.filter(shard -> !cleared.get(shard)).boxed().toList();
+        return shards.filter(shard -> shard < known && !cleared.get(shard)).boxed().toList();
     }
 
     private CompletableFuture<Boolean> check(Reply.Claimed lapsed, int shard) {
