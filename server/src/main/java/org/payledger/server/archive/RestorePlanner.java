@@ -226,8 +226,8 @@ public final class RestorePlanner {
 
     /**
      * A lineage that was given up may have run ahead of the one that took its place, or on beside it. It must not be restored with
-     * a shard that has heard from the other. A forcing that a checkpoint already had, and that no lineage here claims, is from
-     * before a restore that left its shard empty.
+     * a shard that has heard from the other. A forcing that a checkpoint already had, and that no lineage here claims, may be from
+     * before a restore that left an added shard empty.
      */
     private void requireOneHistory(List<Way> ways, long timeMicros) throws NotRestorable {
         for (Way way : ways) {
@@ -235,9 +235,15 @@ public final class RestorePlanner {
                 if (forcing.isOrder() || forcing.shard() >= ways.size()
                         || ways.get(forcing.shard()).end.forcings().contains(forcing))
                     continue;
-                boolean isClaimed = extents.get(forcing.shard()).stream().map(Extent::last).filter(Objects::nonNull)
-                        .anyMatch(last -> last.end().forcings().contains(forcing));
-                if (isClaimed || !way.start.forcings().contains(forcing)) {
+                Optional<Standing> claimant = extents.get(forcing.shard()).stream().map(Extent::last)
+                        .filter(Objects::nonNull).map(Chunk.Head::end).filter(end -> end.forcings().contains(forcing))
+                        .findFirst();
+                // A shard takes another's time with its news, so it had not heard of this before that one was first forced.
+                if (claimant.flatMap(end -> end.forcedMicros().stream().min(Long::compare))
+                        .filter(first -> timeMicros < first).isPresent())
+                    continue;
+                boolean mayBeInherited = forcing.shard() >= origin.genesis().shards() && restores() > 0;
+                if (claimant.isPresent() || !mayBeInherited || !way.start.forcings().contains(forcing)) {
                     throw new NotRestorable(
                             Times.format(timeMicros) + " cannot be restored, since it lies between a forced"
                                     + " quorum of shard " + forcing.shard() + " and its next checkpoint",

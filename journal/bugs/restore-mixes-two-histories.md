@@ -1,0 +1,15 @@
+# A restore took two shards from different sides of a forced quorum
+
+**Found by** seed 111000732 of those that end in a restore, on 603e0c56.
+
+**How it showed.** Two shards were forced, and then forced again on a rival. Only one of the rival's shards reached the archive. The restore took that one, and the other from the survivor that had been given up.
+Both answered 503 for good. Had they been mended by then, they would have served, each with a different memory of the other's keys.
+
+**Cause.** A forced quorum that a checkpoint knew of, and of which the archive had no lineage, was taken to be from before a restore that had left its shard empty.
+
+**Fix.** That is assumed only of an added shard, in a ledger that has been restored. Any other such time is refused, and `restore` goes back to one before it. For an added shard of a restored ledger the two cases still look alike.
+
+**A second bug in the same check.** Seeds 115000489 and 115000701 could restore no time at all. After an outage of the archive, one chunk reached from long before a forced quorum until after it, and every time in it was refused.
+A shard takes another's time with its news, so a time before a shard was first forced is now allowed.
+
+**Tests.** `MixedHistoriesTest`. The three seeds pass with the fixes laid over their commits.
