@@ -653,3 +653,36 @@ These are as strict, or stricter.
 | `ComingBackTest` damages the last log file, where it damaged an old one | The old story stays, and demands the repair with every entry |
 | `Bench` allows unsure votes, and `ReadBackTest` waits for the archive's identity | The bench always had them, and the race must still end both ways |
 | `StripeOrdersTest` tells its stories through `CardStory` | The old ones keep their checks, and gain one of each refund |
+
+## What 10,000 further seeds changed
+
+The developer who ran [those seeds](seeds-of-0.7.0.md), a model, made these changes. These are stricter.
+
+| Before | Now |
+|---|---|
+| The operator stopped a node with an empty "longer" copy | Gone. [The product is mended](bugs/orders-declined-for-stale-reasons.md) |
+| In a seed that loses nothing, a refusal for the archive's sake was not judged | It is, as in the others. A refusal from an earlier loss no longer makes the operator do without the archive |
+| The operator confirmed even wrong clocks | Only those that the command would accept |
+| Any damage excused an archive that could no longer be restored | One that does not open needs a damaged origin, and one with no time needs a damaged object of a shard |
+| A seed that could restore nothing had no check of its money | No key may have been answered with two transactions, unless a loss took the first. Such a seed does not count as a restore |
+
+In these the test itself was wrong. Each accepts something that it did not.
+
+| Seeds | What was wrong | Now |
+|---|---|---|
+| 90001001521, 90001003957, 110002211, 114000118 | A survivor was given up for a rival, and later forced again without the archive. The judge demanded the rival's payments of it | A lineage lacks what is answered after it was given up |
+| 115000254, 116000269 | A leader answered in the turn in which a leap of its clock deposed it. The judge never noted that entry, so it took the survivor to have it | It notes that turn too |
+| 90001004255 | The seed deleted the archive's last chunk while an order was open, which leaves no trace | The order must keep all that the archive still has or shows to be damaged |
+| 90002001641, 90002001209, 111000687 | The judge called three true reasons for a failed fetch false: a first chunk that came only afterwards, a lost origin, and a replica that had moved away | Each needs that fact in the simulation's own record |
+| 115000579 | The archive had only ever held times of a survivor, which was then given up for a rival. The judge demanded that those stay restorable | Only in that case may a sound archive hold no time |
+| 90002000057 | A debit may wait for a hold after clocks went back during a stop, but the judge allowed that only after jumps of days | It is allowed after any step back. Wherever a debit waits, the holds are now voided and an exact 402 is demanded, which is new |
+| 110002110, 90001003977 | A survivor that could make no claim stopped once the archive was back with its rival's, as it must. The operator had left | It stays until each survivor has claimed or stopped, and gives the order again |
+| 110001361 | The operator erased a rival, but never tried the copy again that the rival had declined | It does |
+
+These remain.
+
+- **The operator corrects tied clocks after 20 s.** Without that, 4 of about 1,500 seeds that end in a restore stalled: 115000518, 90006000331, 90006000483 and 90006000686. All pass with it.
+  An order needs every shard's leader, and one whose two clocks are tied has no time. To take either clock [was a bug](bugs/slightly-slow-clock-wins.md), so that wait is listed.
+- **The reboots that allow a check of the clocks need not have come at once.** Even so, a seed found [a needless check](bugs/quick-restarts-need-a-check-of-the-clocks.md).
+- **A fifth of the seeds that should end in a restore cannot.** In 200 of them, damage spoiled every time in 21, took the origin in 6, and left no time in 3. In 5 the archive had never caught up.
+- **The test of disputes still runs up to 40 seeds** until their money has moved four times.

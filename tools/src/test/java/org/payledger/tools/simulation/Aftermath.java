@@ -1,5 +1,6 @@
 package org.payledger.tools.simulation;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,7 @@ import org.payledger.tools.chaos.history.Views;
  * What must hold once a forced quorum has lost acknowledged writes and the ledger has mended itself. The model cannot
  * explain such a history, so this looks at the books that are left, and {@link Resending} at the keys.
  */
-record Aftermath(Cluster cluster, Callers callers, boolean clocksJumpedByDays) {
+record Aftermath(Cluster cluster, Callers callers, boolean holdsMayBeInDoubt) {
     /** Call it once every request has its answer, with the whole feed. */
     void check(List<List<Views.Transaction>> feed) {
         Map<String, Long> balances = new TreeMap<>();
@@ -26,29 +27,40 @@ record Aftermath(Cluster cluster, Callers callers, boolean clocksJumpedByDays) {
         require(snapshot.totals().values().stream().allMatch(total -> total == 0), snapshot + " sums to zero");
         Map<OpenAccount, Views.Account> shown = new LinkedHashMap<>();
         for (OpenAccount account : cluster.plan.people().accounts()) {
-            Views.Account read = callers.await(new Operation.ReadAccount(account.id(), null)).as(Views.Account.class);
+            Views.Account read = read(account);
             long posted = balances.getOrDefault(account.id(), 0L);
             require(read.balance() == posted && posted >= -account.creditLimit(),
                     read + " holds the feed's " + posted + ", within its limit");
             shown.put(account, read);
         }
+        List<OpenAccount> waiting = new ArrayList<>();
         shown.forEach((account, read) -> {
-            long available = Math.max(0, read.available());
-            boolean mayWait = clocksJumpedByDays && read.available() < read.balance() + account.creditLimit();
-            require(isRefused(Traffic.payOut(account, available + 1), mayWait),
-                    read + " can spend no more than it shows");
-            require(available == 0 || payOut(account, available) == 201, read + " can spend all that it shows");
-            long left = callers.await(new Operation.ReadAccount(account.id(), null)).as(Views.Account.class).balance();
-            require(left == read.balance() - available, read + " has paid only what it showed, and has " + left);
+            boolean mayWait = holdsMayBeInDoubt && read.available() < read.balance() + account.creditLimit();
+            if (!spendAll(account, read, "last ", mayWait)) waiting.add(account);
         });
+        if (waiting.isEmpty()) return;
+        feed.stream().flatMap(List::stream).filter(row -> row.type().equals("hold"))
+                .forEach(hold -> callers.send(new Operation.VoidHold("last void of " + hold.id(), hold.id())));
+        callers.awaitAnswers();
+        waiting.forEach(account -> spendAll(account, read(account), "freed ", false));
     }
 
-    /** A stop looks like a jump of the clocks, so after one a debit that needs a hold's funds may wait until that is voided. */
-    private boolean isRefused(Operation debit, boolean mayWait) {
+    /** Returns false if a larger debit waits, as one may that needs the funds of a hold in doubt, until that is voided. */
+    private boolean spendAll(OpenAccount account, Views.Account read, String keyPrefix, boolean mayWait) {
+        long available = Math.max(0, read.available());
         var answer = new CompletableFuture<Reply>();
-        insist(debit, mayWait, answer);
+        insist(Traffic.payOut(keyPrefix, account, available + 1), mayWait, answer);
         callers.awaitAnswers();
-        return answer.join().unknown() || answer.join().status() == 402;
+        require(answer.join().unknown() || answer.join().status() == 402, read + " can spend no more than it shows");
+        require(available == 0 || callers.await(Traffic.payOut(keyPrefix, account, available)).status() == 201,
+                read + " can spend all that it shows");
+        long left = read(account).balance();
+        require(left == read.balance() - available, read + " has paid only what it showed, and has " + left);
+        return !answer.join().unknown();
+    }
+
+    private Views.Account read(OpenAccount account) {
+        return callers.await(new Operation.ReadAccount(account.id(), null)).as(Views.Account.class);
     }
 
     private void insist(Operation debit, boolean mayWait, CompletableFuture<Reply> answer) {
@@ -61,10 +73,6 @@ record Aftermath(Cluster cluster, Callers callers, boolean clocksJumpedByDays) {
             else
                 callers.later(100, () -> insist(debit, mayWait, answer));
         });
-    }
-
-    private int payOut(OpenAccount account, long amount) {
-        return callers.await(Traffic.payOut(account, amount)).status();
     }
 
     static void require(boolean holds, String claim) {

@@ -10,6 +10,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Position;
 import org.payledger.server.archive.ArchiveSettings;
@@ -110,7 +112,7 @@ final class ArchivedCopies {
 
     private boolean namesAFault(String words) {
         return words.matches(".*simulated:[^:]*: timed out.*")
-                || (cluster.bucket.isDamaged && words.matches(".*simulated:[^:]* is (damaged|missing).*"));
+                || (cluster.bucket.isDamaged() && words.matches(".*simulated:[^:]* is (damaged|missing).*"));
     }
 
     /** That a copy lacks something is no excuse, since the fetch is there to bring it. */
@@ -119,7 +121,11 @@ final class ArchivedCopies {
         Optional<Extent> furthest = furthest(copy.shard());
         if (words.contains("still gets uploads")) return hasHadAnUpload(copy.shard(), askedNanos);
         if (words.contains("the shard has a leader")) return ledNanos.applyAsLong(copy.shard()) > askedNanos;
-        if (words.matches(".*(has no log of the shard|origin is missing).*") && furthest.isEmpty()) return true;
+        if (words.matches(".*(has no log of the shard|origin is missing).*")
+                && (furthest.isEmpty() || !hadALog(copy.shard(), askedNanos)))
+            return true;
+        if (words.contains("has yet to open its files")) return cluster.status(copy.node(), copy.shard()).isEmpty();
+        if (words.contains("is another archive")) return cluster.bucket.wasDamaged("/origin");
         if (answer.stage() == CopyRequest.Stage.UNDECIDED) {
             return furthest.filter(
                     extent -> extent.stretch().lineageId() != cluster.lineages.logOf(copy).lineage().id()).isPresent();
@@ -130,16 +136,36 @@ final class ArchivedCopies {
     }
 
     private boolean hasHadAnUpload(int shard, long sinceNanos) {
-        long sinceMillis = Machine.START.plusNanos(sinceNanos).toEpochMilli();
-        return cluster.bucket.store.objects.entrySet().stream().anyMatch(object -> object.getKey()
-                .contains("/shard-" + shard + "/") && object.getValue().modifiedMillis() >= sinceMillis);
+        return datesOf("/shard-" + shard + "/").anyMatch(date -> date >= millisAt(sinceNanos));
+    }
+
+    private boolean hadALog(int shard, long atNanos) {
+        return datesOf("/shard-" + shard + "/.*/log/").anyMatch(date -> date < millisAt(atNanos));
+    }
+
+    private LongStream datesOf(String namePart) {
+        return cluster.bucket.store.objects.entrySet().stream()
+                .filter(object -> object.getKey().matches(".*" + namePart + ".*"))
+                .mapToLong(object -> object.getValue().modifiedMillis());
+    }
+
+    private static long millisAt(long nanos) {
+        return Machine.START.plusNanos(nanos).toEpochMilli();
+    }
+
+    /** Whether a lineage's log now ends by an index and shows no damage, since the seed has deleted the rest. */
+    boolean wasCutTo(int shard, Lineage lineage, long index) {
+        return cluster.bucket.wasDamaged("/shard-" + shard + "/") && extentsOf(shard)
+                .filter(extent -> extent.stretch().lineageId() == lineage.id())
+                .allMatch(
+                        extent -> extent.damage() == null && (extent.last() == null || extent.last().last() <= index));
     }
 
     /** Whether the present lineage has claimed the shard after a copy's, in a sound archive that the copy's node knows of. */
     boolean bars(Holder copy) {
         try {
             ArchiveSettings settings = Maps.load(cluster.directoryOf(copy)).current().archive();
-            if (settings == null || settings.identity() == null || cluster.bucket.isDamaged) return false;
+            if (settings == null || settings.identity() == null || cluster.bucket.isDamaged()) return false;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -166,12 +192,16 @@ final class ArchivedCopies {
     }
 
     private Optional<Extent> furthest(int shard) {
+        return extentsOf(shard).filter(extent -> extent.last() != null)
+                .max(Comparator.comparing(Extent::stretch, Stretch.BY_RANK)
+                        .thenComparingLong(extent -> Objects.requireNonNull(extent.last()).last()));
+    }
+
+    private Stream<Extent> extentsOf(int shard) {
         try {
-            return new ClusterArchive(cluster.bucket.store, cluster.map().cluster()).shard(shard).survey().stream()
-                    .filter(extent -> extent.last() != null).max(Comparator.comparing(Extent::stretch, Stretch.BY_RANK)
-                            .thenComparingLong(extent -> Objects.requireNonNull(extent.last()).last()));
+            return new ClusterArchive(cluster.bucket.store, cluster.map().cluster()).shard(shard).survey().stream();
         } catch (IOException _) {
-            return Optional.empty();
+            return Stream.empty();
         }
     }
 

@@ -13,7 +13,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -45,11 +44,12 @@ final class Archives {
     private final boolean damages;
     private final @Nullable Eras eras;
     private final List<Moment> moments = new ArrayList<>();
-    private final Set<String> damaged = new TreeSet<>();
+    private final Set<String> damaged;
     /** For each deleted chunk, a name that is later than all its entries: the next chunk's, if there was one. */
     private final Map<String, String> deleted = new TreeMap<>();
     private boolean isSet;
-    private boolean wasRestorable;
+    /** How many quorums had been forced when the archive first held a time, or -1. */
+    private int forcingsWhenRestorable = -1;
     private boolean isCalm;
     private boolean hasRelented;
 
@@ -57,6 +57,7 @@ final class Archives {
     Archives(Cluster cluster, boolean evicts) {
         this.cluster = cluster;
         bucket = cluster.bucket;
+        damaged = bucket.damaged;
         random = cluster.scheduler.random().split();
         isOn = random.nextInt(3) == 0 || ALWAYS || evicts;
         hasFaults = random.nextInt(4) != 0;
@@ -137,9 +138,12 @@ final class Archives {
      */
     void restoreNewest(Backups backups, History history, Consumer<String> log) {
         RestorePlanner planner = plannerIfRestorable();
-        Aftermath.require(planner != null || !wasRestorable || !damaged.isEmpty(),
-                "a sound archive that has caught up stays restorable");
-        if (planner == null) return;
+        if (planner == null) {
+            boolean opens = bucket.planner(cluster.map()).isPresent();
+            Aftermath.require(!heldAKeptTime() || bucket.wasDamaged(opens ? "/shard-" : "/origin"),
+                    "an archive that has caught up stays restorable, unless its origin or a shard's object is damaged");
+            return;
+        }
         for (long limit = Long.MAX_VALUE; latestIn(planner, limit).isPresent();) {
             long time = latestIn(planner, limit).orElseThrow();
             try {
@@ -159,6 +163,12 @@ final class Archives {
                                 .orElse(-1);
             }
         }
+    }
+
+    /** The times of a survivor go with it if it is given up for a rival. */
+    private boolean heldAKeptTime() {
+        return forcingsWhenRestorable == 0
+                || (forcingsWhenRestorable > 0 && !cluster.diary.reached.contains(Rare.FORCED_ON_A_RIVAL));
     }
 
     private static OptionalLong latestIn(RestorePlanner planner, long limitMicros) {
@@ -210,7 +220,8 @@ final class Archives {
     private void tick() {
         if (hasRelented) return;
         noteMoment();
-        wasRestorable = wasRestorable || plannerIfRestorable() != null;
+        if (forcingsWhenRestorable < 0 && plannerIfRestorable() != null)
+            forcingsWhenRestorable = cluster.lineages.forcings();
         if (eras != null) eras.tick();
         if (hasFaults && !isCalm && random.nextInt(6) == 0) strike();
         if (damages && random.nextInt(8) == 0) damage();
@@ -241,7 +252,6 @@ final class Archives {
         String name = names.get(random.nextInt(names.size()));
         cluster.diary.note("FAULT: " + name + " is damaged");
         damaged.add(name);
-        bucket.isDamaged = true;
         if (random.nextBoolean()) {
             bucket.store.objects.remove(name);
             String folder = name.substring(0, name.lastIndexOf('/') + 1);

@@ -148,7 +148,7 @@ final class Backups {
             }
             boolean clocksWentBack = cluster.isGivenUp
                     && point.timeMicros() > ArchiveScript.micros(Machine.START.plusNanos(cluster.scheduler.nowNanos()));
-            new Aftermath(restored, traffic.callers, cluster.clocksJumpedByDays() || clocksWentBack).check(feed);
+            new Aftermath(restored, traffic.callers, cluster.mayDoubtHolds() || clocksWentBack).check(feed);
             return OptionalLong.empty();
         }
     }

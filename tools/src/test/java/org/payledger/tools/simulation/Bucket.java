@@ -31,7 +31,8 @@ final class Bucket {
     final Set<Integer> elsewhere = new TreeSet<>();
     /** For some locations, what each node finds there. */
     final Map<String, IntFunction<ObjectStore>> apart = new TreeMap<>();
-    boolean isDamaged;
+    /** The objects that the seed has deleted or altered, even if they have been repaired since. */
+    final Set<String> damaged = new TreeSet<>();
     /** Added to the dates of new objects. */
     Duration dateShift = Duration.ZERO;
     Duration chunkEvery = Archiving.DEFAULT.chunkEvery();
@@ -64,6 +65,14 @@ final class Bucket {
         } catch (IOException _) {
             return Optional.empty();
         }
+    }
+
+    boolean isDamaged() {
+        return !damaged.isEmpty();
+    }
+
+    boolean wasDamaged(String namePart) {
+        return damaged.stream().anyMatch(name -> name.contains(namePart));
     }
 
     /** Whether a node may have failed in its last reading of the claims. */

@@ -200,7 +200,7 @@ final class Callers implements Caller {
         }
         // A debit's answer names no command, but the status does.
         if ((why.contains("cluster advance-time") || why.contains("the time is in doubt"))
-                && ledger.mayLackMonotonicClocks()) {
+                && ledger.mayLackMonotonicClocks() && ledger.wouldClocksPassACheck()) {
             asOperator(Gateway::confirmClocks);
         }
     }

@@ -246,8 +246,10 @@ final class Cluster {
                 .filter(id -> machine(id).process() == null).boxed().toList();
     }
 
-    boolean clocksJumpedByDays() {
-        return ids().stream().flatMap(id -> machine(id).shifts().stream()).anyMatch(shift -> shift.by().toDays() != 0);
+    /** A jump ahead looks like a stop, and clocks that go back during one have not measured it. */
+    boolean mayDoubtHolds() {
+        return ids().stream().flatMap(id -> machine(id).shifts().stream())
+                .anyMatch(shift -> shift.by().toDays() != 0 || shift.by().isNegative());
     }
 
     void isolate(int id) {

@@ -13,7 +13,7 @@ enum Fate {
     LACKS_A_FORCING("lacks an earlier forced quorum, which"), IS_HALF_REBUILT("since it was still being rebuilt"),
     ANOTHER_SHARD_LACKS("runs without"),
     SHARD_IS_GONE("no replica of shard"), HOLDS_NOTHING("holds nothing"),
-    PEER_HAS_MORE("has more of its log|has heard of a forced quorum"), PEER_IS_REBUILT("being rebuilt"),
+    PEER_HAS_MORE("has more of its log"), PEER_IS_REBUILT("being rebuilt"),
     PEER_HAS_THE_ORDER("a better claim"),
     RIVAL_RUNS("from another forced quorum. Stop"), HAS_A_LEADER("leads it|knows a leader"),
     NODE_IS_SILENT("do not answer"), NODE_IS_BACK("taken for gone"),

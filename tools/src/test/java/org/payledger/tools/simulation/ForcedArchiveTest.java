@@ -97,7 +97,7 @@ final class ForcedArchiveTest {
         String last = archive.store.namesWith("/log/").getLast();
         byte[] bytes = Objects.requireNonNull(archive.store.objects.get(last)).bytes();
         bytes[inItsHead ? 20 : bytes.length - 1] ^= 1;
-        archive.bucket.isDamaged = true;
+        archive.bucket.damaged.add(last);
         assertThat(archive.fetchCopy(2, 0).toString()).contains(last + " is damaged");
         assertDeclined("--archive none");
         script.terms = ArchiveTerms.WITHOUT;

@@ -67,6 +67,7 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
         // A leader that has lost its majority takes a second to notice.
         runFor(random.nextInt(2000, 6000));
         Set<Integer> refused = new HashSet<>();
+        long firstNanos = cluster.scheduler.nowNanos();
         for (int tries = 0, voided = 0; tries - voided < 5 && tries < 20 && !leaderless().isEmpty(); tries++) {
             // At first the survivors may be out of each other's reach too.
             if (tries == 0 && random.nextBoolean())
@@ -74,7 +75,8 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
             Map<Holder, NodeProcess> ordered = new HashMap<>();
             for (int shard : leaderless()) {
                 for (NodeProcess node : cluster.running()) {
-                    if (tries > 0 && wasRefusedForTheArchive(node.id, shard)) refused.add(shard);
+                    if (tries > 0 && wasRightlyRefusedForTheArchive(new Holder(node.id, shard), firstNanos))
+                        refused.add(shard);
                     order(node.id, shard, refused.contains(shard));
                     var copy = new Holder(node.id, shard);
                     if (cluster.hasUnreadOrder(copy)) ordered.put(copy, node);
@@ -144,15 +146,19 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
     /** @param wasRefused whether an earlier order for this shard and loss could not use the archive */
     private void order(int id, int shard, boolean wasRefused) {
         List<Integer> gone = cluster.stopped();
-        boolean doesWithout = wasRefused || !cluster.bucket.failing.isEmpty()
-                || wasRefusedForTheArchive(id, shard);
+        boolean doesWithout = wasRefused || !cluster.bucket.failing.isEmpty();
         // The operator's map may be out of date.
         cluster.order(id, shard, gone, id % 2 == 0 ? cluster.firstMapOf(id) : cluster.map(),
                 doesWithout ? ArchiveTerms.WITHOUT : ArchiveTerms.BY_THE_MAP);
     }
 
-    private boolean wasRefusedForTheArchive(int id, int shard) {
-        return cluster.answerToOrder(new Holder(id, shard)).orElse("").contains("The archive of shard");
+    /** It throws if the refusal's reason is false. */
+    private boolean wasRightlyRefusedForTheArchive(Holder copy, long sinceNanos) {
+        String why = cluster.answerToOrder(copy).orElse("");
+        if (!why.contains("The archive of shard")) return false;
+        if (!new ArchivedCopies(cluster, random).explains(copy, why, sinceNanos))
+            throw new AssertionError("An order is declined for a false reason: " + copy + ": " + why + "\n" + cluster);
+        return true;
     }
 
     private void runFor(long millis) {

@@ -351,6 +351,22 @@ final class LedgerTimeTest extends LedgerTimeScript {
         assertThat(cluster.machine(0).wallMicros() - paid.time()).isLessThan(1_000_000);
     }
 
+    @Test
+    @KnownIssue(symptom = "cluster advance-time")
+    void twoQuickRestartsOfAllNodesNeedNoOperator() {
+        Cluster cluster = started(Plan.calm());
+        openAccounts(cluster);
+        Order capture = captureOf(cluster, "hold", HOLD_SECONDS);
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        for (int stop = 0; stop < 2; stop++) {
+            cluster.ids().forEach(id -> cluster.machine(id).kill());
+            cluster.ids().forEach(cluster::start);
+            cluster.demand("a leader", () -> !cluster.leadersOf(0).isEmpty());
+            assertApplied(cluster, "top-up " + stop, new Order.Transfer("funding:USD", "ann", 1, "USD", Metadata.NONE));
+        }
+        assertApplied(cluster, "capture", capture);
+    }
+
     private static List<Integer> followersOf(Cluster cluster) {
         return cluster.ids().stream().filter(id -> !cluster.leadersOf(0).contains(id)).toList();
     }

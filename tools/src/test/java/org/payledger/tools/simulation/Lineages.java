@@ -1,5 +1,7 @@
 package org.payledger.tools.simulation;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,12 +16,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.Arbiter.History;
 import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Position;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.archive.Claims;
+import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.host.ShardHost;
 import org.payledger.tools.chaos.history.Window;
@@ -91,6 +96,9 @@ final class Lineages {
         if (cluster.invariants.mayBeRotten(node.id)) return;
         var holder = new Holder(node.id, host.number());
         if (status.caughtUp()) applied.put(holder, new Progress(status.forcedQuorums(), status.appliedIndex()));
+        // A leader may answer in the turn in which it stops leading.
+        Branch ledBefore = before.phase() == Phase.LEADING ? led.get(holder) : null;
+        if (ledBefore != null) ledBefore.reached.putIfAbsent(status.appliedIndex(), now());
         if (status.phase() != Phase.LEADING) return;
         if (before.phase() != Phase.LEADING) led.remove(holder);
         StoredLog told = countedOn.remove(holder.shard());
@@ -234,6 +242,16 @@ final class Lineages {
                 .namesWith("/claims/shard-" + shard + "-" + HexFormat.of().toHexDigits(lineage.id())).isEmpty();
     }
 
+    boolean hasOnlyARivalsClaim(int shard) {
+        try {
+            Claims claims = Claims.in(new ClusterArchive(cluster.bucket.store, cluster.map().cluster()));
+            return !cluster.bucket.wasDamaged("/claims/") && latestOf(shard)
+                    .filter(own -> !claims.admit(shard, new History(own.forcedQuorums(), own.id()))).isPresent();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private boolean lacksAClaim(Holder copy) {
         StoredLog log = logOf(copy);
         ClusterMap map = cluster.process(copy.node()).map();
@@ -337,7 +355,7 @@ final class Lineages {
         forcedShards.add(copy.shard());
         countedOn.remove(copy.shard());
         countedOnBy.remove(copy.shard());
-        latest.put(copy.shard(), branch);
+        makeLatest(copy.shard(), branch);
         return branch;
     }
 
@@ -352,7 +370,13 @@ final class Lineages {
         // The operator has vouched that any other lineage of this shard is gone, whatever becomes of the copy's own order.
         if (latest.getOrDefault(copy.shard(), order.from).equals(order.from)) return;
         losses.add(new Loss(copy.shard(), new Window(order.heldUntil, now())));
-        latest.put(copy.shard(), order.from);
+        makeLatest(copy.shard(), order.from);
+    }
+
+    /** The lineage that is given up lacks all that is answered from now on. */
+    private void makeLatest(int shard, Branch branch) {
+        Branch givenUp = latest.put(shard, branch);
+        if (givenUp != null) givenUp.reached.putIfAbsent(Long.MAX_VALUE, now());
     }
 
     private void noteCrossings(int shard, Branch forced) {

@@ -64,6 +64,7 @@ final class Losses {
         // A survivor may lead for a moment before a rival overrules it, and an order may need some node to be stopped.
         for (int round = 0; round < 2; round++) {
             cluster.await(cluster::isWell, Duration.ofSeconds(10));
+            rescue.awaitClaims();
             rescue.force(() -> false);
             bringAllBack();
         }

@@ -101,7 +101,8 @@ final class Orders {
                 fate = Fate.OBEYED;
                 Lineage forced = truth.logOf(order.copy).lineage();
                 Aftermath.require(order.terms.equals(ArchiveTerms.WITHOUT) || !forced.overrules(order.lineage)
-                        || forced.fromIndex() >= order.archivedIndex,
+                        || forced.fromIndex() >= order.archivedIndex
+                        || archived.wasCutTo(order.copy.shard(), order.lineage, forced.fromIndex()),
                         order.copy + " is forced with all that the archive holds, which is up to "
                                 + order.archivedIndex);
             } else if (status == null) {

@@ -34,7 +34,7 @@ final class Rescue {
     private final Set<Holder> outdated = new HashSet<>();
     /** The shards whose last order was declined beside a copy from another forced quorum. */
     private final Set<Integer> atOdds = new HashSet<>();
-    /** For some shards, a survivor that was declined for a longer copy, though that lacks a forced quorum, or has only heard of one. */
+    /** For some shards, a survivor that was declined for a longer copy, though that lacks a forced quorum. */
     private final Map<Integer, Holder> hidden = new HashMap<>();
     private final Map<Integer, Long> retryNanos = new HashMap<>();
     /** When each node that may still hold an abandoned copy was started. */
@@ -97,6 +97,12 @@ final class Rescue {
         traffic.burst(10_000);
         cluster.scheduler.runFor(Duration.ofSeconds(10));
         isAway = false;
+    }
+
+    /** A survivor that could make no claim stops once it reads a rival's, and the runbook then has the order given again. */
+    void awaitClaims() {
+        cluster.demand("a claim or a stop of each survivor", () -> orders.shards()
+                .noneMatch(shard -> !needsALeader(shard) && cluster.lineages.hasOnlyARivalsClaim(shard)));
     }
 
     void finish() {
@@ -171,10 +177,7 @@ final class Rescue {
         if (fate == Fate.RIVAL_RUNS) atOdds.add(copy.shard());
         if (fate == Fate.PEER_HAS_MORE
                 && (cluster.lineages.isOfTheLatest(copy) || cluster.lineages.latestOf(copy.shard()).isEmpty())
-                && rivalsAheadOf(copy).stream().anyMatch(
-                        rival -> outdated.contains(rival) || (cluster.lineages.isOfTheLatest(copy)
-                                && cluster.lineages.logOf(rival).last().index() == 0
-                                && cluster.lineages.logOf(copy).lineage().forcedQuorums() == 0)))
+                && rivalsAheadOf(copy).stream().anyMatch(outdated::contains))
             hidden.put(copy.shard(), copy);
     }
 
@@ -203,6 +206,7 @@ final class Rescue {
         if (cluster.running().size() + cluster.stopped().size() < cluster.ids().size()) return;
         if (atOdds.remove(shard)) {
             eraseRivals(shard);
+            declined.removeIf(copy -> copy.shard() == shard);
             return;
         }
         Holder survivor = hidden.remove(shard);

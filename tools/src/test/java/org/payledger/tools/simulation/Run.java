@@ -110,7 +110,7 @@ final class Run {
                 ? traffic.readEverything().feed()
                 : new Resending(cluster, traffic, earlier).check(
                         success -> !cluster.lineages.mayHaveLost(Resending.shardOf(success.reply()), success.window()));
-        new Aftermath(cluster, traffic.callers, cluster.clocksJumpedByDays()).check(feed);
+        new Aftermath(cluster, traffic.callers, cluster.mayDoubtHolds()).check(feed);
         audits.startAfresh();
         // Without the payouts that have just emptied the accounts.
         return new History(earlier, List.of(), traffic.readEverything().feed(), traffic.history(feed).rules());
@@ -131,6 +131,7 @@ final class Run {
             endure();
             return true;
         } catch (Losses.EverythingLost _) {
+            new Stranding(cluster, traffic).checkAnswers();
             return false;
         } catch (Cluster.Stall stall) {
             var stranding = new Stranding(cluster, traffic);

@@ -50,6 +50,11 @@ interface SimulatedLedger {
         return false;
     }
 
+    /** Whether {@code cluster advance-time} would accept the nodes' clocks. */
+    default boolean wouldClocksPassACheck() {
+        return true;
+    }
+
     /** Whether a stop may have had no monotonic clock to measure it. Bare shards have none. */
     default boolean mayLackMonotonicClocks() {
         return true;

@@ -77,8 +77,13 @@ record Stranding(Cluster cluster, Traffic traffic) {
         Aftermath.require(!Collections.disjoint(unmended(), unmended), "a stranded shard goes on refusing");
         List<Recorded> journals = journals();
         checkNothingElseIsLost(journals);
+        if (!cluster.plan.shortKeys()) checkNoKeyPaidTwice(journals);
+        checkAnswers();
+    }
+
+    /** It needs no node to run. */
+    void checkAnswers() {
         if (cluster.plan.shortKeys()) return;
-        checkNoKeyPaidTwice(journals);
         Map<String, Exchange> firstOfKey = new HashMap<>();
         for (Exchange success : keyed().stream().filter(exchange -> exchange.reply().succeeded()).toList()) {
             Exchange first = firstOfKey.computeIfAbsent(((Operation.Keyed) success.operation()).key(), _ -> success);

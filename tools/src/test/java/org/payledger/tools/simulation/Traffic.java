@@ -165,14 +165,14 @@ final class Traffic {
     private void spendExactly(OpenAccount account) {
         callers.send(new ReadAccount(account.id(), null), reply -> {
             long available = Math.max(0, reply.as(Views.Account.class).available());
-            callers.send(payOut(account, available + 1), _ -> {
-                if (available > 0) callers.send(payOut(account, available));
+            callers.send(payOut("last ", account, available + 1), _ -> {
+                if (available > 0) callers.send(payOut("last ", account, available));
             });
         });
     }
 
-    static Transfer payOut(OpenAccount account, long amount) {
-        return new Transfer("last " + amount + " of " + account.id(), account.id(), "funding:" + account.currency(),
+    static Transfer payOut(String keyPrefix, OpenAccount account, long amount) {
+        return new Transfer(keyPrefix + amount + " of " + account.id(), account.id(), "funding:" + account.currency(),
                 amount, account.currency());
     }
 

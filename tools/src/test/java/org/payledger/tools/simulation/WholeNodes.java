@@ -107,6 +107,15 @@ record WholeNodes(Cluster cluster) implements SimulatedLedger {
         return cluster.wasRecovered;
     }
 
+    /** With no faults, as in a restored cluster, the operator's clock is the nodes'. */
+    @Override
+    public boolean wouldClocksPassACheck() {
+        long truth = ArchiveScript.micros(Machine.START.plusNanos(cluster.scheduler.nowNanos()));
+        return cluster.plan.faults().isEmpty() || cluster.running().stream()
+                .mapToLong(node -> node.machine.wallMicros() - truth)
+                .allMatch(aheadMicros -> aheadMicros >= -1_000_000 && aheadMicros <= 60_000_000);
+    }
+
     @Override
     public boolean mayLackMonotonicClocks() {
         return cluster.wasRecovered || cluster.ids().stream().filter(id -> cluster.machine(id).hasRebooted())
