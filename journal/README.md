@@ -156,3 +156,4 @@ its test. Those that are still open say so.
 | [What the rules of version 6 cost](cost-of-0.6.0.md) | A payment's CPU and latency beside 0.5.0, below its peak and past it |
 | [Seeds on the way to 0.5.0](seeds-of-0.5.0.md) | The large runs of each simulation, and what failed |
 | [Seeds on the way to 0.6.0](seeds-of-0.6.0.md) | Forced quorums crossed with second losses, growth and wrong clocks, and what failed |
+| [Seeds on the way to 0.7.0](seeds-of-0.7.0.md) | The runs since the archive holds claims, what they cost, and what failed |

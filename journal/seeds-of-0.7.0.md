@@ -1,0 +1,48 @@
+# Seeds on the way to 0.7.0
+
+A release needs 10,000 new seeds of losses and 3,000 that end in a restore to pass, after the last change to recoveries. **No run here has shown that yet.**
+
+```sh
+JAVA_OPTS=-Dsimulation.losses=true tools/drills/simulate.sh 90010000000 10000
+JAVA_OPTS="-Dsimulation.losses=true -Dsimulation.restore=true" tools/drills/simulate.sh 90011000000 4000
+```
+
+The first takes about 620 core-minutes and the second 190, on shared cores, with up to 1.7 GB for each JVM. Only the seeds that reach `RESTORED_IN_PLACE_OF_AN_ORDER` count as restores, which is 78%.
+
+## The runs
+
+Each was stopped early. The counts are of batches that had ended, and the failures include those of the others.
+
+| Code | First seeds | Losses | Meant to restore | Restored | All faults | Failed |
+|---|---|---|---|---|---|---|
+| 603e0c56 | 110000000, 111000000, and 90001000000 to 90003000000 | 6,600 | 3,600 | 2,815 | 900 | 38 |
+| A draft in which the operator left tied clocks alone | 114000000, 115000000, 90005000000 and 90006000000 | 900 | 1,800 | 1,425 | | 10 |
+| A draft with all the fixes to the product that are below | 116000000, 117000000, and 90007000000 to 90009000000 | 2,000 | 1,600 | 1,256 | 400 | 4 |
+
+With that last draft, 150 seeds with a forced quorum that loses nothing passed too, and 150 with jumps of all clocks.
+
+70000500008, 70000600016, 70000600050, 70000700113 and 1000700228 had failed on earlier commits. They pass on 603e0c56 both ways, but may play differently there, so their first failures stay unexplained.
+
+## What failed
+
+No seed paid a key twice.
+
+| Seeds | In | Cause |
+|---|---|---|
+| 6 | The product | [Restored keys asked a missing shard](bugs/restored-keys-ask-a-missing-shard.md) |
+| 3 | The product | [A restore mixed two histories, or refused every time](bugs/restore-mixes-two-histories.md) |
+| 11 | The product | [Orders were declined for stale reasons](bugs/orders-declined-for-stale-reasons.md) |
+| 1 | The product | [The index of old charges was lost](bugs/lost-index-of-old-charges.md) |
+| 90003000396 | The product | A survivor stopped at the claim of its own earlier order, which it was still withdrawing. That is fixed, but the seed was not replayed |
+| 5 | The model | It did not know that the fees can lack the funds for a cart's refund |
+| 20 | The judge or the operator | [Each is listed](loosened-tests.md#what-10000-further-seeds-changed), but for 90005000218, which passes with the mended judge |
+
+These are open.
+
+| Seed | What is known |
+|---|---|
+| 90003000832 | [Two quick restarts need a check of the clocks](bugs/quick-restarts-need-a-check-of-the-clocks.md) |
+| 90009000002 | An empty replica took the lineage of a survivor that had been forced more often and given up. The shard then moved off its node, which never deletes it, since it looks later than the leader. A new shard was never founded, perhaps for that reason. To release any replica that has applied nothing is unsafe, since one with a log looks the same after a restart |
+| 90001001583 | A shard's every copy was declined for lacking a forced quorum, even the one on which two other shards had been forced. We do not know which forced quorum they remember |
+| 90007001548 | The orders did not end in two minutes. Not examined |
+| 90009000010 | The model rejects `refund_exceeds_payment` for a payment with two charges and two disputes. We do not know which is right |
