@@ -20,7 +20,7 @@ final class MixedHistoriesTest {
             script.runFor(60);
             archive.depositAndShip();
             script.kill(0, 1);
-            archive.cluster.machine(2).shiftClock(Duration.ofSeconds(-60));
+            archive.cluster.machine(2).shiftClock(Duration.ofMinutes(-1));
             archive.bucket.failing.put(2, 1.0);
             script.start(2);
             script.terms = ArchiveTerms.WITHOUT;
