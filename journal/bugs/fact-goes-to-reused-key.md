@@ -35,3 +35,7 @@ reuse a key. Searching the journal reads every shard's whole history for each no
 
 **What that fix broke.** An independent tester, a model, found that such a ledger also refused a success by key that named its charge, so new card payments stayed pending. A charge in the ledger's
 own format has no age. Successes are now spared whatever their form (`BackfillTest.aLedgerWithUntracedKeysStillTakesAChargesSuccessByKey`).
+
+That spared too much, as another tester, a model, saw once: an old success with a smaller total gave the rest of the new payment back.
+One whose total is not the payment's amount is now listed (`BackfillTest.butNotOneForAnotherAmount`), so such a ledger needs the id for a
+partial capture. One for the same amount looks exactly like the new payment's own, and still confirms it. The test after that one pins this.

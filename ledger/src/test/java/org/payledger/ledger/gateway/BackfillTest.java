@@ -31,6 +31,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.UntracedKeys;
 import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.testkit.KnownIssue;
 
 /** Once it is finalized, a ledger treats what it did before version 5 as that version would have. */
 final class BackfillTest extends LedgerScript {
@@ -81,6 +82,26 @@ final class BackfillTest extends LedgerScript {
         assertThat(world.await(gateway.notifyByKey(key, new Notice.Captured(charge), () -> true)))
                 .isEqualTo(Delivery.APPLIED);
         assertThat(refund(key)).isEqualTo(Delivery.UNKNOWN_PAYMENT);
+    }
+
+    @Test
+    void butNotOneForAnotherAmount() {
+        assertThat(captureUnderAnUntracedKey(30)).isEqualTo(Delivery.UNKNOWN_PAYMENT);
+    }
+
+    @Test
+    @KnownIssue(symptom = "the old payment's success.*APPLIED")
+    void anOldPaymentsSuccessDoesNotConfirmTheNextOneOfItsUntracedKey() {
+        assertThat(captureUnderAnUntracedKey(100)).as("the old payment's success").isEqualTo(Delivery.UNKNOWN_PAYMENT);
+    }
+
+    private Delivery captureUnderAnUntracedKey(long total) {
+        open(RuleVersion.LATEST);
+        sweepAfter(40 * DAY);
+        for (int shard = 0; shard < 4; shard++)
+            world.send(shard, UntracedKeys.set(Register.UNSET, true));
+        submit(key, payment(ann, shop, 100, 0));
+        return world.await(gateway.notifyByKey(key, new Notice.Captured(Charge.own("old", total)), () -> true));
     }
 
     @Test

@@ -58,10 +58,14 @@ public final class KeyReuse {
     /** On the key's owner: replies like {@link #search} whether the notice could as well be about a use of the key that has expired. */
     public Reply screen(KeyHash key, Notice notice) {
         boolean collects = notice instanceof Notice.Captured || notice instanceof Notice.Processing;
-        if (isAgeless(notice) && !collects && UntracedKeys.exist(new Registers(store).get(UntracedKeys.REGISTER)))
+        if (isAgeless(notice) && !collects && hasUntracedKeys())
             return Reply.ABSENT;
         if (header.follows(RuleVersion.V0_6)) return search(new Command.SettleKey(key, List.of(), List.of()));
         return wasAmbiguousAtVersion5(key, notice) ? Reply.ABSENT : Reply.OK;
+    }
+
+    private boolean hasUntracedKeys() {
+        return UntracedKeys.exist(new Registers(store).get(UntracedKeys.REGISTER));
     }
 
     /** See {@link EarlierUses#search}. */
@@ -104,6 +108,10 @@ public final class KeyReuse {
         long amount = amountOf(payment);
         Charge named = Notice.chargeOf(notice);
         if (named != null && named.hasOwnFormat() && isStale(listed, payment.time())) return true;
+        if (notice instanceof Notice.Captured(Charge charge, _) && isAgeless(notice) && charge.captured() != 0
+                && charge.captured() != amount && hasUntracedKeys()) {
+            return true;
+        }
         return switch (notice) {
             case Notice.Plain(Fact fact, long time) ->
                 (fact.amount() > amount && hasRunForAKeysLife()) || isStale(time, payment.time())
