@@ -14,11 +14,14 @@ import org.payledger.codec.Since;
  * @param trusted whether the account is known to speak for this payment. Another may only have the same key by chance
  * @param ownFormat present if a notice in the ledger's own format named it. It is then in the payment's currency, and has no age
  * @param release of a partial capture, the refunds that were taken for the report of its rest
- * @param departed present in the failure that is sent to a key which the charge no longer names
+ * @param move present in the notice that tells a key that the charge no longer names it, or does again
  */
 public record Charge(String account, String id, String currency, long amount, long captured, long created,
         boolean trusted, @Since(6) @Nullable Boolean ownFormat, @Since(7) @Nullable Release release,
-        @Since(7) @Nullable Boolean departed) {
+        @Since(7) @Nullable Move move) {
+    /** @param time ledger time, which orders the moves of one charge */
+    public record Move(long time, boolean away) {}
+
     public Charge(String account, String id, String currency, long amount, long captured, long created,
             boolean trusted) {
         this(account, id, currency, amount, captured, created, trusted, null, null, null);
@@ -35,11 +38,11 @@ public record Charge(String account, String id, String currency, long amount, lo
     }
 
     public Charge with(Release rest) {
-        return new Charge(account, id, currency, amount, captured, created, trusted, ownFormat, rest, departed);
+        return new Charge(account, id, currency, amount, captured, created, trusted, ownFormat, rest, move);
     }
 
-    public Charge asDeparted() {
-        return new Charge(account, id, currency, amount, captured, created, trusted, ownFormat, release, true);
+    public Charge with(Move latest) {
+        return new Charge(account, id, currency, amount, captured, created, trusted, ownFormat, release, latest);
     }
 
     /** Whether it is a named charge of which no captured total is known. */

@@ -1,8 +1,8 @@
 package org.payledger.ledger.model;
 
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Since;
@@ -28,13 +28,19 @@ public sealed interface Notice {
         };
     }
 
-    /** Of those that waited for a key's payment, the ones whose charges have not {@linkplain Charge#departed left} that key. */
+    /** Of those that waited for a key's payment, the ones whose charges have not {@linkplain Charge#move left} that key. */
     static List<Notice> withoutDeparted(List<Notice> waiting) {
-        Set<String> departed = waiting.stream().flatMap(notice -> Stream.ofNullable(chargeOf(notice)))
-                .filter(charge -> charge.departed() != null).map(Charge::id).collect(Collectors.toSet());
-        return waiting.stream()
-                .filter(notice -> Stream.ofNullable(chargeOf(notice)).map(Charge::id).noneMatch(departed::contains))
-                .toList();
+        Map<String, Charge.Move> latest = new HashMap<>();
+        for (Notice notice : waiting) {
+            Charge charge = chargeOf(notice);
+            if (charge != null && charge.move() != null)
+                latest.merge(charge.id(), charge.move(), (one, next) -> next.time() >= one.time() ? next : one);
+        }
+        if (latest.isEmpty()) return waiting;
+        return waiting.stream().filter(notice -> Stream.ofNullable(chargeOf(notice))
+                .flatMap(charge -> Stream.concat(Stream.ofNullable(charge.move()),
+                        Stream.ofNullable(latest.get(charge.id()))))
+                .noneMatch(Charge.Move::away)).toList();
     }
 
     /** Whether it says that the processor has taken money, as a refund or a dispute implies too. */

@@ -234,10 +234,15 @@ final class ChargeFile {
     }
 
     /** The name that the charge has now does not vouch for it under that key. */
-    Notice failureUnderLeftKey(boolean version7) {
+    Notice failureUnderLeftKey(boolean version7, long now) {
         String currency = state.currency().isEmpty() ? all().getFirst().currency() : state.currency();
         Charge charge = charge(currency, false);
-        return new Notice.Failed(version7 ? charge.asDeparted() : charge);
+        return new Notice.Failed(version7 ? charge.with(new Charge.Move(now, true)) : charge);
+    }
+
+    /** Takes that failure back, under a key that the charge names again. */
+    Optional<Notice> returnToKey(long now) {
+        return state.notice(charge(state.currency()).with(new Charge.Move(now, false)));
     }
 
     void learn(String refund, Nature nature) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
@@ -42,7 +43,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             file.notes = file.notes.withTotal(sighting, event, file.version6);
             if (version7) file.notes = file.notes.withEdit(sighting.state(), event);
             boolean asked = noteTurn(file, sighting.turn());
-            agrees &= naming.addChargesLabel(sighting, event);
+            agrees &= naming.addChargesLabel(sighting, event, () -> fetchCharge(file));
             agrees &= naming.addOwnLabel(sighting.ownLabel());
             agrees &= lookUp(file, naming, sighting);
             if (opened.mayHaveGoneBack() && (file.hasUnsentRelease() || !file.labels.astray().isEmpty()))
@@ -110,12 +111,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                 || ((!file.state.hasOutcome() || file.state.amount() == 0) && !file.waiting().isEmpty()));
         boolean lacksTime = file.name != null && file.payment.isEmpty() && file.state.created() == 0 && !file.fetched
                 && moved;
-        Sighting charge = lacksName || lacksCapture || lacksTime
-                ? api.object(Sighting.Kind.CHARGE, file.id, file.account)
-                        // Its running total is ahead of the events, which will tell of those refunds.
-                        .map(json -> ((ObjectNode) json).without("amount_refunded"))
-                        .map(json -> Sighting.of(Sighting.Kind.CHARGE, json, event.fetched())).orElse(null)
-                : null;
+        Sighting charge = lacksName || lacksCapture || lacksTime ? fetchCharge(file).orElse(null) : null;
         if (charge != null) {
             file.fetched = true;
             file.add(charge);
@@ -157,6 +153,13 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         }
         recollection.recallSellers();
         return agrees;
+    }
+
+    /** Its running total is left out, since that is ahead of the events, which will tell of those refunds. */
+    private Optional<Sighting> fetchCharge(ChargeFile file) {
+        return api.object(Sighting.Kind.CHARGE, file.id, file.account)
+                .map(json -> ((ObjectNode) json).without("amount_refunded"))
+                .map(json -> Sighting.of(Sighting.Kind.CHARGE, json, event.fetched()));
     }
 
     /** A dispute's present state is later than all that events have told of. */

@@ -3,8 +3,11 @@ package org.payledger.server.stripe;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Page;
 import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Case;
@@ -35,8 +38,8 @@ final class Naming {
     private @Nullable Notice told;
     /** The label in a late event, which a later edit has replaced. */
     private @Nullable PaymentName replaced;
-    /** The label that an edit has just given the charge, or that it was fetched with. */
-    private @Nullable PaymentName latest;
+    /** Whether the label of the event in hand is known to be the charge's latest. */
+    private Predicate<PaymentName> isLatest = _ -> false;
 
     Naming(BackgroundGateway ledger, ChargeFile file) {
         this.ledger = ledger;
@@ -70,21 +73,34 @@ final class Naming {
         return agrees;
     }
 
-    /** Takes an event's label of the charge. One that has been replaced contradicts nothing. Returns as {@link #add} does. */
-    boolean addChargesLabel(Sighting sighting, Envelope event) {
+    /**
+     * Takes an event's label of the charge. One that has been replaced contradicts nothing. Returns as {@link #add} does.
+     *
+     * @param present asks Stripe for the charge, which is then later than all that the file has
+     */
+    boolean addChargesLabel(Sighting sighting, Envelope event, Supplier<Optional<Sighting>> present) {
         PaymentName first = file.name;
         boolean isCharges = Sighting.Kind.ofEvent(event.type()).equals(Optional.of(Sighting.Kind.CHARGE));
-        if (isCharges && file.labels.supersede(file.id, event)) {
+        boolean isLate = isCharges && file.labels.supersede(file.id, event);
+        // Of two edits in one second, the later one replaces what the earlier gave.
+        boolean isLastEdit = isCharges && !isLate && PaymentName.isEditedBy(event)
+                && (!file.labels.supersede(file.id, event.fetchedAt(event.time() - 1))
+                        || PaymentName.editedBy(event).anyMatch(former -> former.equals(first)));
+        isLatest = name -> present.get().map(charge -> name.equals(charge.name()))
+                .orElse(isLastEdit && name.equals(sighting.name()));
+        if (isLate) {
             replaced = sighting.name();
-        } else if (isCharges && event.editsLabels() && file.version6 && first != null) {
-            file.labels = file.labels.with(new Labels.Label(file.id, null, event.time(), true, false));
-            PaymentName.editedBy(event).forEach(former -> ledger
-                    .call(gateway -> gateway.withdraw(Case.Kind.CONTRADICTION, file.id, rivalry(first, former)))
-                    .join());
+        } else if (isCharges && event.editsLabels() && file.version6
+                && (first != null || PaymentName.isEditedBy(event))) {
+            // An edit of other metadata must not hide the edit of the label that it has overtaken.
+            if (PaymentName.isEditedBy(event) || !file.payment.isEmpty() || Objects.equals(first, sighting.name()))
+                file.labels = file.labels.with(new Labels.Label(file.id, null, event.time(), true, false));
+            if (first != null) {
+                PaymentName.editedBy(event).forEach(former -> ledger
+                        .call(gateway -> gateway.withdraw(Case.Kind.CONTRADICTION, file.id, rivalry(first, former)))
+                        .join());
+            }
         }
-        boolean isFetched = event.type().isEmpty() && sighting.intent().isEmpty();
-        if (isFetched || (isCharges && replaced == null && PaymentName.editedBy(event).findAny().isPresent()))
-            latest = sighting.name();
         return add(sighting.nameFor(file, event));
     }
 
@@ -116,12 +132,15 @@ final class Naming {
     boolean finishMove(Envelope event, boolean version7) {
         if (!file.moves.isUnfinishedAt(event)) return true;
         var left = new PaymentName(file.moves.leftKey(), true);
-        contradict(left, Objects.requireNonNull(file.name),
+        PaymentName name = Objects.requireNonNull(file.name);
+        contradict(left, name,
                 "; it follows that one, and has failed for any payment that the first key makes");
         // A repeat must not fail a sale that was spared the charge.
         boolean spared = !file.moves.failedBy().isEmpty()
                 && sale(resolve(left, Long.MAX_VALUE)).filter(found -> !hasThisCharge(found)).isPresent();
-        if (!spared && !madeBy(left, file.payment)) deliver(left, file.failureUnderLeftKey(version7));
+        if (!spared && !madeBy(left, file.payment)) deliver(left, file.failureUnderLeftKey(version7, now()));
+        if (version7 && name.byKey() && file.payment.isEmpty() && file.moves.former().contains(name))
+            file.returnToKey(now()).ifPresent(notice -> deliver(name, notice));
         file.moves = file.moves.finishedBy(event);
         return false;
     }
@@ -216,11 +235,16 @@ final class Naming {
             moveTo(name, payment);
             return agrees;
         }
-        // Late events, and those of the intent, still bear a key that the charge has left.
-        if (file.payment.isEmpty() && first.byKey() && !name.equals(latest) && file.moves.former().contains(name))
-            return true;
-        boolean corrects = file.isMistyped()
-                || (file.payment.isEmpty() && name.equals(latest) && !file.moves.isUnfinished());
+        boolean corrects = file.isMistyped();
+        if (file.payment.isEmpty() && first.byKey()) {
+            boolean wasLeft = file.moves.former().contains(name);
+            corrects = (wasLeft || payment.isEmpty()) && isLatest.test(name);
+            // Late events, and those of the intent, still bear a key that the charge has left.
+            if (wasLeft && !corrects) return true;
+            // Before version 7, its failure under that key is final.
+            corrects &= !file.moves.isUnfinished()
+                    && (!wasLeft || ledger.gateway().clusterVersion() >= Gateway.VERSION_7);
+        }
         if (payment.isEmpty() && !corrects) return contradict(first, name, "");
         if (!file.payment.isEmpty()) {
             Tracked named = sale(file.payment).isPresent() ? null : sale(payment).orElse(null);
@@ -323,8 +347,11 @@ final class Naming {
     }
 
     private long age() {
-        return ledger.call(gateway -> CompletableFuture.completedFuture(gateway.calls.clock())).join()
-                - file.state.created();
+        return now() - file.state.created();
+    }
+
+    private long now() {
+        return ledger.call(gateway -> CompletableFuture.completedFuture(gateway.calls.clock())).join();
     }
 
     /** The id of the payment that has taken this charge's notices, or else empty. */

@@ -24,6 +24,11 @@ record PaymentName(String text, boolean byKey) {
                 .filter(Syntax::isKey).map(text -> new PaymentName(text, field.equals(KEY))).stream());
     }
 
+    /** Whether an event has added, changed or removed one. */
+    static boolean isEditedBy(Envelope event) {
+        return Stream.of(ID, KEY).anyMatch(event.before().path("metadata")::has);
+    }
+
     /** One of the ledger's fields in an object's metadata, or empty. */
     static String label(JsonNode object, String field) {
         if (!object.path("metadata").hasNonNull(field)) return "";

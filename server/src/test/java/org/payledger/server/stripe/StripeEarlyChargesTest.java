@@ -7,9 +7,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.testkit.KnownIssue;
 
@@ -89,5 +92,41 @@ class StripeEarlyChargesTest extends StripeScript {
         rig.send(events);
         assertThat(rig.state(LATE)).isEqualTo("succeeded 400");
         assertThat(rig.exceptions()).isEmpty();
+    }
+
+    /** A dash is no label. The order numbers the charge's success and its edits. */
+    @ParameterizedTest
+    @CsvSource({"other wrong late, 2 0 1, false", "other wrong late, 2 0 1, true", "late wrong late, 2 0 1, false",
+            "late wrong late, 0 1 2, false", "late wrong late, 0 1 2 1, false", "wrong late wrong late, 0 1 2 3, false",
+            "wrong - late, 0 1 2, false", "wrong - late, 0 2 1, true"})
+    void theLastOfSeveralUnpaidKeysGetsTheCharge(String labels, String order, boolean withApi) throws IOException {
+        restart(withApi, false);
+        List<String> keys = List.of(labels.split(" ", -1));
+        Sale sale = rig.sale(keys.getFirst(), 500).pay();
+        for (String key : keys.subList(1, keys.size())) {
+            if (sale.charge.getMetadata().isEmpty()) sale.charge.setMetadata(Map.of("payledger_key", ""));
+            sale.relabel(key.equals("-") ? Map.of() : Map.of("payledger_key", key));
+        }
+        var events = rig.account.take().stream().filter(event -> event.getType().startsWith("charge.")).toList();
+        rig.send(Stream.of(order.split(" ", -1)).map(Integer::parseInt).map(events::get).toList());
+        expectOnlyTheLateKeyToBeConfirmed();
+    }
+
+    @Test
+    void aFetchThatWasOvertakenDoesNotUndoACorrection() {
+        Sale sale = rig.sale("wrong", 500).pay();
+        String stale = sale.charge.toJson();
+        var answered = new AtomicBoolean();
+        sale.relabel(Map.of("payledger_key", LATE));
+        rig.thin("charge.updated", sale.charge.getId());
+        rig.answers = query -> answered.getAndSet(true) ? rig.account.answer(query) : stale;
+        rig.thin("charge.succeeded", sale.charge.getId());
+        expectOnlyTheLateKeyToBeConfirmed();
+    }
+
+    private void expectOnlyTheLateKeyToBeConfirmed() {
+        rig.payByCard("wrong", 500);
+        rig.payByCard(LATE, 500);
+        assertThat(List.of(rig.state("wrong"), rig.state(LATE))).containsExactly("pending 500", "succeeded 500");
     }
 }
