@@ -124,6 +124,19 @@ class StripeEarlyChargesTest extends StripeScript {
         expectOnlyTheLateKeyToBeConfirmed();
     }
 
+    @Test
+    @KnownIssue(symptom = "succeeded 500.*pending 500")
+    void twoEditsOfOneSecondThatUndoEachOtherMayComeInReverse() throws IOException {
+        restart(false, false);
+        Sale sale = rig.sale(LATE, 500).pay();
+        rig.push();
+        sale.relabel(Map.of("payledger_key", "wrong"));
+        rig.account.second--;
+        sale.relabel(Map.of("payledger_key", LATE));
+        rig.send(rig.account.take().reversed());
+        expectOnlyTheLateKeyToBeConfirmed();
+    }
+
     private void expectOnlyTheLateKeyToBeConfirmed() {
         rig.payByCard("wrong", 500);
         rig.payByCard(LATE, 500);
