@@ -25,7 +25,7 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
     static final RefundNotes NONE = new RefundNotes(List.of(), List.of(), List.of(), List.of());
 
     /** One return has two events, whose times may differ a little. */
-    private static final long ONE_RETURN_MICROS = 1_000_000;
+    private static final long ONE_RETURN_MICROS = 60_000_000;
 
     /**
      * @param time its event's

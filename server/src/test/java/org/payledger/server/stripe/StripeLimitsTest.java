@@ -76,6 +76,7 @@ class StripeLimitsTest extends StripeScript {
         comeBack(sale.refund(3_000));
         rig.push();
         closeFirstException();
+        rig.account.second += 60;
         sale.finish(sale.lastRefund, true);
         comeBack(sale.lastRefund);
         rig.send(rig.account.take().reversed());

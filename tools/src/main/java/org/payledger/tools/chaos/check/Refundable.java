@@ -25,6 +25,7 @@ record Refundable(Known payment, @Nullable Charges charges, Refund refund) {
     private static final List<String> TAKING = List.of("payment.failed", "refund.requested", "refund.succeeded",
             "dispute.opened", "dispute.lost");
     private static final String NO_CHARGE = "";
+    private static final int MOST_COMBINED = 12;
 
     boolean couldFallShort(Window window) {
         return charges == null
@@ -58,19 +59,26 @@ record Refundable(Known payment, @Nullable Charges charges, Refund refund) {
         return room - given < refund.amount();
     }
 
-    /** One charge counts at a time. Each has its best chance if, of the others' open events, only the failures have arrived. */
+    /**
+     * One charge counts at a time, but another's events can decide which. Only if too many are open to try every choice of
+     * them are the others' left out, but for their failures.
+     */
     private boolean chargesFallShort(Charges all, Window now) {
-        return all.sent().keySet().stream().map(Refundable::chargeOf).distinct().anyMatch(charge -> {
-            Set<Operation> arrived = new HashSet<>();
-            List<Operation> open = new ArrayList<>();
-            all.sent().forEach((event, sent) -> {
-                if (now.before(sent)) return;
-                if (sent.before(now)) arrived.add(event);
-                else if (List.of(charge, NO_CHARGE).contains(chargeOf(event))) open.add(event);
-                else if (event instanceof Notify notify && notify.fact().equals(Fact.FAILED)) arrived.add(event);
-            });
-            return withAnyOf(open, arrived, events -> fallsShort(all.only(events)));
-        });
+        boolean areFew = all.sent().values().stream().filter(sent -> !now.before(sent) && !sent.before(now))
+                .count() <= MOST_COMBINED;
+        return all.sent().keySet().stream().map(Refundable::chargeOf).distinct().limit(areFew ? 1 : Long.MAX_VALUE)
+                .anyMatch(charge -> {
+                    Set<Operation> arrived = new HashSet<>();
+                    List<Operation> open = new ArrayList<>();
+                    all.sent().forEach((event, sent) -> {
+                        if (now.before(sent)) return;
+                        if (sent.before(now)) arrived.add(event);
+                        else if (areFew || List.of(charge, NO_CHARGE).contains(chargeOf(event))) open.add(event);
+                        else if (event instanceof Notify notify && notify.fact().equals(Fact.FAILED))
+                            arrived.add(event);
+                    });
+                    return withAnyOf(open, arrived, events -> fallsShort(all.only(events)));
+                });
     }
 
     /** A request that a notice stands in for takes nothing, so it exceeds nothing. */

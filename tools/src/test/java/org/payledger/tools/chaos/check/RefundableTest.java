@@ -1,16 +1,23 @@
 package org.payledger.tools.chaos.check;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.payledger.tools.chaos.check.CheckerTest.breaks;
 import static org.payledger.tools.chaos.check.CheckerTest.holds;
 import static org.payledger.tools.chaos.check.Promise.TRUE_REFUSALS;
 import static org.payledger.tools.chaos.check.Story.accepted;
 
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.payledger.tools.chaos.check.Payments.Known;
 import org.payledger.tools.chaos.history.Fact;
+import org.payledger.tools.chaos.history.Operation.Channel.OwnCharge;
 import org.payledger.tools.chaos.history.Operation.Channel.Stripe;
 import org.payledger.tools.chaos.history.Operation.Notify;
+import org.payledger.tools.chaos.history.Operation.Pay;
 import org.payledger.tools.chaos.history.Operation.Refund;
 import org.payledger.tools.chaos.history.Reply;
+import org.payledger.tools.chaos.history.Window;
 
 /** The model's verdict on refunds that are refused as too large, for a payment of 600 that has a charge. */
 final class RefundableTest {
@@ -51,6 +58,27 @@ final class RefundableTest {
     void anyRefundOfAFailedChargeMayBeRefused() {
         holds(new Story().ask(event(Fact.FAILED, 0), accepted(200))
                 .postFact(Fact.FAILED, "ann 600, shop -540, fees:USD -60").ask(refund(1), EXCEEDS));
+    }
+
+    /** With either dispute alone, the payment follows the other charge, which has room. */
+    @Test
+    void aRefusalMayRestOnOpenEventsOfTwoCharges() {
+        assertThat(fallsShortBesideDisputesOf("a", "b")).isTrue();
+        assertThat(fallsShortBesideDisputesOf("a")).isFalse();
+    }
+
+    private static boolean fallsShortBesideDisputesOf(String... disputed) {
+        Terms terms = Terms.of(new Pay("k", "ann", "shop", 600, 0, "USD", null, null, List.of()));
+        var charges = new Charges(terms);
+        for (String id : List.of("a", "b")) {
+            var charge = new OwnCharge(id, 600, 0);
+            charges.add(new Notify(id, "pay_1", null, Fact.SUCCEEDED, charge), charge, new Window(1, 2));
+            if (!List.of(disputed).contains(id)) continue;
+            charges.add(new Notify("dp" + id, "pay_1", null, new Fact("dispute.opened", null, "dp" + id, 400, null),
+                    charge), charge, new Window(10, 20));
+        }
+        return new Refundable(new Known("pay_1", terms, new Window(0, 0), Map.of()), charges, refund(250))
+                .couldFallShort(new Window(11, 19));
     }
 
     private static Story capturedInPart() {
