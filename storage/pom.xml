@@ -46,5 +46,9 @@
       <groupId>net.jqwik</groupId>
       <artifactId>jqwik</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.payledger</groupId>
+      <artifactId>payledger-testkit</artifactId>
+    </dependency>
   </dependencies>
 </project>

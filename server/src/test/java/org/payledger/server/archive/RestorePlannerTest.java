@@ -14,6 +14,7 @@ import org.payledger.consensus.LogMark;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.objects.Location;
+import org.payledger.testkit.KnownIssue;
 
 /** Whether the latest time that can be restored is the end of the history. Shard 0's log is whole, and ends after 1,000 s. */
 final class RestorePlannerTest {
@@ -40,6 +41,13 @@ final class RestorePlannerTest {
     void aLogThatEndsLongBeforeAnotherIsNamed() throws IOException {
         log(1, FIRST, 900, List.of());
         assertThat(missing()).get().asString().contains("the shards [1]");
+    }
+
+    @Test
+    @KnownIssue(symptom = "what is missing")
+    void aLogThatLacksItsLastFewUploadsIsNamed() throws IOException {
+        log(1, FIRST, 975, List.of());
+        assertThat(missing()).as("what is missing").isPresent();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.payledger.storage.lsm;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +24,7 @@ import org.payledger.ledger.store.Table;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.FileCheck;
 import org.payledger.storage.files.Disk;
+import org.payledger.testkit.KnownIssue;
 
 /** Keys whose filters do not fit in memory, and the uses of keys, are found through a summary on disk. */
 @Tag("slow")
@@ -151,6 +153,21 @@ class SealTest {
         node.storage.indexes.choose();
         assertThat(readsOfNewKeys()).isPositive();
         assertThat(store.layerChanges()).isGreaterThan(before);
+    }
+
+    @Test
+    @KnownIssue(symptom = "the owner's reads")
+    void theOwnerDoesNotWaitForADiskThatHasJustFailedAFetch() {
+        live(3);
+        restart(INDEX_BYTES);
+        node.machine.disk().failReads(() -> true);
+        var fetched = new CompletableFuture<Boolean>();
+        store.fetch(view -> view.get(Table.CLAIMS, key(1)), () -> fetched.complete(true));
+        node.await(fetched);
+
+        node.machine.disk().failReads(() -> ++reads > 0);
+        assertThat(catchThrowable(() -> store.get(Table.CLAIMS, key(1)))).isInstanceOf(UncheckedIOException.class);
+        assertThat(reads).as("the owner's reads").isZero();
     }
 
     @Test
