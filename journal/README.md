@@ -142,6 +142,7 @@ its test. Those that are still open say so.
 | [The largest cluster](largest-cluster.md) | 96 and 500 machines at the peak, at their top rates, and through a partition and power losses |
 | [Slow leaders](slow-leaders.md) | When a leader moves off a machine |
 | [Failures at the peak](hardships.md) | Early checkpoints, what does not speed up a cold start, and each hardship beside 0.5.0 |
+| [The fault test on the way to 0.7.0](fault-runs-of-0.7.0.md) | Every run, and how much slower than 0.6.0 a backlog drains |
 | [Cold backlogs](cold-backlogs.md) | Why the fault test drains a backlog slowly, and what does not help |
 | [Cold starts](cold-starts.md) | Where a restarted node's seconds go, its capacity against 0.5.0, and the compilers' options |
 | [Seeking windows](seeking-windows.md) | Crashes aimed at rare moments of a disk, and what 800,000 seeds found |

@@ -64,7 +64,7 @@ These are the runs of seed 10000731905 since [its test was mended](loosened-test
 | bf9e9e74 | Eight | Every check of money passed, over 836,000 payments. **Failed** two limits: beside greedy readers, 25 of 19,004 payments were answered within 3 s, and the last growth took over 120 s. The longest wait was 69 s |
 
 The cause is unproved. History leaves after a second in that test, so a delayed notice needs a thaw, which takes three commands, the last in a frame of its own. The greedy readers began 2 s after a 44 s outage of the archive, and may have met its backlog.
-Letting those commands share frames, as queries now do, is the first thing to try.
+Letting those commands share frames, as queries now do, is the first thing to try. [Later runs](fault-runs-of-0.7.0.md) showed that guess to be wrong.
 
 ### After a real upgrade
 

@@ -24,3 +24,12 @@ is a third of that slow line. Java opens new streams until one has answered its 
 
 **Tests.** `NetworkScenariosTest.aClientBehindABalancerCopiesACallPastASilentNode`, which Java had been expected to fail, and
 `aCallGetsPastASilentNodeThatIsAlsoGivenTheNextConnections`, which failed in all three languages before. The testers' scripts were not kept, so they were not run again.
+
+In our own run, three nodes behind HAProxy were each paused for 8 s, while the old and the new clients made 900 payments each. These are the longest waits, in seconds.
+
+| HAProxy's mode | Java | TypeScript | Python |
+|---|---|---|---|
+| HTTP, before and after | 0.8, 0.8 | 7.5, 2.0 | 6.0, 2.4 |
+| TCP, before and after | 0.7, 0.7 | 1.3, 1.0 | 1.3, 2.4 |
+
+The slow line was not tried again.

@@ -41,3 +41,5 @@ the cores for part of the first and the last. All kept every promise about money
 | `--evict --seed 10000731905 --rate 300 --races 45 --warm-up 30 --faults archive-down-in-restarts,greedy-readers,add-shards-clock-ahead` | 41 of 6,504 in `greedy-readers` | The cores were saturated. The profile is flat, with about 1% in fetching evicted history |
 | `--seed 2034650786 --rate 100 --races 15` | 12 of 1,232 in `archive-down`, and 1,555 of 2,401 in `long-outage` | In the first, payments were pipelined behind lists that waited for the archive. Such a list now makes way |
 | The same, after that fix | `archive-down` passed. 1,648 of 2,464 in `long-outage` | Not established. That fault begins 6 s after all nodes are back from a power loss, and their backlog had not gone |
+
+[Later runs on ten cores](../fault-runs-of-0.7.0.md) confirm the backlog as the cause.

@@ -15,9 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.everyday.Programs;
 
@@ -61,6 +63,16 @@ class NetworkScenariosTest extends Scenarios {
     @ParameterizedTest
     @EnumSource
     void aClientBehindABalancerCopiesACallPastASilentNode(Language language) throws Exception {
+        payPastASilentNode(language, 1);
+    }
+
+    @Test
+    @KnownIssue(symptom = "unknown timeout")
+    void aLargeBurstIsCopiedPastASilentNodeToo() throws Exception {
+        payPastASilentNode(Language.JAVA, 1000);
+    }
+
+    private void payPastASilentNode(Language language, int calls) throws Exception {
         var pauses = new AtomicInteger();
         try (var balancer = new Balancer(firstPort(), (in, out) -> {
             int before = pauses.get();
@@ -73,8 +85,9 @@ class NetworkScenariosTest extends Scenarios {
                         Map.of("urls", List.of(balancer.url()), "attempt_timeout_ms", 32_000))) {
             payWaves(client, 2);
             pauses.incrementAndGet();
-            assertThat(verdict(client.start(Duration.ofSeconds(20), "pay", key("past"), order(5)).join()))
-                    .isEqualTo("applied");
+            IntStream.range(0, calls)
+                    .mapToObj(i -> client.start(Duration.ofSeconds(20), "pay", key("past" + i), order(5))).toList()
+                    .forEach(payment -> assertThat(verdict(payment.join())).isEqualTo("applied"));
         }
     }
 
