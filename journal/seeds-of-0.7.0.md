@@ -18,6 +18,7 @@ Each was stopped early. The counts are of batches that had ended, and the failur
 | 603e0c56 | 110000000, 111000000, and 90001000000 to 90003000000 | 6,600 | 3,600 | 2,815 | 900 | 38 |
 | A draft in which the operator left tied clocks alone | 114000000, 115000000, 90005000000 and 90006000000 | 900 | 1,800 | 1,425 | | 10 |
 | A draft with all the fixes to the product that are below | 116000000, 117000000, and 90007000000 to 90009000000 | 2,000 | 1,600 | 1,256 | 400 | 4 |
+| 7f0180fd | 90012000000 and 90013000000 | 350 | 350 | 274 | | 1 |
 
 With that last draft, 150 seeds with a forced quorum that loses nothing passed too, and 150 with jumps of all clocks.
 
@@ -44,5 +45,6 @@ These are open.
 | 90003000832 | [Two quick restarts need a check of the clocks](bugs/quick-restarts-need-a-check-of-the-clocks.md) |
 | 90009000002 | An empty replica took the lineage of a survivor that had been forced more often and given up. The shard then moved off its node, which never deletes it, since it looks later than the leader. A new shard was never founded, perhaps for that reason. To release any replica that has applied nothing is unsafe, since one with a log looks the same after a restart |
 | 90001001583 | A shard's every copy was declined for lacking a forced quorum, even the one on which two other shards had been forced. We do not know which forced quorum they remember |
-| 90007001548 | The orders did not end in two minutes. Not examined |
+| 90007001548 | Every copy of shard 0, its earlier survivor too, was declined for lacking a handover that shard 1 remembers. We do not know why |
+| 90013000487 | On 7f0180fd, the last reads of the ledger never ended. Not explained |
 | 90009000010 | The model rejects `refund_exceeds_payment` for a payment with two charges and two disputes. We do not know which is right |
