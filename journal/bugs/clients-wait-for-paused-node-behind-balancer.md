@@ -32,4 +32,6 @@ In our own run, three nodes behind HAProxy were each paused for 8 s, while the o
 | HTTP, before and after | 0.8, 0.8 | 7.5, 2.0 | 6.0, 2.4 |
 | TCP, before and after | 0.7, 0.7 | 1.3, 1.0 | 1.3, 2.4 |
 
-The slow line was not tried again.
+**Java's part was undone.** Another independent tester, a model, gave the Java client a line of 10 KB a second. Its copies filled the
+line, and 447 and 500 of 1,750 payments ended as unknown, against 171 and 208 before. Python showed no such loss. Java had gained nothing
+behind HAProxy, so it again copies only among the streams that it has, and its case is again expected to fail.

@@ -199,14 +199,14 @@ final class Attempts {
      * Gives up calls that it has not given up before, for another node to try: all that are unwritten, and at most this many
      * others. Their answers here still count.
      */
-    synchronized Superseded supersede(int mostWritten, int mostCopies) {
+    synchronized Superseded supersede(int mostWritten) {
         pack();
         var errands = new Superseded(new ArrayList<>(), new ArrayList<>());
         for (Packet packet : packets.values()) {
             for (int i = 0; i < packet.errands.size(); i++) {
                 if (packet.written && errands.written().size() == mostWritten) break;
                 Errand errand = packet.errands.get(i);
-                if (errand == null || packet.superseded.get(i) || !errand.mayBeCopied(mostCopies)) continue;
+                if (errand == null || packet.superseded.get(i) || !errand.mayBeCopied()) continue;
                 (packet.written ? errands.written() : errands.unwritten()).add(errand);
                 packet.superseded.set(i);
             }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Streams for the calls that a URL keeps failing to serve. It may be a load balancer's, which can give another node only to a
- * new connection. So one that answers 503 or nothing is replaced, and one that serves is kept while such calls come. They say nothing of
+ * new connection. So one that answers 503 is replaced, and one that serves is kept while such calls come. They say nothing of
  * the URL's health, and take no room from other calls.
  */
 final class Detours {
@@ -34,12 +34,7 @@ final class Detours {
     Stream insteadOf(Stream usual) {
         demand = new Demand(usual.node, System.nanoTime());
         Stream newer = current;
-        return newer != null && newer.node.equals(usual.node) && !newer.isClosed() && !newer.isSilent() ? newer : usual;
-    }
-
-    /** Only the ticks of {@link Streams} call it. */
-    List<Stream> streams() {
-        return List.copyOf(streams);
+        return newer != null && newer.node.equals(usual.node) && !newer.isClosed() ? newer : usual;
     }
 
     /** Opens and retires streams, and returns whether there are any. Only the ticks of {@link Streams} call it. */
@@ -56,17 +51,12 @@ final class Detours {
                 stream.retire();
         }
         Stream newest = streams.peekLast();
-        if (node != null && (newest == null || leadsNowhere(newest)) && streams.size() < MOST
+        if (node != null && (newest == null || newest.hasSaidUnavailable()) && streams.size() < MOST
                 && nowNanos - nextOpeningNanos >= 0) {
             nextOpeningNanos = nowNanos + transport.silence().toNanos();
             streams.add(new Stream(node, transport, () -> {}, () -> {}));
             streams.getLast().start(authorization);
         }
         return !streams.isEmpty();
-    }
-
-    private boolean leadsNowhere(Stream stream) {
-        return stream.hasSaidUnavailable() || stream.isSilent()
-                || (!stream.hasOpened() && stream.quietNanos() >= transport.silence().toNanos());
     }
 }

@@ -7,9 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** A write, a notification or a look-up: a call that is safe to repeat, and small enough to share a stream. */
 abstract class Errand {
     /** Cold nodes fall silent in turn, and would otherwise pass the same backlog round and round. */
-    static final int MOST_COPIES = 2;
-    /** A load balancer may have given the first few to the same silent node. */
-    static final int MOST_COPIES_WITH_DETOURS = 4;
+    private static final int MOST_COPIES = 2;
     /** One 503 is usual when a leader changes. */
     private static final int MOST_UNAVAILABLE = 2;
     /** Less than a node takes in one line, even when a signed body has been escaped. */
@@ -72,8 +70,8 @@ abstract class Errand {
         return size <= MOST_LINE_BYTES && streams.offer(this);
     }
 
-    final boolean mayBeCopied(int mostCopies) {
-        return copies < mostCopies && !call.hasEnded();
+    final boolean mayBeCopied() {
+        return copies < MOST_COPIES && !call.hasEnded();
     }
 
     /** Sends it again while a silent node still has it. */

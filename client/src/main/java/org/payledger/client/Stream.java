@@ -145,11 +145,6 @@ final class Stream {
         return attempts.count();
     }
 
-    /** The size of those calls. */
-    int bytes() {
-        return attempts.bytes();
-    }
-
     /** What its node last said of the slots that it leads. */
     JsonNode routes() {
         return routes;
@@ -176,8 +171,8 @@ final class Stream {
     }
 
     /** Has other nodes try its calls too, as far as the budget of resends allows. */
-    void sendElsewhere(int mostCopies) {
-        Attempts.Superseded errands = attempts.supersede(transport.resends().available(), mostCopies);
+    void sendElsewhere() {
+        Attempts.Superseded errands = attempts.supersede(transport.resends().available());
         transport.resends().spend(errands.written().size());
         errands.written().forEach(Errand::copy);
         errands.unwritten().forEach(Errand::move);

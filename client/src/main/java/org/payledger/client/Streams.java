@@ -50,8 +50,6 @@ final class Streams {
     private static final long STEADY_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final int TICKS_IN_RATE = 16;
     private static final double DEMAND_KEPT_IN_TICK = 0.995;
-    /** More than this may be unanswered merely because it is still on its way up a slow line. */
-    private static final int MOST_DETOUR_BYTES = 64 * 1024;
     private static final int SILENCES_TO_OPEN = 4;
     private static final long FIRST_REST_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long LONGEST_REST_NANOS = TimeUnit.MINUTES.toNanos(5);
@@ -128,8 +126,7 @@ final class Streams {
         }
         Stream stream = choose(errand);
         if (stream == null) return false;
-        boolean keepsOff = errand.needsNewConnection(stream.node) || (urls == 1 && stream.isSilent());
-        (keepsOff ? detours.insteadOf(stream) : stream).add(errand);
+        (errand.needsNewConnection(stream.node) ? detours.insteadOf(stream) : stream).add(errand);
         return true;
     }
 
@@ -178,26 +175,15 @@ final class Streams {
         streams.forEach(Stream::watch);
         boolean needed = measure(streams);
         arrange();
-        copyFromSilent(streams);
+        if (destinations.streams().stream().anyMatch(stream -> !stream.isSilent())) {
+            for (Stream stream : streams) {
+                if (stream.isSilent()) stream.sendElsewhere();
+            }
+        }
         boolean detouring = detours.tend();
         if (!needed && streams.isEmpty() && !detouring) return false;
         transport.probe();
         return true;
-    }
-
-    /** One URL may be a load balancer's, so if all its streams are silent, a new one may reach another node. */
-    private void copyFromSilent(List<Stream> usual) {
-        List<Stream> silent = new ArrayList<>(usual);
-        if (urls == 1) silent.addAll(detours.streams());
-        silent.removeIf(stream -> !stream.isSilent());
-        if (destinations.streams().stream().anyMatch(stream -> !stream.isSilent())) {
-            silent.forEach(stream -> stream.sendElsewhere(Errand.MOST_COPIES));
-        }
-        // What is left has no other stream to go to, or has used up its copies on silent ones.
-        if (urls == 1 && !silent.isEmpty() && silent.stream().mapToInt(Stream::bytes).sum() <= MOST_DETOUR_BYTES
-                && !detours.insteadOf(silent.get(0)).isSilent()) {
-            silent.forEach(stream -> stream.sendElsewhere(Errand.MOST_COPIES_WITH_DETOURS));
-        }
     }
 
     private synchronized List<Stream> streams() {

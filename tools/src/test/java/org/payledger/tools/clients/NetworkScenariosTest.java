@@ -59,9 +59,9 @@ class NetworkScenariosTest extends Scenarios {
         }
     }
 
-    /** The call ends before its first attempt would. */
+    /** The call ends before its first attempt would. Java keeps several streams to a URL instead, and copies among those. */
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"TYPESCRIPT", "PYTHON"})
     void aClientBehindABalancerCopiesACallPastASilentNode(Language language) throws Exception {
         payPastASilentNode(language, 1);
     }
@@ -69,7 +69,13 @@ class NetworkScenariosTest extends Scenarios {
     @Test
     @KnownIssue(symptom = "unknown timeout")
     void aLargeBurstIsCopiedPastASilentNodeToo() throws Exception {
-        payPastASilentNode(Language.JAVA, 1000);
+        payPastASilentNode(Language.TYPESCRIPT, 1000);
+    }
+
+    @Test
+    @KnownIssue(symptom = "unknown timeout")
+    void theJavaClientCopiesACallThoughAllItsStreamsAreSilent() throws Exception {
+        payPastASilentNode(Language.JAVA, 1);
     }
 
     private void payPastASilentNode(Language language, int calls) throws Exception {
@@ -92,7 +98,7 @@ class NetworkScenariosTest extends Scenarios {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"TYPESCRIPT", "PYTHON"})
     void aCallGetsPastASilentNodeThatIsAlsoGivenTheNextConnections(Language language) throws Exception {
         var pauses = new AtomicInteger();
         var misdirected = new AtomicInteger();
