@@ -84,6 +84,7 @@ final class CardStory {
     private String payment = "";
     private boolean sold;
     private boolean thin;
+    private boolean hasRelease;
     /** The charges of which no event has named the sale. */
     private final Set<String> unplaced = new HashSet<>();
     /** The largest total in the events so far. */
@@ -182,6 +183,7 @@ final class CardStory {
             case 3 -> sale.authorize().capture(part);
             case 4, 5 -> {
                 Refund release = sale.authorize().captureWithOldSdk(part).lastRefund;
+                hasRelease = true;
                 if (has(Twist.LABELLED_RELEASES)) label(release);
                 if (random.nextBoolean()) record(idOf(release), AMOUNT - part, "");
             }
@@ -264,8 +266,10 @@ final class CardStory {
             then.accept(told.getLast());
             return;
         }
+        assertThat(hasRelease).as("only a release puts a request off: %s", this).isTrue();
         steps.add(new Step("retry", () -> true, () -> {
             told.add(request.get());
+            assertThat(told.getLast()).as("%s", this).isNotEqualTo("unavailable");
             then.accept(told.getLast());
         }));
     }

@@ -139,6 +139,8 @@ final class EvictedUsesTest {
                 return unled(shards).length == 0;
             }, Duration.ofSeconds(15));
             assertThat(obeyed || failed.contains(0)).as("the order is obeyed: %s", cluster).isTrue();
+            for (int shard : unled(shards))
+                assertThat(script.problem(0, shard)).contains("The archive of shard");
         }
         script.start(1, 2);
         script.awaitWell();
