@@ -155,7 +155,9 @@ final class ArchivedCopies {
 
     /** Whether a lineage's log now ends by an index and shows no damage, since the seed has deleted the rest. */
     boolean wasCutTo(int shard, Lineage lineage, long index) {
-        return cluster.bucket.wasDamaged("/shard-" + shard + "/") && extentsOf(shard)
+        boolean lostAChunk = cluster.bucket.damaged.stream()
+                .anyMatch(name -> name.matches(".*/shard-" + shard + "/.*/log/.*"));
+        return lostAChunk && extentsOf(shard)
                 .filter(extent -> extent.stretch().lineageId() == lineage.id())
                 .allMatch(
                         extent -> extent.damage() == null && (extent.last() == null || extent.last().last() <= index));
