@@ -72,11 +72,21 @@ class StripeLimitsTest extends StripeScript {
 
     @Test
     void aReturnThatOvertakesTheSuccessBeforeItIsListedAgain() {
+        expectASecondReturnAfter(60);
+    }
+
+    @Test
+    @KnownIssue(symptom = "the second return")
+    void aSecondReturnWithinAMinuteIsListedToo() {
+        expectASecondReturnAfter(0);
+    }
+
+    private void expectASecondReturnAfter(int seconds) {
         Sale sale = sale().pay();
         comeBack(sale.refund(3_000));
         rig.push();
         closeFirstException();
-        rig.account.second += 60;
+        rig.account.second += seconds;
         sale.finish(sale.lastRefund, true);
         comeBack(sale.lastRefund);
         rig.send(rig.account.take().reversed());
