@@ -686,3 +686,44 @@ These remain.
 - **The reboots that allow a check of the clocks need not have come at once.** Even so, a seed found [a needless check](bugs/quick-restarts-need-a-check-of-the-clocks.md).
 - **A fifth of the seeds that should end in a restore cannot.** In 200 of them, damage spoiled every time in 21, took the origin in 6, and left no time in 3. In 5 the archive had never caught up.
 - **The test of disputes still runs up to 40 seeds** until their money has moved four times.
+
+## A second reading of those, and of the changes beside them
+
+An independent reader, a model, read each change to an existing test, judge or simulated operator from 603e0c56 to 1009fcb4, and six older commits. It did not replay the seeds that led to them.
+Those not listed add checks, move tests or follow a signature. These were looser, and the reader has narrowed them.
+
+| Change | What it would have missed | Now |
+|---|---|---|
+| `EvictedUsesTest` repeats an order if the archive failed for its node within those 15 s | An order that hangs, or is declined for another reason | The refusal must name the archive |
+| `CardStory` sends a refund's request again after a 503 | A needless 503, or one that never ends | The sale must have a release, and the second answer must be final |
+| `StripeLimitsTest`'s second return comes after 62 s, where it came after 2 s | The old story, which still fails | That is an expected failure again |
+| An order may keep less than the archive held, if any object of its shard was damaged | A log that is cut short beside a damaged checkpoint | The seed must have damaged a chunk of that shard. A survey that fails then still counts as a short log |
+
+These are looser, and stay so.
+
+| Change | What can slip through |
+|---|---|
+| After a loss, a debit may wait for a hold if any clock ever went back | A needless wait after one node's small step with no stop. The money is still checked exactly once the holds are voided |
+| A sound archive may hold no time if it first held one after a forced quorum, and a rival was forced | The loss of the rival's own times, since the judge does not ask whose times the archive held |
+| A lineage that was given up lacks all that is answered afterwards | If it becomes the latest again and is forced later, the loss of what it answered in between |
+| A cart's refund may be refused if the fee account lacks the largest possible share | A false 402 while that account holds between the true share and that bound. The old judge called true refusals false |
+| `BackupTest` does not demand the wait for a check of the clocks beside a time daemon | On such a machine, a restore that never begins that wait, or never ends it by itself. `TimeRoutesTest` has the refusal of a wrong clock |
+| The operator also confirms the clocks when a debit says that the time is in doubt (2cdb315f) | A debit's needless wait after reboots or a recovery |
+| `aRefundThatIsTakenBackAsALateReleaseIsListed` is gone, since its story now ends with the right money | In the story that still fails, **the wrong balance is not listed.** The reader tried the old demand on it, and found no exception |
+| The new test of a takeover in `OverruledTransactionsTest` stops its node, since it failed with a kill | After a crash, a shard with one replica does not list its last write. The manual says so, but no test shows it |
+
+These are as strict, or stricter.
+
+| Change | Why |
+|---|---|
+| The model tries every choice of up to 12 open events of a payment | It accepts more, but a refusal still needs one possible state in which it was true |
+| The judge notes a deposed leader's last turn, and accepts three more reasons for a failed fetch | Each needs its fact in the simulation's own record |
+| The operator awaits each survivor's claim, tries a copy again after erasing its rival, and confirms only right clocks | The wait is itself a demand, and the bounds are the command's |
+| The other changes that the section above calls stricter | They are |
+| Expected failures of `OneHistoryTest`, `ResendingTest`, `MovedNoticesTest`, `NetworkScenariosTest` and one of `StripeLimitsTest` must pass | Their stories and demands are kept |
+| `SimulationTest` demands again that few seeds read the disk on a loop | The seeds and the limit are the same. It passes by a shift of timing, so the next shift may fail it |
+| The fault test sends no signal to a node that has ended | Such a node still fails the trial |
+| `TakeOverTest` begins the successor's archive | The command does so, and the old set-up has a test of its own |
+| A labelled refund that may be the release is listed (a9ccfc5f), and an old one stays listed (001f4b06) | Both demand an exact list, and the first the same money. A true refund's needless exception is the fix's price |
+| 5aa09883, 139ee336 and the rest of 2cdb315f | They narrow or delete excuses. The review shares the old limit of sweeps |
+| d1eb8bdf | The old story demands the repair, and the old demand has damage that cannot be repaired. An expected failure gains one write |

@@ -12,5 +12,4 @@
 
 **Cost.** Such a leader looks each entry's rows up once more.
 
-**Still open.** A later fix of claims shifted the seeds' timing, and six read the disk again. That assertion is now the expected failure `fewSeedsReadTheDiskOnALoop`, with the same seeds and limit.
-A seventh such seed still fails the build. Nobody else has checked this change of the test.
+**Still open.** A later fix of claims shifted the seeds' timing, and six read the disk again. After another shift the assertion passes, with the same seeds and limit, so `keepsEveryPromise` makes it again. The cause is not fixed.
