@@ -124,10 +124,11 @@ public final class RestorePlanner {
      * Why the ledger's history may go on after a time, beyond the last uploads of a cluster that stopped. It is part of a
      * sentence.
      */
-    public Optional<String> missingAfter(long timeMicros) {
+    public Optional<String> missingAfter(long timeMicros) throws IOException {
+        long seenMicros = seenMicros();
         return damageAfter(timeMicros)
                 .or(() -> neededAfter(timeMicros).flatMap(shard -> gapAfter(shard, timeMicros).stream()).findFirst())
-                .or(() -> earlyEndAt(timeMicros));
+                .or(() -> earlyEndAt(timeMicros, seenMicros));
     }
 
     private Optional<String> damageAfter(long timeMicros) {
@@ -155,12 +156,19 @@ public final class RestorePlanner {
                         + ". If the cluster used another archive meanwhile, give that to --from");
     }
 
-    private Optional<String> earlyEndAt(long timeMicros) {
+    /** The latest time of which anything here tells, even a shard that was added after the others' logs end. */
+    private long seenMicros() throws IOException {
+        List<List<Extent>> shards = new ArrayList<>(extents);
+        for (int shard = archive.lastShard(); shard >= extents.size(); shard--)
+            shards.add(archive.shard(shard).survey());
+        return shards.stream().flatMapToLong(all -> all.stream().mapToLong(each -> each.seenMicrosAmong(all))).max()
+                .orElse(-1);
+    }
+
+    private Optional<String> earlyEndAt(long timeMicros, long seen) {
         List<Integer> ended = neededAfter(timeMicros)
                 .filter(shard -> coverage.get(shard).untilMicros() <= timeMicros).toList();
         if (ended.isEmpty()) return Optional.of("every shard's log goes on, but no later time can be restored");
-        long seen = extents.stream().flatMapToLong(all -> all.stream().mapToLong(each -> each.seenMicrosAmong(all)))
-                .max().orElse(-1);
         return seen - timeMicros <= LAST_UPLOADS_MICROS
                 ? Optional.empty()
                 : Optional.of("the ledger ran until at least " + Times.format(seen)

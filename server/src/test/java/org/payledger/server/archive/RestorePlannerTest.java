@@ -51,6 +51,13 @@ final class RestorePlannerTest {
     }
 
     @Test
+    void aShardOfWhichNoOtherLogTellsShowsThatTheLedgerWentOn() throws IOException {
+        log(1, FIRST, 1000, List.of());
+        log(2, FIRST, 1100, List.of());
+        assertThat(missing()).get().asString().contains("the shards [0, 1]");
+    }
+
+    @Test
     void aCheckpointShowsThatTheEndOfEveryLogIsMissing() throws IOException {
         log(1, FIRST, 1000, List.of());
         archive.shard(1).addEmptyCheckpoint(FIRST, SECONDS.toMicros(3600));

@@ -191,7 +191,8 @@ final class RestoreSource {
         RestorePlanner.Plan plan = asOf == null ? planner.newest() : planner.at(asOf);
         if (asOf == null) {
             long timeMicros = plan.point().timeMicros();
-            Optional<String> later = sequelOf(cluster, timeMicros).or(() -> planner.missingAfter(timeMicros));
+            Optional<String> later = sequelOf(cluster, timeMicros);
+            if (later.isEmpty()) later = planner.missingAfter(timeMicros);
             if (later.isPresent()) throw notLatest(later.get(), timeMicros);
         }
         return new Found(List.of(vault.location), plan.point(), plan.later());
