@@ -727,3 +727,5 @@ These are as strict, or stricter.
 | A labelled refund that may be the release is listed (a9ccfc5f), and an old one stays listed (001f4b06) | Both demand an exact list, and the first the same money. A true refund's needless exception is the fix's price |
 | 5aa09883, 139ee336 and the rest of 2cdb315f | They narrow or delete excuses. The review shares the old limit of sweeps |
 | d1eb8bdf | The old story demands the repair, and the old demand has damage that cannot be repaired. An expected failure gains one write |
+
+Later, bd08ab78 undid a fix of the Java client. Its case in `NetworkScenariosTest` is an expected failure again, and the two newer stories there no longer run with Java.
