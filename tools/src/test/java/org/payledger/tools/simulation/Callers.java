@@ -28,7 +28,7 @@ final class Callers implements Caller {
     private static final Reply TIMED_OUT = Reply.none("timed out");
     /** They take a few seconds. */
     private static final int ATTEMPTS_BEFORE_VOID = 16;
-    private static final int ATTEMPTS_BEFORE_THE_OPERATOR = 3;
+    static final int ATTEMPTS_BEFORE_THE_OPERATOR = 3;
 
     private final class Call {
         final Operation operation;

@@ -6,6 +6,7 @@ import static org.payledger.tools.chaos.history.Views.JSON;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,7 @@ final class Shop {
     private final LedgerClient client;
     /** The share of requests that go wrong on their way. */
     private final double trouble;
+    private final Map<String, Integer> timesPutOff = new HashMap<>();
     private long turnedAwayUntil;
     private int orders;
 
@@ -125,13 +127,23 @@ final class Shop {
         }
     }
 
+    /** Like any caller, it turns to the operator once a key has been told several times to wait for the end of a resending. */
+    private CompletableFuture<Reply> attempt(int node, Pay payment) {
+        return callers.once(node, payment).thenApply(reply -> {
+            if (reply.status() == 503 && reply.code().contains("cluster end-resending")
+                    && timesPutOff.merge(payment.key(), 1, Integer::sum) >= Callers.ATTEMPTS_BEFORE_THE_OPERATOR)
+                callers.callOperatorIfAsked(reply);
+            return reply;
+        });
+    }
+
     /** @param picky whether the node turns away each item, as one would that lacked its currency */
     private CompletableFuture<JsonNode> batch(int node, JsonNode request, boolean picky) {
         List<CompletableFuture<Reply>> replies = request.required("requests").valueStream().map(item -> {
             if (picky)
                 return completedFuture(GatewayApi.reply(400, false, new Views.Problem("invalid_request", false)));
             JsonNode body = item.required("body");
-            return callers.once(node, new Pay(item.required("key").asString(), body.required("customer").asString(),
+            return attempt(node, new Pay(item.required("key").asString(), body.required("customer").asString(),
                     body.required("merchant").asString(), body.required("amount").asLong(), 0, "EUR",
                     body.requiredAt("/metadata/note").asString()));
         }).toList();
