@@ -31,3 +31,16 @@ The same command then timed 0.6.0 against 001f4b06. Every answer and final balan
 | | 001f4b06 | 76.3, 76.0, 72.2 | 16.8, 16.4, 14.3 | 43.5, 35.8, 31.5 |
 
 In the two quiet pairs, a warm median is 4 to 7 ms longer. That is about what [the second sync](recording-commits.md) costs by itself.
+
+## The fixes from 603e0c56 to fc0d44be
+
+The same command, without its middle rate, timed these two in turn. Every answer and final balance was right. The cores waited for their host for 20, 3 and 1 s before, and for 35, 4 and 7 s after.
+
+| Offered a second | Version | Server CPU for a payment, µs | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 50,000, cold | 603e0c56 | 339, 363, 344 | 20.4, 18.6, 16.5 | 164, 149, 81 |
+| | fc0d44be | 398, 359, 347 | 29.5, 18.1, 18.8 | 955, 190, 67 |
+| 150,000 | 603e0c56 | 95.9, 80.9, 75.5 | 25.0, 18.7, 16.9 | 132.4, 43.5, 38.3 |
+| | fc0d44be | 88.5, 78.1, 82.5 | 28.9, 16.8, 19.1 | 102.7, 42.8, 44.0 |
+
+The warm medians lie within the earlier commit's range, so these runs show no further cost.

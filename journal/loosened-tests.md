@@ -729,3 +729,6 @@ These are as strict, or stricter.
 | d1eb8bdf | The old story demands the repair, and the old demand has damage that cannot be repaired. An expected failure gains one write |
 
 Later, bd08ab78 undid a fix of the Java client. Its case in `NetworkScenariosTest` is an expected failure again, and the two newer stories there no longer run with Java.
+
+Since a customer's 402 [waits for the end of a resending](../docs/operating/backup.md#sending-requests-again), seed 22 of losses stalled: the simulated shop, unlike the other callers, never told the operator. It now does after a key's third such answer.
+Another independent reader, a model, found the test wrong and its replacement as strict. As with the other callers, a wait that wrongly begins again after a recovery is just ended again.
