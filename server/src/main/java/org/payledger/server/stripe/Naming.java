@@ -86,7 +86,7 @@ final class Naming {
         boolean isLastEdit = isCharges && !isLate && PaymentName.isEditedBy(event)
                 && (!file.labels.supersede(file.id, event.fetchedAt(event.time() - 1))
                         || PaymentName.editedBy(event).anyMatch(former -> former.equals(first)));
-        isLatest = name -> present.get().map(charge -> name.equals(charge.name()))
+        isLatest = name -> present.get().map(Sighting::name).map(name::equals)
                 .orElse(isLastEdit && name.equals(sighting.name()));
         if (isLate) {
             replaced = sighting.name();

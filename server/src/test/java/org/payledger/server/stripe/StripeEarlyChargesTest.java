@@ -113,6 +113,16 @@ class StripeEarlyChargesTest extends StripeScript {
     }
 
     @Test
+    void aCorrectionCountsThoughTheLabelHasSinceBeenRemoved() {
+        Sale sale = rig.sale("wrong", 500).pay();
+        // Otherwise the charge would go by its intent's label again.
+        sale.intent.setMetadata(Map.of());
+        sale.relabel(Map.of("payledger_key", LATE)).relabel(Map.of());
+        rig.push();
+        expectOnlyTheLateKeyToBeConfirmed();
+    }
+
+    @Test
     void aFetchThatWasOvertakenDoesNotUndoACorrection() {
         Sale sale = rig.sale("wrong", 500).pay();
         String stale = sale.charge.toJson();
