@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.payledger</groupId>
     <artifactId>payledger</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>payledger-server</artifactId>
   <description>One node: shard replicas, routing and the HTTP API.</description>
