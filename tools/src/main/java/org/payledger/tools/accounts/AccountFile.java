@@ -41,9 +41,10 @@ final class AccountFile implements AutoCloseable {
     private final Column openingBalance;
     private final Column creditLimit;
     private final Column allowNegative;
-    /** The columns that are neither read nor ignored. Each moves to the filled ones at its first cell that is not empty. */
+    /** The columns that are neither read nor ignored. Even the name of an empty one may say what the amounts mean. */
     private final List<Column> unread = new ArrayList<>();
-    private final List<Column> unreadAndFilled = new ArrayList<>();
+    /** Those with no name either. Each becomes unread at its first cell that is not empty. */
+    private final List<Column> blank = new ArrayList<>();
 
     AccountFile(Source source, Conventions conventions) {
         majorUnits = source.majorUnits;
@@ -62,12 +63,13 @@ final class AccountFile implements AutoCloseable {
         Stream.of(read).filter(Column::present).filter(ignored).findFirst().ifPresent(column -> {
             throw aboutHeader("the column \"" + column.name() + "\" cannot be ignored; remove or rename it");
         });
-        csv.columnsExcept(read).stream().filter(ignored.negate()).forEach(unread::add);
+        csv.columnsExcept(read).stream().filter(ignored.negate())
+                .forEach(column -> (column.hasName() ? unread : blank).add(column));
     }
 
     /** An account's definition never changes, so no part of one may be lost to a column's name. */
     List<CommandFailure> unreadColumns() {
-        return unreadAndFilled.stream().map(column -> aboutHeader("the column \"" + column.name()
+        return unread.stream().map(column -> aboutHeader("the column \"" + column.name()
                 + "\" would not be read. Make it the only one named id, kind, currency, opening_balance, credit_limit or"
                 + " allow_negative. If it is none of those, remove it or give --ignore-column '"
                 + column.name().replaceAll("\\s+", " ").replace("'", "'\\''") + "'")).toList();
@@ -80,8 +82,8 @@ final class AccountFile implements AutoCloseable {
     /** Moves to the next row, and returns false at the end. */
     boolean next() {
         if (!csv.next()) return false;
-        unread.removeIf(column -> (!csv.textSoFar(column).isEmpty() || csv.mayBeCut(column))
-                && unreadAndFilled.add(column));
+        blank.removeIf(column -> (!csv.textSoFar(column).isEmpty() || csv.mayBeCut(column))
+                && unread.add(column));
         return true;
     }
 

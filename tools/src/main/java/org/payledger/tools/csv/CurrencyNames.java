@@ -32,11 +32,10 @@ final class CurrencyNames {
         return text.codePoints().anyMatch(next -> Character.getType(next) == Character.CURRENCY_SYMBOL);
     }
 
-    /** Whether prose has any sign, or one of this currency's names as a word of its own. */
-    static boolean hasSignOrName(String text, String code) {
-        if (text.isBlank() || code.isEmpty()) return hasSign(text);
+    /** Like {@link #toSign} for prose, where a name in letters must be a word of its own. */
+    static String wordsToSign(String text, String code) {
         String names = NAMES.computeIfAbsent(code, CurrencyNames::namesOf).pattern();
-        return hasSign(text) || Pattern.compile("(?iu)(?<!\\p{L})(?:" + names + ")(?!\\p{L})").matcher(text).find();
+        return text.replaceAll("(?iu)(?<!\\p{L})(?:" + names + ")(?!\\p{L})", ANY_CURRENCY);
     }
 
     /** A sign in the text that stands for another unit than this currency, such as its cents. */

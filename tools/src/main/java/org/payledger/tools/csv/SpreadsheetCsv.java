@@ -18,13 +18,10 @@ import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,11 +32,12 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.storage.files.FileFailures;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Money;
+import org.payledger.tools.csv.Heading.Unit;
 
 /**
  * A table read one row at a time, with its columns found by name. The separator may be a comma, semicolon, tab or bar.
- * Rows above the header, empty rows, and the case and punctuation of names do not matter. Every problem is a
- * {@link CommandFailure} that names the file and line. For one thread.
+ * Empty rows, and the case and punctuation of names, do not matter. Rows above the header are part of each amount's
+ * {@link Heading}. Every problem is a {@link CommandFailure} that names the file and line. For one thread.
  *
  * <p>A file with no final line end may have been cut off in its last cell. Reading that cell is a problem, unless what it
  * holds shows that it is whole.
@@ -60,11 +58,10 @@ public final class SpreadsheetCsv implements AutoCloseable {
     public static final class Column {
         private final String name;
         private final int index;
-        /** Its name with the cells above it, any of which may give its unit. */
-        private final String heading;
+        private final Heading heading;
 
-        private Column(String name, int index, String heading) {
-            this.heading = heading;
+        private Column(String name, int index, String titles) {
+            heading = new Heading(titles, name);
             this.name = name;
             this.index = index;
         }
@@ -72,6 +69,10 @@ public final class SpreadsheetCsv implements AutoCloseable {
         /** Its name as the header has it, or its number if it has none. */
         public String name() {
             return name.isEmpty() ? String.valueOf(index + 1) : name;
+        }
+
+        public boolean hasName() {
+            return !name.isEmpty();
         }
 
         /** Case and punctuation do not matter, unless a name has nothing else. */
@@ -92,7 +93,6 @@ public final class SpreadsheetCsv implements AutoCloseable {
     private final Iterator<CsvRecord> records;
     private final FileEnd end;
     private final String titles;
-    private final Map<String, Boolean> titlesShowUnit = new HashMap<>();
     private final Conventions conventions;
     private CsvRecord row;
     private BitSet quoted = new BitSet();
@@ -221,9 +221,7 @@ public final class SpreadsheetCsv implements AutoCloseable {
     }
 
     private Column columnAt(int index) {
-        return new Column(header.sample.get(header.row).getField(index).strip(), index,
-                header.sample.stream().limit(header.row + 1L).filter(above -> index < above.getFieldCount())
-                        .map(above -> above.getField(index)).collect(Collectors.joining(" ")));
+        return new Column(header.sample.get(header.row).getField(index).strip(), index, titles);
     }
 
     private Stream<String> sampled(int index, long beforeLine) {
@@ -350,14 +348,21 @@ public final class SpreadsheetCsv implements AutoCloseable {
     /** Whether the current row's amount has decimals, or names its currency, in its cell, its column's name or a title. */
     public boolean showsMajorUnits(Column column, String currency) {
         String cell = CurrencyNames.toSign(textSoFar(column), currency);
-        return !cell.isEmpty() && otherUnit(column, currency).isEmpty()
-                && (Amounts.hasDecimals(cell) || CurrencyNames.hasSign(cell) || CurrencyNames.hasSign(column.name)
-                        || titlesShowUnit.computeIfAbsent(currency, code -> CurrencyNames.hasSignOrName(titles, code)));
+        if (cell.isEmpty()) return false;
+        return unit(column, currency) == Unit.MAJOR || Amounts.hasDecimals(cell) || CurrencyNames.hasSign(cell);
     }
 
-    private Optional<String> otherUnit(Column column, String currency) {
-        return CurrencyNames.otherUnitIn(textSoFar(column), currency)
-                .or(() -> CurrencyNames.otherUnitIn(column.heading, currency));
+    /** Refuses an amount whose cell or heading may give it another unit than the currency's own two. */
+    private Unit unit(Column column, String currency) {
+        Unit unit = column.heading.unitOf(currency);
+        String suspect = unit == Unit.UNKNOWN ? textSoFar(column) + " " + column.heading.text() : textSoFar(column);
+        CurrencyNames.otherUnitIn(suspect, currency).ifPresent(sign -> {
+            throw problem(quote(column) + " is not a number of " + currency + ", which is not written with " + sign
+                    + "; correct the currency, or write the amount in " + currency + " without that sign");
+        });
+        if (unit != Unit.UNKNOWN) return unit;
+        throw problem(quote(column) + " stands under a title or name that may give it another unit. Check what that"
+                + " says of the amounts, and then leave only the column's plain name above them");
     }
 
     /**
@@ -381,10 +386,8 @@ public final class SpreadsheetCsv implements AutoCloseable {
         if (cell.isEmpty()) return null;
         if (Amounts.decimalMarkOf(cell) == ',')
             conventions.decimalPoints.breakWith(() -> ", since line " + line() + " has " + quote(column));
-        otherUnit(column, currency).ifPresent(sign -> {
-            throw problem(quote(column) + " is not a number of " + currency + ", which is not written with " + sign
-                    + "; correct the currency, or write the amount in " + currency + " without that sign");
-        });
+        if (unit(column, currency) == Unit.MINOR && decimals > 0)
+            throw problem(quote(column) + " is in minor units by the file's title, but would be read as major units");
         requireUnsplit(column, currency);
         long units;
         try {

@@ -92,7 +92,7 @@ class ImportTest {
             Opening balance ($)/a,customer,USD,1250/b,merchant,EUR,/                    | 1,250.00 USD
             balance,credit_limit/a,customer,USD,900,500/b,customer,USD,1,/              | 901.00 USD
             balance,credit_limit/a,customer,USD,"900",500.00/b,customer,USD,1/          | 901.00 USD
-            balance,notes,/a,customer,USD,5,,/                                          | 5.00 USD
+            balance,name,/a,customer,USD,5,,/                                           | 5.00 USD
             """)
     void aSoundFileIsNotTakenForADamagedOne(String rest, String total) throws IOException {
         assertThat(check("id,kind,currency," + rest, "--major-units", "--ignore-column", "name", "--ignore-column",
@@ -116,6 +116,49 @@ class ImportTest {
             assertThat(check(above + table, "--major-units").out()).contains("1,250.00 USD");
         }
         assertThat(check(",,,(¢)" + table, "--major-units").err()).contains("not written with ¢");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            amount (dollars)     | USD
+            ,,,Fr.               | CHF
+            ,,,Rs                | INR
+            Solduri (lei)        | RON
+            ,,,TL                | TRY
+            In thousands         | JPY
+            Balances ($ 000)     | USD
+            Balances in EUR      | USD
+            Balances in cents    | KWD
+            Balances in $/,,,cents | USD
+            """)
+    void aTitleThatIsNotUnderstoodWholeIsRefused(String title, String currency) throws IOException {
+        String text = title + "/id,kind,currency,balance/a,customer," + currency + ",5000/";
+        for (Run run : List.of(check(text), check(text, "--major-units"))) {
+            assertThat(run.status()).isOne();
+            assertThat(run.err()).contains("may give it another unit");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"USD cents", "All amounts in minor units", ",,,(cents)"})
+    void aTitleMayGiveMinorUnits(String title) throws IOException {
+        String text = title + "/id,kind,currency,balance/a,customer,USD,5000/";
+        assertThat(check(text).out()).contains(" 50.00 USD");
+        assertThat(check(text, "--major-units").err()).contains("is in minor units");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sep=,", "Opening balances as of 2027-01-04", "Customer accounts,4 May 2027", ",,,"})
+    void aTitleThatGivesNoUnitIsPassedOver(String title) throws IOException {
+        String text = title + "/id,kind,currency,balance/a,customer,USD,5000/";
+        assertThat(check(text).out()).contains(" 50.00 USD");
+        assertThat(check(text, "--major-units").out()).contains("5,000.00 USD");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"balance, in thousands", "balance (\u2031)", "balance \uff05"})
+    void norIsAUnitInTheHeaderDropped(String names) throws IOException {
+        assertThat(check("id,kind,currency," + names + "/a,customer,USD,5000/").status()).isOne();
     }
 
     @Test

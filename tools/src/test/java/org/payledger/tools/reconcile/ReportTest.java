@@ -77,6 +77,13 @@ class ReportTest {
         assertThatThrownBy(() -> read("charge,pay_1,usd,1\n" + header)).hasMessageContaining("above the header");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Amounts in cents", "In thousands", ",,,EUR"})
+    void aTitleThatMayGiveAnotherUnitIsRefused(String title) {
+        assertThatThrownBy(() -> read(title + "\ncategory,payment,currency,gross\ncharge,pay_1,usd,1000\n"))
+                .hasMessageContainingAll("line 3", "unit");
+    }
+
     @Test
     void namesDamage() {
         refuses("t,,usd,20,1,18,charge,ch_1,,,pay_1,,", "line 2: net is not gross minus fee");
