@@ -196,9 +196,12 @@ final class ForcedQuorum {
         } else if (open.order.map() != null && !open.informed) {
             if (now >= open.endsAt) decline("it has not been able to save the cluster map that came with the order");
         } else if (now >= open.endsAt || jury.isEmpty() || isSettledEarly(open, run, now)) {
-            if (isAgreed(open, run)) return obeyOnceChecked(open, run, now);
+            if (!isAgreed(open, run)) return null;
+            // The check may wait for minutes, and a node that returns meanwhile need send this replica nothing.
+            if (now >= open.askAt) ask(open, run, now);
+            return obeyOnceChecked(open, run, now);
         } else if (now >= open.askAt) {
-            open.askAt = now + site.timing().timeout() / 2;
+            if (!open.peersConfirmed && !open.confirming) confirmPeers(open);
             ask(open, run, now);
         }
         return null;
@@ -258,7 +261,7 @@ final class ForcedQuorum {
 
     /** Nobody is bound for an order that is going to be declined anyway, since that costs the group their votes. */
     private void ask(Notice open, Run<?> run, long now) {
-        if (!open.peersConfirmed && !open.confirming) confirmPeers(open);
+        open.askAt = now + site.timing().timeout() / 2;
         boolean binding = (open.order.isWatched() || now - open.since >= timeouts(ELECTION_TIMEOUTS))
                 && open.agreed.keySet().containsAll(needed(open, run)) && !isBare(open, run) && !mayMissNodes(open);
         var terms = new Request.Terms(binding ? Purpose.BIND : Purpose.ANNOUNCE,
