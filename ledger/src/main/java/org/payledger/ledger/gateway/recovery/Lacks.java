@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.Forcing;
 import org.payledger.ledger.protocol.Handover;
 import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Move;
@@ -49,6 +50,13 @@ final class Lacks {
 
     boolean lacksAForcing(List<Milestones> others) {
         return others.stream().filter(other -> other.shard() != shard).flatMap(this::forcings).findAny().isPresent();
+    }
+
+    /** The greatest id among the shard's orders that only others remember, or the least number. Ids rise with the date. */
+    long latestMissedOrder(List<Milestones> all) {
+        return all.stream().flatMap(other -> other.forcings().stream())
+                .filter(forcing -> forcing.shard() == shard && forcing.isOrder() && !own.forcings().contains(forcing))
+                .mapToLong(Forcing::id).max().orElse(Long.MIN_VALUE);
     }
 
     /** Release 0.3.0 kept so little of its moves that only all answers together tell of them. */

@@ -73,8 +73,7 @@ public sealed interface Verdict {
      */
     static Verdict of(Collection<Milestones> answers, int shardsInMap) {
         List<Milestones> all = answers.stream().sorted(Comparator.comparingInt(Milestones::shard)).toList();
-        // The copies come first, since a later one may do.
-        for (Milestones own : all.stream().sorted(Comparator.comparing(answer -> !answer.isCopy())).toList()) {
+        for (Milestones own : all.stream().sorted(inOrderOfBlame(all)).toList()) {
             // Two leaders answer at different moments, and lose nothing.
             Optional<String> missing = new Lacks(own).first(all.stream()
                     .filter(other -> other.shard() != own.shard() && (own.isCopy() || other.isCopy())).toList());
@@ -87,6 +86,17 @@ public sealed interface Verdict {
         return all.stream().filter(Milestones::isCopy)
                 .flatMap(copy -> new Lacks(copy).ofFirstMoves(all).map(missing -> decline(copy, missing)).stream())
                 .findFirst().orElseGet(() -> new Obey(all));
+    }
+
+    /**
+     * The copies come first, since a later one may do. Two of them may be from different sides of a forced quorum, and each lack
+     * something that the other remembers. The side that was given up is one that a leader rules out, or else has missed the later order.
+     */
+    private static Comparator<Milestones> inOrderOfBlame(List<Milestones> all) {
+        List<Milestones> leaders = all.stream().filter(answer -> !answer.isCopy()).toList();
+        return Comparator.comparing(Milestones::isCopy)
+                .thenComparing(own -> own.isCopy() && new Lacks(own).first(leaders).isPresent())
+                .thenComparingLong(own -> own.isCopy() ? new Lacks(own).latestMissedOrder(all) : 0).reversed();
     }
 
     private static Verdict decline(Milestones own, String missing) {
