@@ -12,4 +12,9 @@ Both answered 503 for good. Had they been mended by then, they would have served
 **A second bug in the same check.** Seeds 115000489 and 115000701 could restore no time at all. After an outage of the archive, one chunk reached from long before a forced quorum until after it, and every time in it was refused.
 A shard takes another's time with its news, so a time before a shard was first forced is now allowed.
 
-**Tests.** `MixedHistoriesTest`. The three seeds pass with the fixes laid over their commits.
+**A third, which that second fix brought.** In seed 90013000487, on 7f0180fd, a restored shard answered 503 for good. It had been forced with slow clocks, so its time was before the first forced quorum of another shard.
+Yet it knew of that, since the entry that records an order brings the other shards' news without their time. The other shard was restored from before it.
+Such a time is now allowed only if the checkpoint does not have the news. Each forced shard's log in the archive begins with a checkpoint after that entry.
+
+**Tests.** `MixedHistoriesTest`, and for the third `RestorePlannerTest`. A story of whole nodes did not show it, since its checkpoint came after the shard had taken the other's time.
+The four seeds pass with the fixes laid over their commits.

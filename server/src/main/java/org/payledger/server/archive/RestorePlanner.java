@@ -246,12 +246,14 @@ public final class RestorePlanner {
                 Optional<Standing> claimant = extents.get(forcing.shard()).stream().map(Extent::last)
                         .filter(Objects::nonNull).map(Chunk.Head::end).filter(end -> end.forcings().contains(forcing))
                         .findFirst();
-                // A shard takes another's time with its news, so it had not heard of this before that one was first forced.
-                if (claimant.flatMap(end -> end.forcedMicros().stream().min(Long::compare))
+                // A shard that runs takes another's time with its news, so it had not heard of this before that one was first
+                // forced. A copy that obeys an order takes only the news.
+                boolean isInCheckpoint = way.start.forcings().contains(forcing);
+                if (!isInCheckpoint && claimant.flatMap(end -> end.forcedMicros().stream().min(Long::compare))
                         .filter(first -> timeMicros < first).isPresent())
                     continue;
                 boolean mayBeInherited = forcing.shard() >= origin.genesis().shards() && restores() > 0;
-                if (claimant.isPresent() || !mayBeInherited || !way.start.forcings().contains(forcing)) {
+                if (claimant.isPresent() || !mayBeInherited || !isInCheckpoint) {
                     throw new NotRestorable(
                             Times.format(timeMicros) + " cannot be restored, since it lies between a forced"
                                     + " quorum of shard " + forcing.shard() + " and its next checkpoint",

@@ -13,6 +13,7 @@ import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Forcing;
 import org.payledger.server.objects.Location;
 import org.payledger.testkit.KnownIssue;
 
@@ -79,14 +80,34 @@ final class RestorePlannerTest {
         assertThat(missing()).isEmpty();
     }
 
+    /** The entry that records a forced quorum brings other shards' news without their time. */
+    @Test
+    void aShardThatWasForcedWithASlowClockIsNotRestoredBesideOneFromBeforeAForcedQuorumThatItKnows()
+            throws IOException {
+        List<Forcing> known = List.of(new Forcing(1, 42, false));
+        log(1, FIRST, 990, List.of());
+        log(1, FORCED, 1000, List.of(SECONDS.toMicros(995)), known);
+        log(0, FORCED, 1000, List.of(SECONDS.toMicros(500)), known);
+        archive.shard(0).add(FORCED, new Checkpoint.Name(0, SECONDS.toMicros(500), 1),
+                new Checkpoint(LogMark.START, known, -1, null, List.of()));
+
+        var planner = new RestorePlanner(archive, Runnable::run, _ -> {});
+        assertThat(planner.newest().point().timeMicros()).isEqualTo(SECONDS.toMicros(500) - 1);
+    }
+
     private Optional<String> missing() throws IOException {
         var planner = new RestorePlanner(archive, Runnable::run, _ -> {});
         return planner.missingAfter(planner.newest().point().timeMicros());
     }
 
     private void log(int shard, Stretch stretch, long endSeconds, List<Long> forcedMicros) throws IOException {
+        log(shard, stretch, endSeconds, forcedMicros, List.of());
+    }
+
+    private void log(int shard, Stretch stretch, long endSeconds, List<Long> forcedMicros, List<Forcing> forcings)
+            throws IOException {
         archive.shard(shard).append(stretch, 1, List.of(new LogEntry(1, 1, 0, new byte[0])),
-                new Standing(SECONDS.toMicros(endSeconds), 0, 0, List.of(new Standing.Growth(2, 0)), 2, List.of(),
+                new Standing(SECONDS.toMicros(endSeconds), 0, 0, List.of(new Standing.Growth(2, 0)), 2, forcings,
                         forcedMicros, 0, null, null));
     }
 }
