@@ -106,6 +106,9 @@ public interface Replica<A> {
      */
     boolean reportFault(Throwable failure);
 
+    /** Whether it ran a moment ago with no entry in its log. It has then only heard of its forced quorums. */
+    boolean holdsNothing();
+
     /** Whether any of its files is known to be damaged, or failed its last read. */
     boolean isDamaged();
 

@@ -232,6 +232,11 @@ final class LocalReplica<A> implements Replica<A> {
     }
 
     @Override
+    public boolean holdsNothing() {
+        return board.holdsNothing;
+    }
+
+    @Override
     public boolean isDamaged() {
         return board.isDamaged();
     }
@@ -394,6 +399,7 @@ final class LocalReplica<A> implements Replica<A> {
         long now = clock.advance();
         repair.damage.failedRead.tend(now);
         writeNanos = run == null ? 0 : run.writer.quickestNanos();
+        board.holdsNothing = run != null && run.raft.log().last().index() == 0;
         if (run != null) tendRun(run, now);
         appliedLog.tend();
         if (!choresRunning && now >= choresAt) doChores(now);

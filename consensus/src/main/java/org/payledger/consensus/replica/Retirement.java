@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /** Disposes of the files of a closed replica whose group has moved to other nodes. */
 final class Retirement {
-    private record Held(Lineage lineage, long commit) {}
+    private record Held(Lineage lineage, long commit, boolean isEmpty) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Retirement.class);
 
@@ -43,7 +43,7 @@ final class Retirement {
 
     private static void dispose(Site site, List<Lineage> theirs) throws IOException {
         Held held = inspect(site);
-        if (held != null && !theirs.isEmpty() && theirs.stream().allMatch(held.lineage::overrules))
+        if (held != null && !held.isEmpty && !theirs.isEmpty() && theirs.stream().allMatch(held.lineage::overrules))
             throw new IOException("the replica of group " + site.group() + " here has overruled those that answer");
         site.witness().erase();
         for (Lineage other : theirs) {
@@ -67,9 +67,10 @@ final class Retirement {
     private static @Nullable Held inspect(Site site) throws IOException {
         if (!site.directory().hasLog()) return null;
         try (ReplicaFiles files = ReplicaFiles.open(site)) {
-            return new Held(files.log().state().lineage(), files.commit());
+            return new Held(files.log().state().lineage(), files.commit(),
+                    files.last().index() == 0 && !site.directory().hasLeftovers());
         } catch (Damaged _) {
-            return new Held(site.directory().lineage(), 0);
+            return new Held(site.directory().lineage(), 0, false);
         } catch (Halt foreign) {
             throw new IOException(foreign.reason(), foreign);
         }

@@ -15,6 +15,9 @@ import org.slf4j.LoggerFactory;
 final class StatusBoard {
     private static final Logger LOG = LoggerFactory.getLogger(StatusBoard.class);
 
+    /** Whether the replica ran with no entry in its log at its last tick. */
+    volatile boolean holdsNothing;
+
     private final int group;
     private final StateMachine<?> machine;
     private final Damage damage;

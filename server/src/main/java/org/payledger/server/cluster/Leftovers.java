@@ -88,9 +88,10 @@ final class Leftovers {
                 : forced > own.forcedQuorums();
     }
 
+    /** Null if it has nothing to lose, whatever forced quorums it has heard of. */
     private @Nullable ReplicaStatus statusOf(int shard) {
         ShardHost host = hosts.get(shard);
-        return host == null ? null : host.replica().status();
+        return host == null || host.replica().holdsNothing() ? null : host.replica().status();
     }
 
     private CompletableFuture<Void> delete(int shard) {

@@ -313,6 +313,11 @@ class ShardHostTest {
         }
 
         @Override
+        public boolean holdsNothing() {
+            return false;
+        }
+
+        @Override
         public boolean isDamaged() {
             return false;
         }

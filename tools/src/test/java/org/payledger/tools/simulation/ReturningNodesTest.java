@@ -2,6 +2,7 @@ package org.payledger.tools.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.payledger.consensus.Consensus;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
@@ -97,6 +99,37 @@ final class ReturningNodesTest {
         script.runFor(10);
         assertThat(cluster.running()).hasSize(3)
                 .allSatisfy(node -> assertThat(node.map().members()).isEqualTo(grown.members()));
+    }
+
+    @Test
+    void anEmptyReplicaThatHasOnlyHeardOfAnEarlierSurvivorIsDeletedOnceItsShardHasMoved() throws IOException {
+        script.add(0, 3, null);
+        script.awaitWell();
+        List<Integer> holders = cluster.map().holdersOf(0);
+        assertThat(holders).containsExactlyInAnyOrder(0, 1, 2);
+        script.kill(1, 2, 3);
+        for (int times = 0; times < 2; times++) {
+            script.forceWithMap(0, 0);
+            script.runFor(10);
+            cluster.machine(0).losePower();
+            script.start(0);
+        }
+        script.start(1);
+        script.runFor(5);
+        assertThat(cluster.status(1, 0).orElseThrow().forcedQuorums()).isEqualTo(2);
+        script.kill(0, 1);
+        cluster.invariants.forgetStates(0, 1);
+        script.start(2, 3);
+        script.forceWithMap(2, 0);
+        script.add(2, 4, 0);
+        script.add(2, 5, null);
+        script.change(2, map -> map.draining(1));
+        cluster.demand("the move", () -> !cluster.map().holdersOf(0).contains(1));
+
+        script.start(1);
+        script.runFor(30);
+        assertThat(Consensus.hasLog(NodeProcess.directoryOn(cluster.machine(1).disk()).consensus(), 0))
+                .as("whether node 1 still has files of the shard").isFalse();
     }
 
     @Test
