@@ -10,7 +10,7 @@ So each copy lacked something, and the verdict blamed the lowest shard. The stal
 **Fix.** The verdict first blames a copy that a leader rules out, and then the one that has missed the latest order. The other copy's order waits for a better one.
 Which orders are obeyed has not changed.
 
-**Test.** `VerdictTest` in the ledger's `recovery`, whose three cases failed before the fix.
+**Test.** `VerdictTest` in the ledger's `recovery`, whose three cases failed before the fix. The seed passes with the fix laid over its commit.
 
 Seed 90007001548 declined every copy of shard 0 for a handover that shard 1 remembered. The same mistake does that if shard 1 answers through a copy of the lost side, which is the third case.
 That is a guess, since the seed failed on a draft that was not kept. It passes on 7f0180fd, and on 603e0c56 with that draft's four commits.
