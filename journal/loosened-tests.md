@@ -709,7 +709,7 @@ These are looser, and stay so.
 | A cart's refund may be refused if the fee account lacks the largest possible share | A false 402 while that account holds between the true share and that bound. The old judge called true refusals false |
 | `BackupTest` does not demand the wait for a check of the clocks beside a time daemon | On such a machine, a restore that never begins that wait, or never ends it by itself. `TimeRoutesTest` has the refusal of a wrong clock |
 | The operator also confirms the clocks when a debit says that the time is in doubt (2cdb315f) | A debit's needless wait after reboots or a recovery |
-| `aRefundThatIsTakenBackAsALateReleaseIsListed` is gone, since its story now ends with the right money | In the story that still fails, **the wrong balance is not listed.** The reader tried the old demand on it, and found no exception |
+| `aRefundThatIsTakenBackAsALateReleaseIsListed` is gone, since its story now ends with the right money | In the story that still fails, **the wrong balance is not listed.** The reader tried the old demand on it, and found no exception. It has [since been fixed](bugs/unproven-release-is-not-listed.md), and its test demands both the money and the exception |
 | The new test of a takeover in `OverruledTransactionsTest` stops its node, since it failed with a kill | After a crash, a shard with one replica does not list its last write. The manual says so, but no test shows it |
 
 These are as strict, or stricter.

@@ -14,4 +14,4 @@ release's event came. The other showed as failed, and its money could be paid ou
 **Cost.** None.
 
 **What is left.** If those totals are late too, the events are exactly those of a release and one failed refund, after which
-nothing more need come. The test after that one pins this.
+nothing more need come. [A later fix](unproven-release-is-not-listed.md) narrowed that to the capture's own second.

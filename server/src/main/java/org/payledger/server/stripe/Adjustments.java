@@ -41,6 +41,9 @@ final class Adjustments {
     private final List<Adjustment> disputes;
     private final Map<String, Nature> natures = new HashMap<>();
     private final String release;
+    private final Predicate<Adjustment> isFirst;
+    /** Whether the totals show a release beside all the refunds that events have described. */
+    private final boolean roomForRelease;
     private final RefundNotes notes;
     private final boolean version6;
     private final Predicate<String> isHeldBack;
@@ -77,22 +80,34 @@ final class Adjustments {
             natures.merge(refund.id(), nature, (one, other) -> one.compareTo(other) >= 0 ? one : other);
         }
         // A capture releases at most once. Of two refunds that look alike, the release is the one that came first.
-        // Taking a counted refund back is final, so one that is known to have come later is never taken for it.
         long first = refunds.stream().mapToLong(refund -> refund.origin().created()).min().orElse(0);
-        // Nor is one while the totals leave room for a release that no event has described.
-        boolean mayBeLate = !sent.isEmpty() && charge.refunded() - charge.rest() >= sum(charge.refunded(), _ -> true);
-        Predicate<Adjustment> mayBeTakenBack = refund -> refund.origin().created() == first && !isOfOtherRequest(refund)
-                && (!mayBeLate || stoodAlone(refund) || notes.takenBack().contains(refund.id()));
+        isFirst = refund -> refund.origin().created() == first && !isOfOtherRequest(refund);
+        roomForRelease = !sent.isEmpty() && charge.refunded() - charge.rest() >= sum(charge.refunded(), _ -> true);
+        // Taking a counted refund back is final and frees its money, so that needs a proof.
+        Predicate<Adjustment> mayBeTakenBack = isFirst.and(refund -> stoodAlone(refund)
+                || notes.takenBack().contains(refund.id()) || (!roomForRelease && fitsByItsSecond(refund)));
         release = refunds.isEmpty()
                 ? ""
                 : refunds.stream()
                         .filter(refund -> natures.get(refund.id()) == Nature.RELEASE
-                                || (charge.restWasRefunded() && mayBeRelease(refund) && !cameAfterRelease(refund)
+                                || (looksLikeRelease(refund)
                                         && (!sent.contains(refund.id()) || mayBeTakenBack.test(refund))))
                         .min(Comparator.comparing((Adjustment refund) -> natures.get(refund.id()) != Nature.RELEASE)
                                 .thenComparingLong(refund -> refund.origin().created())
                                 .thenComparing(refund -> file.ofSellers.contains(refund.id())))
                         .map(Adjustment::id).orElse("");
+    }
+
+    private boolean looksLikeRelease(Adjustment refund) {
+        return charge.restWasRefunded() && mayBeRelease(refund) && !cameAfterRelease(refund);
+    }
+
+    /** Whether the payment's sum depends on this being the release or a refund, and nothing shows which it is. */
+    boolean isInDoubt(Adjustment one) {
+        if (one.type() != Fact.Type.REFUND_SUCCEEDED) return false;
+        if (isTakenForRelease(one)) return proofOf(one) == Proof.NONE;
+        return release.isEmpty() && !roomForRelease && looksLikeRelease(one) && isFirst.test(one)
+                && of(one) == Verdict.COUNTS;
     }
 
     /** Whether the rest had been refunded before it was made. An event and its object may differ a little in their times. */
@@ -136,11 +151,14 @@ final class Adjustments {
      */
     Proof proofOf(Adjustment one) {
         if (natures.get(release) == Nature.RELEASE || stoodAlone(one)) return Proof.CERTAIN;
-        boolean fits = !isOfOtherRequest(one)
-                && refunds.stream().anyMatch(seen -> seen.id().equals(release) && seen.request().isEmpty())
-                && notes.totals().stream()
-                        .anyMatch(total -> total.amount() == charge.rest() && total.time() >= one.origin().created());
-        return fits ? Proof.BY_ITS_SECOND : Proof.NONE;
+        return fitsByItsSecond(one) ? Proof.BY_ITS_SECOND : Proof.NONE;
+    }
+
+    private boolean fitsByItsSecond(Adjustment one) {
+        return !isOfOtherRequest(one)
+                && refunds.stream().anyMatch(seen -> seen.id().equals(one.id()) && seen.request().isEmpty())
+                && notes.totals().stream().anyMatch(total -> !total.isOfTheCapture() && total.amount() == charge.rest()
+                        && total.time() >= one.origin().created());
     }
 
     boolean isTakenForRelease(Adjustment one) {

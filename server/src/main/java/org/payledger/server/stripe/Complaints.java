@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Fact;
 import org.payledger.server.stripe.Adjustments.Payout;
+import org.payledger.server.stripe.Adjustments.Verdict;
 import org.payledger.server.stripe.RefundNotes.Turn;
 
 /**
@@ -101,6 +102,8 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
         if (file.state.refunded() > 0) complaints.add(lacking(file, file.state.refunded()));
         file.notes.totals().forEach(total -> complaints.add(unexplained(file, total)));
         file.all().forEach(one -> complaints.addAll(about(one, file)));
+        file.all().stream().filter(one -> one.isRefund() && one.amount() == file.state.rest())
+                .forEach(one -> complaints.addAll(List.of(inDoubt(one, true), inDoubt(one, false))));
         return complaints;
     }
 
@@ -120,6 +123,16 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
 
     private static String waiting(Adjustment one) {
         return one.describe() + WAITS;
+    }
+
+    private static String inDoubt(Adjustment refund, boolean counts) {
+        return refund.describe() + (counts ? " counts, but" : " is not applied, since it")
+                + " may be only the release of what was not captured";
+    }
+
+    /** Whether a complaint says that of the request for this refund. */
+    private static boolean isDoubtOf(Adjustment refund, String complaint) {
+        return Stream.of(refund.id(), refund.request()).anyMatch(id -> complaint.startsWith(RECORDED + id + " "));
     }
 
     private static String paidOut(ChargeFile file, Payout payout) {
@@ -183,6 +196,9 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
                 .ifPresent(release -> requests.get().stream()
                         .filter(request -> request.id().equals(release.id()) || request.id().equals(release.request()))
                         .forEach(request -> complaints.add(doubtOf(request) + "of what was not captured")));
+        file.all().stream().filter(adjustments::isInDoubt)
+                .filter(one -> complaints.stream().noneMatch(listed -> isDoubtOf(one, listed)))
+                .map(one -> inDoubt(one, adjustments.of(one) == Verdict.COUNTS)).toList().forEach(complaints::add);
         List<Payout> payouts = adjustments.paidOutOfFailedCharge();
         boolean mayCount = !payouts.isEmpty() && requestsOutliveCharges && !requests.get().isEmpty();
         for (Payout payout : payouts) {

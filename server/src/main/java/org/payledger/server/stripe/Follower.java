@@ -41,7 +41,8 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             sighting.adjustments().forEach(one -> file.addUnlabelled(one, event));
             boolean version7 = ledger.gateway().clusterVersion() >= Gateway.VERSION_7;
             file.notes = file.notes.withTotal(sighting, event, file.version6);
-            if (version7) file.notes = file.notes.withEdit(sighting.state(), event);
+            if (version7)
+                file.notes = file.notes.withEdit(sighting.state(), event).withCapture(sighting.state(), event);
             boolean asked = noteTurn(file, sighting.turn());
             agrees &= naming.addChargesLabel(sighting, event, () -> fetchCharge(file));
             agrees &= naming.addOwnLabel(sighting.ownLabel());

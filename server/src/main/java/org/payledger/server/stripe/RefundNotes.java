@@ -3,6 +3,7 @@ package org.payledger.server.stripe;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
@@ -29,9 +30,13 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
 
     /**
      * @param time its event's
-     * @param event the name of that event, from cluster version 6. It is empty for an edit of the charge, which announces no refund
+     * @param event the name of that event, from cluster version 6. An edit of the charge and its capture announce no refund,
+     *        and have fixed names
      */
     record Total(long amount, long time, @Since(6) @Nullable String event) {
+        private static final String EDIT = "";
+        private static final String CAPTURE = "the capture";
+
         /** One that was noted without its event is taken for any other of its amount and time. */
         private boolean isSameAs(Total other) {
             if (event != null && other.event != null) return event.equals(other.event);
@@ -39,7 +44,11 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
         }
 
         boolean isOfAnEdit() {
-            return "".equals(event);
+            return EDIT.equals(event);
+        }
+
+        boolean isOfTheCapture() {
+            return CAPTURE.equals(event);
         }
 
         boolean announces(Adjustment refund) {
@@ -170,14 +179,27 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
                 || totals.stream().anyMatch(total -> total.isOfAnEdit() && total.time >= event.time())) {
             return this;
         }
+        return with(new Total(charge.rest(), event.time(), Total.EDIT));
+    }
+
+    /** Keeps the time by which a capture had released its rest. */
+    RefundNotes withCapture(ChargeState charge, Envelope event) {
+        return charge.rest() > 0 && charge.restWasRefunded() && event.time() > 0
+                ? with(new Total(charge.rest(), event.time(), Total.CAPTURE))
+                : this;
+    }
+
+    private RefundNotes with(Total unannounced) {
+        if (totals.contains(unannounced)) return this;
         return new RefundNotes(
-                Stream.concat(announced(), Stream.of(new Total(charge.rest(), event.time(), ""))).toList(),
+                Stream.concat(totals.stream().filter(total -> !Objects.equals(total.event, unannounced.event)),
+                        Stream.of(unannounced)).toList(),
                 failures, takenBack, turns);
     }
 
     /** The totals of {@code charge.refunded}. */
     Stream<Total> announced() {
-        return totals.stream().filter(total -> !total.isOfAnEdit());
+        return totals.stream().filter(total -> !total.isOfAnEdit() && !total.isOfTheCapture());
     }
 
     RefundNotes takingBack(String refund) {

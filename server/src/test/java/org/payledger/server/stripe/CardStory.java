@@ -85,6 +85,7 @@ final class CardStory {
     private boolean sold;
     private boolean thin;
     private boolean hasRelease;
+    private long releasedAt;
     /** The charges of which no event has named the sale. */
     private final Set<String> unplaced = new HashSet<>();
     /** The largest total in the events so far. */
@@ -184,6 +185,7 @@ final class CardStory {
             case 4, 5 -> {
                 Refund release = sale.authorize().captureWithOldSdk(part).lastRefund;
                 hasRelease = true;
+                releasedAt = release.getCreated();
                 if (has(Twist.LABELLED_RELEASES)) label(release);
                 if (random.nextBoolean()) record(idOf(release), AMOUNT - part, "");
             }
@@ -348,13 +350,14 @@ final class CardStory {
         return refunds.stream().filter(refund -> refund.getStatus().equals("succeeded"));
     }
 
-    /** What the events so far show to be refunded for good, unless it is listed as waiting. One of the uncaptured amount may still look like its release. */
+    /** What the events so far show to be refunded for good, unless it is listed as waiting. One from the second of a release may still look like that. */
     private long knownRefunds() {
         String listed = rig.exceptions().toString();
         return standingRefunds()
                 .filter(refund -> announced.contains(refund.getId()) && !listed.contains(refund.getId()))
-                .mapToLong(Refund::getAmount)
-                .filter(amount -> amount != AMOUNT - sale.intent.getAmountReceived()).sum();
+                .filter(refund -> refund.getCreated() != releasedAt
+                        || refund.getAmount() != AMOUNT - sale.intent.getAmountReceived())
+                .mapToLong(Refund::getAmount).sum();
     }
 
     private long earned(String seller) {

@@ -11,6 +11,9 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.testkit.KnownIssue;
 
 /** Where the events leave a doubt that the adapter cannot settle by itself. It has no API key here. */
@@ -46,10 +49,48 @@ class StripeLimitsTest extends StripeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "succeeded 7000")
     void aRefundIsNotTakenForALateReleaseThatNoTotalShows() {
         refundTwiceBesideALateRelease();
-        pushOnly("refund.created", "refund.failed");
+        List<Event> late = pushAllBut("charge.refunded");
+        expect("succeeded 4000", "unmatched");
+        rig.send(late);
+        expect("succeeded 4000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRefundThatNothingTellsFromTheReleaseMovesNothingAndIsListedUntilThatIsDecided(boolean isRelease) {
+        Sale sale = sale().authorize().captureWithOldSdk(7_000);
+        List<Event> late = pushAllBut(isRelease ? "charge.refunded" : "refund.created");
+        if (!isRelease) sale.refund(3_000);
+        List<Event> totals = pushAllBut("charge.refunded");
+        expect("succeeded 7000", "unmatched");
+        rig.send(late);
+        rig.send(totals);
+        expect(isRelease ? "succeeded 7000" : "succeeded 4000");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 60"})
+    void theCapturesOwnEventShowsThatALaterRefundIsNoRelease(boolean namesRequests, int seconds) {
+        rig.account.namesRequests = namesRequests;
+        Sale sale = sale().authorize().captureWithOldSdk(7_000);
+        pushOnly("charge.captured");
+        rig.account.second += seconds;
+        sale.refund(3_000);
+        rig.push();
+        expect("succeeded 4000");
+    }
+
+    /** The events so far are exactly those of a capture with no refund, after which no more need come. */
+    @Test
+    @KnownIssue(symptom = "succeeded 7000")
+    void aRefundInTheSecondOfTheCaptureCountsBeforeItsTotalAndTheReleaseHaveCome() {
+        Sale sale = sale().authorize().captureWithOldSdk(7_000);
+        pushOnly("charge.captured", "charge.refunded");
+        rig.account.second--;
+        sale.refund(3_000);
+        pushOnly("refund.created");
         assertThat(rig.state("k")).isEqualTo("succeeded 4000");
     }
 

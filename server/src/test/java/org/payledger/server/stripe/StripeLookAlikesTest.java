@@ -31,12 +31,6 @@ class StripeLookAlikesTest extends StripeScript {
                 .status();
     }
 
-    private List<Event> pushAllBut(String type) {
-        List<Event> events = rig.account.take();
-        rig.send(events.stream().filter(event -> !event.getType().equals(type)).toList());
-        return events;
-    }
-
     private Sale partlyCapturedCart() {
         List.of("a", "b").forEach(
                 seller -> rig.node.post("/v1/accounts", "{'id':'" + seller + "','kind':'merchant','currency':'USD'}"));
@@ -116,7 +110,7 @@ class StripeLookAlikesTest extends StripeScript {
         String release = sale().authorize().captureWithOldSdk(7_000).lastRefund.getId();
         List<Event> late = pushAllBut("charge.refunded");
         assertThat(record(release, "")).isEqualTo(503);
-        expect("succeeded 7000");
+        expect("succeeded 7000", "unmatched");
         rig.send(late);
         assertThat(record(release, "")).isEqualTo(422);
         expect("succeeded 7000");

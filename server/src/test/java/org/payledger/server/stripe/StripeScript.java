@@ -2,6 +2,7 @@ package org.payledger.server.stripe;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stripe.model.Event;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -50,6 +51,13 @@ abstract class StripeScript {
     /** Sends the new events of these types, and drops the others. */
     List<String> pushOnly(String... types) {
         return rig.send(rig.account.take().stream().filter(event -> Set.of(types).contains(event.getType())).toList());
+    }
+
+    /** Returns all the new events. */
+    List<Event> pushAllBut(String type) {
+        List<Event> events = rig.account.take();
+        rig.send(events.stream().filter(event -> !event.getType().equals(type)).toList());
+        return events;
     }
 
     void closeFirstException() {
