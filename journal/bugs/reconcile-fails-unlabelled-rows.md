@@ -10,7 +10,8 @@
 
 **Test.** `ExpiredKeysTest.anUnlabelledRowFindsADebitThatBeganBeforeItsPeriod`.
 
-**Cost.** A search of every shard for each such row.
+**Cost.** A search of every shard for each such row. A tester's report with 20,000 unlabelled rows of another system took 58 s on
+32 shards, against 7 s before the fix. That is one run of each.
 
 **What is left.** The search was also tried on a debit that is still pending, and finds only charges that have collected.
 Finding the others needs a row in the index for every attempt, and a new meaning of that route. The test after that one pins it.

@@ -116,9 +116,10 @@ record Judge(Period period) {
         if (verdict.grade() != Grade.DIFFERS) return verdict;
         if (story.rows.stream().anyMatch(row -> isUnheardFailure(history, row)))
             return new Verdict(Grade.DIFFERS, NO_FAILURE);
-        return story.netOfRows() == expected
-                ? new Verdict(Grade.DIFFERS, "the ledger has no such reversal in the period, or a row is repeated")
-                : verdict;
+        if (story.netOfRows() != expected) return verdict;
+        return new Verdict(Grade.DIFFERS, story.count(Category.DISPUTE_REVERSAL) == 0 && !story.bookedReturns.isEmpty()
+                ? "it was withdrawn and came back, and the report lacks both rows"
+                : "the ledger has no such reversal in the period, or a row is repeated");
     }
 
     private Verdict bestReading(Story story, History history) {

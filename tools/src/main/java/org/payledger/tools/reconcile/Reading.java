@@ -121,8 +121,12 @@ record Reading(Period period, Story story, Standing start, Standing end) {
         long returned = story.sum(Category.DISPUTE_REVERSAL);
         long most = story.returnedBetween(start.steps(), end.steps());
         if (returned > most) return Verdict.DIFFERS;
-        IntStream returns = IntStream.range(start.steps(), end.steps()).filter(step -> story.change(step) > 0);
-        return returned == most || story.sumsOf(returns).contains(returned)
+        long booked = IntStream.range(start.steps(), end.steps()).filter(story.bookedReturns::get)
+                .mapToLong(story::change).sum();
+        if (returned == 0 && booked > 0) return Verdict.DIFFERS;
+        IntStream others = IntStream.range(start.steps(), end.steps())
+                .filter(step -> story.change(step) > 0 && !story.bookedReturns.get(step));
+        return returned == most || story.sumsOf(others).contains(returned - booked)
                 ? Verdict.AGREES
                 : Verdict.undecided("less came back than the ledger heard of, and less may have been withdrawn", ASK);
     }

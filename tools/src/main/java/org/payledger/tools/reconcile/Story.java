@@ -1,6 +1,7 @@
 package org.payledger.tools.reconcile;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -62,6 +63,9 @@ final class Story {
     private boolean plain;
     /** Whether the ledger was told two amounts for it. */
     boolean restated;
+
+    /** The steps by which all of a dispute came back that the processor had said it had taken. Each must have rows. */
+    final BitSet bookedReturns = new BitSet(0);
 
     private long reinstated;
     private boolean undone;
@@ -208,7 +212,9 @@ final class Story {
         // The sums here only grow, so a whole state counts on top of whatever it takes back.
         boolean dismissed = movements == 0 && returned == fact.amount();
         long base = Math.max(dismissed ? 0 : dismissedAmount, Math.max(amount - fact.amount(), reinstated - returned));
+        int before = steps.size();
         learn(fact, base + fact.amount(), base + returned);
+        if (movements > 0 && net() == 0 && steps.size() > before) bookedReturns.set(steps.size() - 1);
         if (dismissed) dismissedAmount = amount;
     }
 

@@ -58,6 +58,23 @@ class JudgeDisputesTest {
     }
 
     @Test
+    void aWonDisputeNeedsItsRowsIfStripeHasBookedThem() {
+        Clue opened = disputeIs(News.DISPUTE_OPENED, 300, 0, 1, 300, 120);
+        Clue won = disputeIs(News.DISPUTE_WON, 300, 0, 2, -300, 130);
+        List<Clue> paid = List.of(OLD, charged(2, 2));
+        assertThat(judge(paid, opened, won, dispute(-300), dispute(300))).isEmpty();
+        assertThat(judge(paid, opened, won)).isEqualTo("dispute missing in report");
+        assertThat(judge(paid, disputeIs(News.DISPUTE_WON, 300, 0, 2, 0, 130))).isEqualTo("dispute missing in report");
+        assertThat(judge(paid, opened, won, wonYetWithdrawn(600, 300, 300, 140), dispute(-300)))
+                .isEqualTo("dispute differs");
+        assertThat(
+                judge(paid, opened, won, disputeIs(News.DISPUTE_WON, 600, 0, 4, 0, 140), dispute(-300), dispute(300)))
+                .isEqualTo("dispute undecided");
+        assertThat(judge(paid, disputeIs(News.DISPUTE_OPENED, 300, 0, 0, 300, 120),
+                disputeIs(News.DISPUTE_WON, 300, 0, 0, -300, 130))).isEmpty();
+    }
+
+    @Test
     void aLoweredDisputeNeedsARowOfItsLastAmount() {
         List<Clue> heard = List.of(OLD, charged(2, 2), disputeIs(News.DISPUTE_OPENED, 300, 0, 0, 300, 120),
                 disputeIs(News.DISPUTE_LOST, 200, 0, 1, -100, 130));

@@ -1,0 +1,15 @@
+# `reconcile` passed a report that lacked both rows of a won dispute
+
+**Found by** an independent tester, a model, once, among reports with rows taken out at random.
+
+**How it showed.** Stripe had withdrawn a dispute's money and given it back. The report had neither row, and `reconcile` exited with 0.
+
+**Cause.** The two rows add up to nothing, and any return was allowed to have no row, since the ledger may hold and give back
+what a processor never took. But Stripe's notices count the dispute's balance transactions.
+
+**Fix.** If a dispute with such transactions has wholly come back, its period needs a row for that return.
+
+**Test.** `JudgeDisputesTest.aWonDisputeNeedsItsRowsIfStripeHasBookedThem`.
+
+**Cost.** A dispute that was both withdrawn and won just before `--from`, and heard of just after, is now excused where it passed.
+Notifications in the ledger's own format do not say whether money moved, so there a missing pair still passes. Its net is right.
