@@ -44,7 +44,8 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             if (version7)
                 file.notes = file.notes.withEdit(sighting.state(), event).withCapture(sighting.state(), event);
             boolean asked = noteTurn(file, sighting.turn());
-            agrees &= naming.addChargesLabel(sighting, event, () -> fetchCharge(file));
+            agrees &= naming.addChargesLabel(sighting, event,
+                    () -> api.object(Sighting.Kind.CHARGE, file.id, file.account));
             agrees &= naming.addOwnLabel(sighting.ownLabel());
             agrees &= lookUp(file, naming, sighting);
             if (opened.mayHaveGoneBack() && (file.hasUnsentRelease() || !file.labels.astray().isEmpty()))

@@ -12,7 +12,7 @@ import tools.jackson.databind.JsonNode;
  * The payments that a charge's refunds and disputes name in their own metadata. Such a label never chooses the charge's
  * payment. If it names another, its object is <em>astray</em>: that payment may have recorded the refund already.
  *
- * @param all the latest of each object. Of the charge itself, it has only the time of the last edit
+ * @param all the latest of each object. Of the charge itself, it has only the times of the last edit that gave a name, and of the last removal
  */
 record Labels(List<Label> all) {
     static final Labels NONE = new Labels(List.of());
@@ -58,6 +58,15 @@ record Labels(List<Label> all) {
     /** Whether an object's label has been edited since an event. */
     boolean supersede(String object, Envelope event) {
         return all.stream().anyMatch(label -> label.object.equals(object) && label.time > event.time());
+    }
+
+    /** What stands for the removals of a charge's own label. No id has this form. */
+    static String removalsOf(String charge) {
+        return charge + "\n";
+    }
+
+    boolean haveEditOf(String charge) {
+        return all.stream().anyMatch(label -> label.object.equals(charge) || label.object.equals(removalsOf(charge)));
     }
 
     boolean namesAPayment(String object) {

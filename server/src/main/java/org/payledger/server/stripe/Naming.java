@@ -23,6 +23,7 @@ import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.api.Notification;
 import org.payledger.server.routing.BackgroundGateway;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Decides which payment one reading of a charge's file belongs to. The charge stays with the first that it named, unless
@@ -78,23 +79,27 @@ final class Naming {
      *
      * @param present asks Stripe for the charge, which is then later than all that the file has
      */
-    boolean addChargesLabel(Sighting sighting, Envelope event, Supplier<Optional<Sighting>> present) {
+    boolean addChargesLabel(Sighting sighting, Envelope event, Supplier<Optional<JsonNode>> present) {
         PaymentName first = file.name;
         boolean isCharges = Sighting.Kind.ofEvent(event.type()).equals(Optional.of(Sighting.Kind.CHARGE));
+        // A removal names nothing, so the last name before it still counts.
+        String removals = Labels.removalsOf(file.id);
         boolean isLate = isCharges && file.labels.supersede(file.id, event);
         // Of two edits in one second, the later one replaces what the earlier gave.
         boolean isLastEdit = isCharges && !isLate && PaymentName.isEditedBy(event)
                 && (!file.labels.supersede(file.id, event.fetchedAt(event.time() - 1))
                         || PaymentName.editedBy(event).anyMatch(former -> former.equals(first)));
-        isLatest = name -> present.get().map(Sighting::name).map(name::equals)
+        isLatest = name -> present.get().map(this::presentLabel).map(name::equals)
                 .orElse(isLastEdit && name.equals(sighting.name()));
-        if (isLate) {
-            replaced = sighting.name();
-        } else if (isCharges && event.editsLabels() && file.version6
+        if (isLate || (isCharges && file.labels.supersede(removals, event))) replaced = sighting.name();
+        if (!isLate && isCharges && event.editsLabels() && file.version6
                 && (first != null || PaymentName.isEditedBy(event))) {
             // An edit of other metadata must not hide the edit of the label that it has overtaken.
-            if (PaymentName.isEditedBy(event) || !file.payment.isEmpty() || Objects.equals(first, sighting.name()))
-                file.labels = file.labels.with(new Labels.Label(file.id, null, event.time(), true, false));
+            if (PaymentName.isEditedBy(event) || !file.payment.isEmpty() || Objects.equals(first, sighting.name())) {
+                file.labels = file.labels.with(
+                        new Labels.Label(sighting.name() == null ? removals : file.id, null, event.time(), true,
+                                false));
+            }
             if (first != null) {
                 PaymentName.editedBy(event).forEach(former -> ledger
                         .call(gateway -> gateway.withdraw(Case.Kind.CONTRADICTION, file.id, rivalry(first, former)))
@@ -102,6 +107,12 @@ final class Naming {
             }
         }
         return add(sighting.nameFor(file, event));
+    }
+
+    /** An intent's label stands in only for one that the charge never had, since it may have been corrected there. */
+    private @Nullable PaymentName presentLabel(JsonNode charge) {
+        PaymentName own = PaymentName.in(charge);
+        return own != null || file.labels.haveEditOf(file.id) ? own : PaymentName.in(charge.path("payment_intent"));
     }
 
     /**
@@ -138,7 +149,8 @@ final class Naming {
         // A repeat must not fail a sale that was spared the charge.
         boolean spared = !file.moves.failedBy().isEmpty()
                 && sale(resolve(left, Long.MAX_VALUE)).filter(found -> !hasThisCharge(found)).isPresent();
-        if (!spared && !madeBy(left, file.payment)) deliver(left, file.failureUnderLeftKey(version7, now()));
+        if (!spared && !madeBy(left, file.payment) && !isRefusedKey(left))
+            deliver(left, file.failureUnderLeftKey(version7, now()));
         if (version7 && name.byKey() && file.payment.isEmpty() && file.moves.former().contains(name))
             file.returnToKey(now()).ifPresent(notice -> deliver(name, notice));
         file.moves = file.moves.finishedBy(event);
@@ -261,7 +273,9 @@ final class Naming {
             keyHasPayment();
             return payment.equals(file.payment) || contradict(first, name, "");
         }
-        if (delivery == Delivery.PARKED) file.moves = file.moves.withNoticesUnder(first.text());
+        // Its departure from a key that it names again must be taken back, though nothing waits under the first.
+        boolean returns = earlier != null && payment.isEmpty() && name.byKey() && file.moves.former().contains(name);
+        if (delivery == Delivery.PARKED || returns) file.moves = file.moves.withNoticesUnder(first.text());
         // No search finds the notices that wait with a hold.
         boolean mayBeHeld = earlier != null && delivery == Delivery.UNKNOWN_PAYMENT && mayHaveOutlivedItsKey()
                 && ledger.call(gateway -> gateway.hasEndedUse(first.text())).join();

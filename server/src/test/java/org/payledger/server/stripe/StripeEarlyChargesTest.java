@@ -98,7 +98,9 @@ class StripeEarlyChargesTest extends StripeScript {
     @ParameterizedTest
     @CsvSource({"other wrong late, 2 0 1, false", "other wrong late, 2 0 1, true", "late wrong late, 2 0 1, false",
             "late wrong late, 0 1 2, false", "late wrong late, 0 1 2 1, false", "wrong late wrong late, 0 1 2 3, false",
-            "wrong - late, 0 1 2, false", "wrong - late, 0 2 1, true"})
+            "wrong - late, 0 1 2, false", "wrong - late, 0 2 1, true", "wrong late -, 0 1 2, true",
+            "wrong late -, 0 2 1, true", "wrong late -, 0 2 1, false", "wrong late -, 2 0 1, true",
+            "late wrong late -, 0 1 3 2, true", "late wrong late -, 0 1 3 2, false"})
     void theLastOfSeveralUnpaidKeysGetsTheCharge(String labels, String order, boolean withApi) throws IOException {
         restart(withApi, false);
         List<String> keys = List.of(labels.split(" ", -1));
@@ -112,12 +114,31 @@ class StripeEarlyChargesTest extends StripeScript {
         expectOnlyTheLateKeyToBeConfirmed();
     }
 
-    @Test
-    void aCorrectionCountsThoughTheLabelHasSinceBeenRemoved() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCorrectionCountsThoughTheLabelHasSinceBeenRemoved(boolean intentKeepsTheFirst) {
         Sale sale = rig.sale("wrong", 500).pay();
-        // Otherwise the charge would go by its intent's label again.
-        sale.intent.setMetadata(Map.of());
+        if (!intentKeepsTheFirst) sale.intent.setMetadata(Map.of());
         sale.relabel(Map.of("payledger_key", LATE)).relabel(Map.of());
+        var events = rig.account.take();
+        rig.send(events);
+        rig.send(events.reversed());
+        rig.thin("charge.updated", sale.charge.getId());
+        expectOnlyTheLateKeyToBeConfirmed();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLabelMayComeBackFromAKeyThatWasRefused(boolean withApi) throws IOException {
+        restart(withApi, false);
+        assertThat(rig.node.keyed("/v1/payments", "refused",
+                "{'processor':'stripe','merchant':'none','amount':500,'fee':0,'currency':'USD'}").status())
+                .isGreaterThanOrEqualTo(400);
+        Sale sale = rig.sale(LATE, 500).pay();
+        for (String key : List.of("refused", LATE)) {
+            rig.push();
+            sale.relabel(Map.of("payledger_key", key));
+        }
         rig.push();
         expectOnlyTheLateKeyToBeConfirmed();
     }
