@@ -1794,6 +1794,10 @@ components:
       if: {required: [payment]}
       then: {not: {required: [payment_key]}}
       else: {required: [payment_key]}
+      dependentSchemas:
+        amount_captured:
+          if: {properties: {type: {const: payment.failed}}, additionalProperties: true}
+          else: {properties: {amount_captured: {minimum: 1}}, additionalProperties: true}
       properties:
         id: {$ref: '#/components/schemas/Key'}
         type: {$ref: '#/components/schemas/FactType'}

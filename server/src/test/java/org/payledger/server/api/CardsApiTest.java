@@ -1,6 +1,7 @@
 package org.payledger.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.payledger.server.api.TestNode.ROOT_KEY;
 import static org.payledger.server.api.TestNode.bearer;
 import static org.payledger.server.api.TestNode.json;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.server.http.Json;
 import org.payledger.server.http.Wire;
 import org.payledger.server.http.Wire.Answer;
 import tools.jackson.databind.JsonNode;
@@ -174,5 +176,15 @@ class CardsApiTest {
             "'type':'payment.succeeded','charge':'ch','amount_captured':1,'amount_reinstated':1"})
     void aChargeAndItsTotalComeTogether(String fields) {
         assertThat(notify("'payment_key':'order'," + fields).status()).isEqualTo(400);
+    }
+
+    @Test
+    void theOpenApiFileAllowsATotalOfZeroOnlyForAFailure() {
+        String schema = "/components/schemas/ProcessorNotification";
+        String notice = "{'id':'e','type':'payment.%s','payment_key':'order','charge':'ch','amount_captured':%d}";
+        Contract.validate(schema, Json.mapper().readTree(json(notice.formatted("failed", 0))));
+        Contract.validate(schema, Json.mapper().readTree(json(notice.formatted("succeeded", 1))));
+        JsonNode refused = Json.mapper().readTree(json(notice.formatted("succeeded", 0)));
+        assertThatThrownBy(() -> Contract.validate(schema, refused)).hasMessageContaining("minimum");
     }
 }
