@@ -81,6 +81,7 @@ class ReleaseRecorderTest {
             nodes.awaitReady();
             cluster.turnRootOn(TestCluster.keyIn(forced.out()));
             awaitWhole(cluster);
+            cluster.run("cluster", "end-resending");
             perform(ledger, "forced-");
             cluster.run("cluster", "shards", "3");
             awaitWhole(cluster);
