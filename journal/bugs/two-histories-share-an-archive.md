@@ -1,15 +1,14 @@
-# Two histories of a ledger both pay, though their archive shows the conflict (open)
+# Two histories of a ledger both paid, though their archive showed the conflict
 
 **Found by** an independent tester, a model.
 
 **How it showed.** A cluster went on paying after it had been restored elsewhere. So did one whose disks had all gone back while its archive was ahead. Each
 time the same money was spent twice.
 
-**Cause.** Nothing decides which history is the ledger. Leaders write to the archive, and never ask it whether they may go on.
+**Cause.** Nothing decided which history was the ledger. Leaders wrote to the archive, and never asked it whether they might go on.
 
-**Fix.** None yet. The plan is to have each forced quorum and each restore that takes over write a numbered claim to the archive, which leaders read with every
-upload, and which an election with no sure voter reads first.
+**Fix.** [Claims in the archive](../one-history.md). [The restore](old-cluster-serves-after-restore.md) and [the disks](old-disks-serve-behind-archive.md) each have their own entry.
 
-**Test.** `TwoHistoriesTest`, whose two tests are expected to fail.
+**Test.** `TwoHistoriesTest`, whose first two tests were expected to fail until then.
 
-**Cost.** None yet.
+**Cost.** See those entries.
