@@ -16,5 +16,10 @@ A shard takes another's time with its news, so a time before a shard was first f
 Yet it knew of that, since the entry that records an order brings the other shards' news without their time. The other shard was restored from before it.
 Such a time is now allowed only if the checkpoint does not have the news. Each forced shard's log in the archive begins with a checkpoint after that entry.
 
-**Tests.** `MixedHistoriesTest`, and for the third `RestorePlannerTest`. A story of whole nodes did not show it, since its checkpoint came after the shard had taken the other's time.
-The four seeds pass with the fixes laid over their commits.
+**A fourth.** Seed 91004000139, on 19aede19, ended in the same way with right clocks. A new shard was forced before it had any ledger time, together with three others.
+It was restored as it was after that, and they as they were before, with a handover to it that the order had lost. The check passed over the orders of other shards, since one may never be obeyed.
+It now counts those that a checkpoint has. A shard whose quorum returned instead is told of its order by the mending, so only the times before that are refused.
+The latest time that can be restored is then one before the new shard had slots.
+
+**Tests.** `MixedHistoriesTest`, and for the last two `RestorePlannerTest`. A story of whole nodes did not show it, since its checkpoint came after the shard had taken the other's time.
+The five seeds pass with the fixes laid over their commits.

@@ -238,26 +238,29 @@ public final class RestorePlanner {
      * before a restore that left an added shard empty.
      */
     private void requireOneHistory(List<Way> ways, long timeMicros) throws NotRestorable {
-        for (Way way : ways) {
+        for (int shard = 0; shard < ways.size(); shard++) {
+            Way way = ways.get(shard);
             for (Forcing forcing : way.end.forcings()) {
-                if (forcing.isOrder() || forcing.shard() >= ways.size()
+                // A copy that obeys an order takes the other shards' news without their time, and that of their orders too.
+                boolean isInCheckpoint = way.start.forcings().contains(forcing);
+                if ((forcing.isOrder() && !isInCheckpoint) || forcing.shard() >= ways.size()
                         || ways.get(forcing.shard()).end.forcings().contains(forcing))
                     continue;
                 Optional<Standing> claimant = extents.get(forcing.shard()).stream().map(Extent::last)
                         .filter(Objects::nonNull).map(Chunk.Head::end).filter(end -> end.forcings().contains(forcing))
                         .findFirst();
-                // A shard that runs takes another's time with its news, so it had not heard of this before that one was first
-                // forced. A copy that obeys an order takes only the news.
-                boolean isInCheckpoint = way.start.forcings().contains(forcing);
+                // One that runs takes the time too, so it had not heard of this before that shard was first forced.
                 if (!isInCheckpoint && claimant.flatMap(end -> end.forcedMicros().stream().min(Long::compare))
                         .filter(first -> timeMicros < first).isPresent())
                     continue;
                 boolean mayBeInherited = forcing.shard() >= origin.genesis().shards() && restores() > 0;
                 if (claimant.isPresent() || !mayBeInherited || !isInCheckpoint) {
+                    long bothNeeded = Coverage.neededFrom(coverage, origin.genesis().shards(),
+                            Math.max(shard, forcing.shard()));
                     throw new NotRestorable(
                             Times.format(timeMicros) + " cannot be restored, since it lies between a forced"
                                     + " quorum of shard " + forcing.shard() + " and its next checkpoint",
-                            Math.max(way.beginMicros, way.route.checkpoint().timeMicros()) - 1);
+                            Math.max(bothNeeded, Math.max(way.beginMicros, way.route.checkpoint().timeMicros())) - 1);
                 }
             }
         }

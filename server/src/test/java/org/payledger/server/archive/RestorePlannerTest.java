@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
 import org.payledger.ledger.model.LedgerRules;
@@ -81,10 +83,12 @@ final class RestorePlannerTest {
     }
 
     /** The entry that records a forced quorum brings other shards' news without their time. */
-    @Test
-    void aShardThatWasForcedWithASlowClockIsNotRestoredBesideOneFromBeforeAForcedQuorumThatItKnows()
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShardThatWasForcedWithASlowClockIsNotRestoredBesideOneFromBeforeAForcedQuorumThatItKnows(
+            boolean wereOrderedTogether)
             throws IOException {
-        List<Forcing> known = List.of(new Forcing(1, 42, false));
+        List<Forcing> known = List.of(new Forcing(1, 42, wereOrderedTogether));
         log(1, FIRST, 990, List.of());
         log(1, FORCED, 1000, List.of(SECONDS.toMicros(995)), known);
         log(0, FORCED, 1000, List.of(SECONDS.toMicros(500)), known);
@@ -93,6 +97,22 @@ final class RestorePlannerTest {
 
         var planner = new RestorePlanner(archive, Runnable::run, _ -> {});
         assertThat(planner.newest().point().timeMicros()).isEqualTo(SECONDS.toMicros(500) - 1);
+    }
+
+    /** A new shard has no time of its own until it has heard from another. */
+    @Test
+    void anAddedShardThatWasForcedBeforeItHadATimeSpoilsOnlyTheTimesThatNeedIt() throws IOException {
+        List<Forcing> known = List.of(new Forcing(1, 42, true));
+        archive.shard(1).append(FIRST, 1, List.of(new LogEntry(1, 1, 0, new byte[0])),
+                new Standing(SECONDS.toMicros(990), 0, 0,
+                        List.of(new Standing.Growth(2, 0), new Standing.Growth(3, SECONDS.toMicros(900))), 3, List.of(),
+                        List.of(), 0, null, null));
+        log(2, FORCED, 1000, List.of(1L), known);
+        archive.shard(2).add(FORCED, new Checkpoint.Name(0, 2, 1),
+                new Checkpoint(LogMark.START, known, -1, null, List.of()));
+
+        var planner = new RestorePlanner(archive, Runnable::run, _ -> {});
+        assertThat(planner.newest().point().timeMicros()).isEqualTo(SECONDS.toMicros(900) - 1);
     }
 
     private Optional<String> missing() throws IOException {
