@@ -1,6 +1,7 @@
 package org.payledger.ledger.protocol;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Decoder;
@@ -71,6 +72,24 @@ public final class Frames {
         start(rest);
         rest.writeRaw(frame, in.position(), frame.length - in.position());
         return finish(rest, clock);
+    }
+
+    /**
+     * The first so many queries of a frame, to be answered in full, and with pages of at most so many steps. A leader sends
+     * it only to followers of its own release. Its steps take the place of the clock, which queries do not use.
+     */
+    public static byte[] fixed(byte[] frame, int count, int steps) {
+        Decoder in = new Decoder(frame);
+        open(in);
+        for (int i = 0; i < count; i++) {
+            QUERIES.read(in);
+        }
+        return ByteBuffer.wrap(Arrays.copyOf(frame, in.position())).putLong(1, -steps).array();
+    }
+
+    /** The steps of a {@link #fixed} frame with this clock, or 0 for any other. */
+    public static int stepsIn(long clock) {
+        return clock < 0 ? (int) -clock : 0;
     }
 
     /** A frame of one command, from a sender that has seen no shard's clock. */

@@ -11,8 +11,6 @@ import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.keys.LiveClaims;
-import org.payledger.ledger.shard.state.Effort;
-import org.payledger.ledger.store.StoreReader;
 
 /**
  * Those of a frame's queries whose answers reach callers, or move to another shard. Each has the same answer on every replica with the same
@@ -57,15 +55,16 @@ public final class ComparedQueries {
         return frame;
     }
 
-    /**
-     * A hash of their replies, among those to the whole frame. It is empty if the replies may have been cut short at a
-     * point that depends on how this replica's files lie, or on the other queries.
-     *
-     * @param journalWork what making the replies added to {@link StoreReader#journalWork}
-     */
-    public OptionalLong hash(byte[] replies, long journalWork) {
-        if (Effort.mayBeSpentBy(journalWork) || (!others.isEmpty() && replies.length >= Frames.FULL_READ_BYTES))
-            return OptionalLong.empty();
+    /** Null unless the whole frame's replies end at a point that depends on how this replica's files lie, or on the other queries. */
+    public Reading.@Nullable Cut ownCutOf(Reading.Answered answer) {
+        Reading.Cut cut = answer.cut();
+        return cut != null && cut.isBySize() && others.isEmpty() ? null : cut;
+    }
+
+    /** A hash of their replies, among those to the whole frame. It is empty if another replica may have ended them elsewhere. */
+    public OptionalLong hash(Reading.Answered answer) {
+        if (ownCutOf(answer) != null) return OptionalLong.empty();
+        byte[] replies = answer.replies();
         Decoder in = new Decoder(replies);
         Frames.open(in);
         if (isCutPageOfClaims(replies, in.position())) return OptionalLong.empty();

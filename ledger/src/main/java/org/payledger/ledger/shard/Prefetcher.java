@@ -106,13 +106,13 @@ public final class Prefetcher {
     public Reading tryRead(byte[] frame) {
         guard.guarded = true;
         try {
-            return new Reading.Answered(shard.read(frame));
+            return shard.answer(frame);
         } catch (GuardedStore.WouldWait wait) {
             Function<StoreReader, Shard> copies = shard.copies();
-            Function<StoreReader, byte[]> answer = view -> {
+            Function<StoreReader, Reading.Answered> answer = view -> {
                 Shard copy = copies.apply(view);
                 copy.state.journal.shareBoundariesOf(shard.state.journal);
-                return copy.read(frame);
+                return copy.answer(frame);
             };
             if (!mayLeave(frame)) return new Reading.Unfetched(view -> copies.apply(view).read(frame));
             return wait.bulky ? new Reading.Bulky(answer, isAided(frame)) : new Reading.Cold(answer);

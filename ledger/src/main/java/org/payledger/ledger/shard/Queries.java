@@ -15,6 +15,7 @@ import org.payledger.ledger.shard.recovery.RivalResults;
 import org.payledger.ledger.shard.state.Effort;
 import org.payledger.ledger.shard.state.Evicted;
 import org.payledger.ledger.shard.state.GuardedStore;
+import org.payledger.ledger.shard.state.PageEnds;
 import org.payledger.ledger.shard.state.RuleVersion;
 
 /** Hands each query to the component that answers it. */
@@ -28,18 +29,27 @@ final class Queries {
     }
 
     /** See {@link Shard#read}. */
-    byte[] read(byte[] frame) {
+    Reading.Answered read(byte[] frame) {
         Decoder in = new Decoder(frame);
-        Frames.open(in);
+        int steps = Frames.stepsIn(Frames.open(in));
+        PageEnds pages = state.journal.pageEnds;
+        pages.beginFrame(steps);
         replies.start();
         try {
             Effort effort = Effort.forFrame(state.store);
-            while (in.hasMore() && replies.out().size() < Frames.FULL_READ_BYTES && !effort.isSpent()) {
+            Reading.Cut cut = null;
+            int answered = 0;
+            while (in.hasMore()
+                    && (steps > 0 || (replies.out().size() < Frames.FULL_READ_BYTES && !effort.isSpent()))) {
                 answerNext(in);
                 state.book.forget();
+                answered++;
+                if (cut == null && pages.cutAfter() > 0) cut = new Reading.Cut(answered, pages.cutAfter(), false);
             }
-            return replies.finish();
+            if (cut == null && in.hasMore()) cut = new Reading.Cut(answered, Integer.MAX_VALUE, !effort.isSpent());
+            return new Reading.Answered(replies.finish(), cut);
         } finally {
+            pages.beginFrame(0);
             state.book.forget();
         }
     }

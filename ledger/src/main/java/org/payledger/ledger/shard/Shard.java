@@ -171,6 +171,11 @@ public final class Shard {
 
     /** Answers a frame of queries, or at least its first. If it throws, as for a malformed one, nothing has changed. */
     public byte[] read(byte[] frame) {
+        return answer(frame).replies();
+    }
+
+    /** The same, and says whether the replies were cut short. */
+    public Reading.Answered answer(byte[] frame) {
         return queries.read(frame);
     }
 

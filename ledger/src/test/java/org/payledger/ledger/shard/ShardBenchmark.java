@@ -155,7 +155,7 @@ public final class ShardBenchmark {
     }
 
     private byte[] read(byte[] frame) {
-        return shard.prefetcher().tryRead(frame) instanceof Reading.Answered(byte[] replies)
+        return shard.prefetcher().tryRead(frame) instanceof Reading.Answered(byte[] replies, _)
                 ? replies
                 : shard.read(frame);
     }

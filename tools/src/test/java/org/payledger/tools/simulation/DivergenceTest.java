@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.accounts.Balance;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
@@ -53,6 +56,26 @@ final class DivergenceTest extends DivergenceScript {
         List<Balance> right = call(gateway -> gateway.balances(null, null, 100)).data();
         alter(leader, store -> store.delete(Table.ACCOUNTS, RowKeys.account("bob")));
         assertThat(call(gateway -> gateway.balances(null, null, 100)).data()).isEqualTo(right);
+    }
+
+    /** Each past balance is read from another page of the journal, so the leader cuts the list's pages short. */
+    @Test
+    void aLeaderListsNoWrongBalanceOnAPageThatIsCostlyToRead() {
+        List<String> ids = IntStream.range(0, 400).mapToObj(i -> "payee-" + i).toList();
+        for (String id : ids)
+            call(gateway -> gateway.createAccount(new AccountDefinition(id, AccountKind.CUSTOMER, "USD", 0, 0)));
+        Metadata large = new Metadata(
+                IntStream.range(0, 20).mapToObj(i -> new Metadata.Label("label" + i, "x".repeat(500))).toList());
+        Function<String, Outcome<Recorded>> pay = id -> call(
+                gateway -> gateway.submit(id, new Order.Transfer("funding:USD", id, 1, "USD", large)));
+        long before = ((Outcome.Applied<Recorded>) pay.apply("ann")).value().time();
+        ids.forEach(pay::apply);
+        for (int node : cluster.ids())
+            cluster.demand("a checkpoint", host(node).replica().checkpoint()::isDone);
+        List<Balance> right = call(gateway -> gateway.balances(before, null, 1000)).data();
+        assertThat(right).map(Balance::id).containsAll(ids);
+        alter(leader, store -> store.delete(Table.ACCOUNTS, RowKeys.account(right.getFirst().id())));
+        assertThat(call(gateway -> gateway.balances(before, null, 1000)).data()).isEqualTo(right);
     }
 
     /** A replay writes nothing, so the digests stay alike. */

@@ -11,9 +11,9 @@ import org.payledger.ledger.protocol.HomeView;
 import org.payledger.ledger.protocol.Outline;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.shard.state.Effort;
 import org.payledger.ledger.shard.state.Evicted;
 import org.payledger.ledger.shard.state.OwnedSlots;
+import org.payledger.ledger.shard.state.PageEnds;
 import org.payledger.ledger.shard.state.Recovery;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
@@ -84,7 +84,7 @@ public final class AccountReads {
         List<HomeView> views = new ArrayList<>();
         byte[] next = RowKeys.account(query.slot(), query.id());
         int links = 0;
-        Effort effort = history.effort();
+        PageEnds.Limit effort = history.effort();
         int limit = history.isEvicted(query.asOf()) ? Math.min(query.limit(), ROWS_FORESEEN) : query.limit();
         // The first rows are nearly always enough.
         for (int count : new int[]{Math.min(limit, ROWS_PER_QUERY), ROWS_PER_QUERY}) {

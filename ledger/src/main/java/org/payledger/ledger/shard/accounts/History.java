@@ -15,8 +15,8 @@ import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Walk;
 import org.payledger.ledger.shard.journal.Journal;
 import org.payledger.ledger.shard.journal.TransactionPage;
-import org.payledger.ledger.shard.state.Effort;
 import org.payledger.ledger.shard.state.Evicted;
+import org.payledger.ledger.shard.state.PageEnds;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
 import org.payledger.ledger.store.Store;
@@ -56,7 +56,7 @@ public final class History {
         }
     }
 
-    Effort effort() {
+    PageEnds.Limit effort() {
         return journal.effort();
     }
 

@@ -21,7 +21,7 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.journal.Journal;
-import org.payledger.ledger.shard.state.Effort;
+import org.payledger.ledger.shard.state.PageEnds;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
 import org.payledger.ledger.store.Store;
@@ -76,7 +76,7 @@ public final class Turnovers {
         List<Command.KeepTurnover.OldCharge> charges = new ArrayList<>();
         long unindexed = query.asOf() == 0 ? unindexed() : 0;
         var payments = new ShortPayments(sums);
-        Effort effort = journal.effort();
+        PageEnds.Limit effort = journal.effort();
         long position = from.position();
         long time = from.time();
         long bytes = 0;

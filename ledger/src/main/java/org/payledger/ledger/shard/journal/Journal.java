@@ -30,10 +30,10 @@ import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Seek;
 import org.payledger.ledger.protocol.SuccessNotice;
 import org.payledger.ledger.shard.state.Catalogue;
-import org.payledger.ledger.shard.state.Effort;
 import org.payledger.ledger.shard.state.Evicted;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.HotStore;
+import org.payledger.ledger.shard.state.PageEnds;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
 import org.payledger.ledger.shard.state.RuleVersion;
@@ -58,6 +58,7 @@ public final class Journal {
 
     private final RecentPaymentCache pending = new RecentPaymentCache();
 
+    public final PageEnds pageEnds = new PageEnds();
     private final Store store;
     private final HotStore hot;
     private final Header header;
@@ -366,8 +367,8 @@ public final class Journal {
     }
 
     /** The limit for a page that begins now. */
-    public Effort effort() {
-        return Effort.forPage(store);
+    public PageEnds.Limit effort() {
+        return pageEnds.forPage(store);
     }
 
     /** Whether a restore or a forced quorum has lost the record that had this position and time. */

@@ -6,17 +6,17 @@ import org.payledger.codec.Encoder;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.shard.state.Effort;
+import org.payledger.ledger.shard.state.PageEnds;
 
-/** Collects transactions for one reply, up to a number of them, a size or an {@link Effort}. */
+/** Collects transactions for one reply, up to a number of them, a size or an {@link PageEnds.Limit}. */
 public final class TransactionPage {
     private final int limit;
     private final int fullBytes;
-    private final Effort effort;
+    private final PageEnds.Limit effort;
     private final List<Recorded> transactions = new ArrayList<>();
     private final Encoder measured = new Encoder(256);
 
-    public TransactionPage(int limit, int fullBytes, Effort effort) {
+    public TransactionPage(int limit, int fullBytes, PageEnds.Limit effort) {
         this.limit = limit;
         this.fullBytes = fullBytes;
         this.effort = effort;

@@ -22,8 +22,8 @@ import org.payledger.ledger.shard.journal.Journal;
 import org.payledger.ledger.shard.keys.ClaimRow;
 import org.payledger.ledger.shard.keys.KeyBook;
 import org.payledger.ledger.shard.keys.KeyUses;
-import org.payledger.ledger.shard.state.Effort;
 import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.PageEnds;
 import org.payledger.ledger.shard.state.Registers;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
@@ -145,7 +145,7 @@ public final class Backfill {
         List<Parcel.OfUse> found = new ArrayList<>();
         List<Command.Deliver> notices = new ArrayList<>();
         List<Charge> failed = new ArrayList<>();
-        Effort effort = journal.effort();
+        PageEnds.Limit effort = journal.effort();
         long position = walk.place.position();
         long end = Math.min(walk.lastPosition, position + ROWS_PER_PAGE);
         while (position < end && notices.size() + failed.size() < NOTICES_PER_PAGE && !effort.isSpent()) {

@@ -24,11 +24,6 @@ public final class Effort {
         return new Effort(store, FRAME_BYTES);
     }
 
-    /** Whether so much work may have reached a limit. */
-    public static boolean mayBeSpentBy(long bytes) {
-        return bytes >= PAGE_BYTES;
-    }
-
     public boolean isSpent() {
         return store.journalWork() >= end;
     }

@@ -73,10 +73,10 @@ final class LiveClaimsTest {
         byte[] cursor = {};
         do {
             byte[] query = frame(Frames.QUERIES, new Query.Claims(move, cursor));
-            byte[] replies = shard.read(query);
-            var page = (Reply.Parcels) first(replies);
+            var answer = shard.answer(query);
+            var page = (Reply.Parcels) first(answer.replies());
             copy.parcels.addAll(page.parcels());
-            copy.hashes.add(ComparedQueries.all(query).hash(replies, 0));
+            copy.hashes.add(ComparedQueries.all(query).hash(answer));
             cursor = page.cursor();
         } while (cursor.length > 0);
         return copy;

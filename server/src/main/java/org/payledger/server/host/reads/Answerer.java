@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.shard.Reading;
+import org.payledger.ledger.shard.Reading.Answered;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.ShardState;
@@ -27,8 +28,7 @@ final class Answerer {
         /** Whether it may be answered even if it reads many rows. Frames that are confirmed with it would wait for that. */
         boolean mayBeBulky();
 
-        /** @param journalWork what the answer added to {@link StoreReader#journalWork} */
-        void answered(byte[] replies, long journalWork);
+        void answered(Answered answer);
 
         /** @param rows null if it is bulky. Otherwise only the shard itself can answer it, which needs these from disk */
         void putOff(@Nullable Consumer<StoreReader> rows);
@@ -38,15 +38,15 @@ final class Answerer {
         void failed(Throwable failure);
     }
 
-    private record OnView(Task task, Function<StoreReader, byte[]> answer) implements ViewReads.Task {
+    private record OnView(Task task, Function<StoreReader, Answered> answer) implements ViewReads.Task {
         @Override
         public boolean isWanted() {
             return task.isWanted();
         }
 
         @Override
-        public void answered(byte[] replies, long journalWork) {
-            deliver(task, replies, journalWork);
+        public void answered(Answered replies) {
+            deliver(task, replies);
         }
 
         @Override
@@ -81,9 +81,8 @@ final class Answerer {
     void answer(Task task) {
         ShardState.Open open = state.get();
         try {
-            long before = open.store().journalWork();
             switch (open.shard().prefetcher().tryRead(task.frame())) {
-                case Reading.Answered(byte[] replies) -> task.answered(replies, open.store().journalWork() - before);
+                case Answered answer -> task.answered(answer);
                 case Reading.Unfetched(var rows) -> task.putOff(rows);
                 case Reading.Cold(var answer) -> nextCold.add(new OnView(task, answer));
                 case Reading.Bulky _ when !task.mayBeBulky() -> task.putOff(null);
@@ -99,9 +98,7 @@ final class Answerer {
     void answerFetched(Task task) {
         ShardState.Open open = state.get();
         try {
-            long before = open.store().journalWork();
-            byte[] replies = open.shard().read(task.frame());
-            task.answered(replies, open.store().journalWork() - before);
+            task.answered(open.shard().answer(task.frame()));
         } catch (RuntimeException e) {
             task.failed(e);
         }
@@ -126,9 +123,9 @@ final class Answerer {
             workers.add(views.get(), tasks);
     }
 
-    private static void deliver(Task task, byte[] replies, long journalWork) {
+    private static void deliver(Task task, Answered answer) {
         try {
-            task.answered(replies, journalWork);
+            task.answered(answer);
         } catch (RuntimeException e) {
             task.failed(e);
         }

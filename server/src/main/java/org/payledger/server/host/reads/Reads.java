@@ -9,13 +9,17 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.shard.ComparedQueries;
+import org.payledger.ledger.shard.Reading.Answered;
+import org.payledger.ledger.shard.Reading.Cut;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.Cadence;
 import org.payledger.server.host.log.Caller;
 import org.payledger.server.host.log.Caller.Refusal;
 import org.payledger.server.host.log.CheckedFrame;
+import org.payledger.server.host.log.Frame;
 import org.payledger.server.host.log.ShardState;
 import org.payledger.server.host.verification.Opinion;
 import org.payledger.server.host.verification.Poll.Verdict;
@@ -85,8 +89,8 @@ public final class Reads {
     }
 
     /** The hash of the replies to a frame's compared queries, as an {@link Opinion} has it. */
-    static long hashOf(ComparedQueries queries, byte[] replies, long journalWork) {
-        OptionalLong hash = queries.hash(replies, journalWork);
+    static long hashOf(ComparedQueries queries, Answered answer) {
+        OptionalLong hash = queries.hash(answer);
         return hash.isPresent() ? hash.getAsLong() | 1 : Opinion.NO_HASH;
     }
 
@@ -305,13 +309,27 @@ public final class Reads {
             }
 
             @Override
-            public void answered(byte[] answer, long journalWork) {
+            public void answered(Answered answer) {
                 if (gone) return;
-                if (queries != null) hash = hashOf(queries, answer, journalWork);
-                replies = answer;
-                heldBytes += answer.length;
+                Cut cut = queries == null ? null : queries.ownCutOf(answer);
+                if (cut != null) {
+                    askAgainUpTo(cut);
+                    return;
+                }
+                if (queries != null) hash = hashOf(queries, answer);
+                replies = answer.replies();
+                heldBytes += replies.length;
                 replyIfDue();
                 if (--unanswered == 0) compare();
+            }
+
+            /** No follower could confirm such replies, so both answer a frame that says where to stop. The gateway asks for the rest. */
+            private void askAgainUpTo(Cut cut) {
+                Frame whole = read.checked.frame();
+                Frame fixed = new Frame(whole.id(), Frames.fixed(whole.calls(), cut.queries(), cut.steps()));
+                leave();
+                count(fixed.size() - whole.size());
+                enqueue(new Read(CheckedFrame.ofQueries(fixed), read.caller, loop.nanoTime(), false), true);
             }
 
             @Override

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
 import org.payledger.ledger.shard.ComparedQueries;
+import org.payledger.ledger.shard.Reading.Answered;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
@@ -188,8 +189,8 @@ public final class ReplyAttester {
             }
 
             @Override
-            public void answered(byte[] replies, long journalWork) {
-                end(Reads.hashOf(ComparedQueries.all(frame()), replies, journalWork));
+            public void answered(Answered answer) {
+                end(Reads.hashOf(ComparedQueries.all(frame()), answer));
             }
 
             @Override

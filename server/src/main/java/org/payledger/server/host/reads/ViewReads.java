@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.shard.Reading.Answered;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.storage.StoreView;
@@ -17,17 +18,14 @@ final class ViewReads {
         boolean isWanted();
 
         /** It is called on the worker. */
-        Function<StoreReader, byte[]> answer();
+        Function<StoreReader, Answered> answer();
 
-        /** @param journalWork what the answer added to {@link StoreReader#journalWork} */
-        void answered(byte[] replies, long journalWork);
+        void answered(Answered answer);
 
         void failed(Throwable failure);
     }
 
     private record Group(StoreView view, ArrayDeque<Task> tasks) {}
-
-    private record Answer(byte[] replies, long journalWork) {}
 
     private final Loop loop;
     private final int mostWorkers;
@@ -55,22 +53,21 @@ final class ViewReads {
     /** A job takes a turn of the loop however small its frame is, so it goes on to others until it has done a page's work. */
     private void work(Group group) {
         group.tasks.removeIf(task -> !task.isWanted());
-        List<Function<StoreReader, byte[]>> frames = group.tasks.stream().map(Task::answer).toList();
-        List<Answer> answers = new ArrayList<>();
+        List<Function<StoreReader, Answered>> frames = group.tasks.stream().map(Task::answer).toList();
+        List<Answered> answers = new ArrayList<>();
         loop.offload(Loop.Workers.URGENT, () -> {
             try {
                 for (long bytes = 0; answers.size() < frames.size() && bytes < Frames.FULL_PAGE_BYTES;) {
                     long before = group.view.journalWork();
-                    byte[] replies = frames.get(answers.size()).apply(group.view);
-                    answers.add(new Answer(replies, group.view.journalWork() - before));
-                    bytes += replies.length + answers.getLast().journalWork;
+                    answers.add(frames.get(answers.size()).apply(group.view));
+                    bytes += answers.getLast().replies().length + group.view.journalWork() - before;
                 }
                 return true;
             } finally {
                 if (answers.size() == frames.size()) group.view.close();
             }
         }).whenComplete((_, failure) -> {
-            answers.forEach(answer -> group.tasks.removeFirst().answered(answer.replies, answer.journalWork));
+            answers.forEach(answer -> group.tasks.removeFirst().answered(answer));
             if (failure != null && !group.tasks.isEmpty()) group.tasks.removeFirst().failed(failure);
             Group next = answers.size() < frames.size() ? group : waiting.poll();
             if (next != null) work(next);

@@ -13,6 +13,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.shard.Reading.Answered;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.storage.DurableStore;
@@ -28,12 +29,12 @@ final class ViewReadsTest {
         }
 
         @Override
-        public Function<StoreReader, byte[]> answer() {
-            return _ -> new byte[Frames.FULL_PAGE_BYTES];
+        public Function<StoreReader, Answered> answer() {
+            return _ -> new Answered(new byte[Frames.FULL_PAGE_BYTES], null);
         }
 
         @Override
-        public void answered(byte[] replies, long journalWork) {
+        public void answered(Answered answer) {
             answered.add(number);
         }
 
