@@ -21,12 +21,14 @@ final class DirectoryCheck implements FileCheck {
     private static final int CHUNK_BYTES = 1 << 18;
 
     private final StoreDirectory directory;
+    private final Medium medium;
     private final Queue<SummaryFile> summaries;
     private int summaryPage;
     private @Nullable Queue<RunInfo> runs;
     private @Nullable Reading reading;
 
-    DirectoryCheck(StoreDirectory directory, List<SummaryFile> summaries) {
+    DirectoryCheck(StoreDirectory directory, List<SummaryFile> summaries, Medium medium) {
+        this.medium = medium;
         this.summaries = new ArrayDeque<>(summaries);
         this.directory = directory;
     }
@@ -60,13 +62,14 @@ final class DirectoryCheck implements FileCheck {
     }
 
     private boolean finish(RunInfo run, BooleanSupplier enough) throws IOException {
-        if (reading == null) reading = new Reading(run, directory.pathOf(run));
+        if (reading == null) reading = new Reading(run, directory.pathOf(run), medium);
         // A handle that was kept would still read a file that has been deleted or replaced.
         try (Closeable _ = reading.file::closeIdle) {
             reading.file.requireSize(run.fileBytes());
             while (!reading.step()) {
                 if (enough.getAsBoolean()) return false;
             }
+            reading.comparison.mend();
             return true;
         } catch (IOException | UncheckedIOException | DamagedStore e) {
             if (!directory.needs(run)) return true;
@@ -78,14 +81,17 @@ final class DirectoryCheck implements FileCheck {
     private static final class Reading {
         private final RunInfo run;
         private final RunFile file;
+        private final CacheComparison comparison;
         private final Outline outline;
         private final byte[] buffer;
         private @Nullable BlockReader blocks;
         private int block;
 
-        Reading(RunInfo run, Path path) {
+        Reading(RunInfo run, Path path, Medium medium) {
             this.run = run;
             file = new RunFile(path, true, () -> {});
+            comparison = new CacheComparison(path, medium);
+            file.compareWith(comparison);
             outline = new Outline(run);
             buffer = outline.newBuffer();
         }

@@ -201,7 +201,11 @@ final class LsmStore implements DurableStore {
 
     @Override
     public FileCheck checkFiles() {
-        return new DirectoryCheck(directory, summaries());
+        return checkFiles(Medium.DIRECT);
+    }
+
+    FileCheck checkFiles(Medium medium) {
+        return new DirectoryCheck(directory, summaries(), medium);
     }
 
     @Override

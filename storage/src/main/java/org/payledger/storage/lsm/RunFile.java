@@ -22,12 +22,18 @@ final class RunFile {
     private final boolean staysOpen;
     private final Runnable whenMissing;
     private final AtomicReference<@Nullable FileChannel> idle = new AtomicReference<>();
+    private @Nullable CacheComparison comparison;
 
     /** @param staysOpen false for the files that pile up with history, which must not each hold a descriptor */
     RunFile(Path path, boolean staysOpen, Runnable whenMissing) {
         this.staysOpen = staysOpen;
         this.whenMissing = whenMissing;
         this.path = path;
+    }
+
+    /** Has it show the comparison all that it reads from now on. Only one thread may use it then. */
+    void compareWith(CacheComparison medium) {
+        comparison = medium;
     }
 
     DamagedStore damaged(String problem) {
@@ -46,6 +52,7 @@ final class RunFile {
             if (handle == null) handle = FileChannel.open(path);
             try {
                 readFully(handle, offset, into);
+                if (comparison != null) comparison.compare(offset, into.slice(0, length));
             } finally {
                 if (!staysOpen || !handle.isOpen() || !idle.compareAndSet(null, handle)) handle.close();
             }

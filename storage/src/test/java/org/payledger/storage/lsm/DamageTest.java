@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -85,6 +86,40 @@ class DamageTest {
                 Files.write(file, intact);
                 assertThatCode(check).doesNotThrowAnyException();
             }
+        }
+    }
+
+    /** Only a failing disk can differ from its cache, so the test reads a stand-in for it. */
+    @Test
+    void aCheckWritesAgainWhatTheDiskHasDamagedBeneathItsCache() throws IOException {
+        try (var store = (LsmStore) storage.open(home())) {
+            Path run = neededFiles().stream().filter(file -> file.toString().endsWith(RunInfo.SUFFIX)).findFirst()
+                    .orElseThrow();
+            byte[] intact = Files.readAllBytes(run);
+            byte[] onDisk = intact.clone();
+            Medium disk = (file, offset, into) -> {
+                byte[] all = file.equals(run) ? onDisk : Files.readAllBytes(file);
+                into.put(all, (int) offset, (int) Math.min(into.remaining(), all.length - offset));
+            };
+            FileTime longAgo = FileTime.fromMillis(0);
+            Files.setLastModifiedTime(run, longAgo);
+            assertThat(store.checkFiles(disk).advance(() -> false)).isTrue();
+            assertThat(store.checkFiles().advance(() -> false)).isTrue();
+            assertThat(store.checkFiles((_, _, _) -> {
+                throw new IOException("no direct reads");
+            }).advance(() -> false)).isTrue();
+            assertThat(Files.getLastModifiedTime(run)).as("a sound file's last write").isEqualTo(longAgo);
+
+            onDisk[intact.length / 2] ^= 1;
+            assertThat(store.checkFiles(disk).advance(() -> false)).isTrue();
+            assertThat(Files.getLastModifiedTime(run)).as("a damaged file's last write").isNotEqualTo(longAgo);
+            assertThat(run).hasBinaryContent(intact);
+
+            Files.write(run, onDisk);
+            System.arraycopy(intact, 0, onDisk, 0, intact.length);
+            Files.setLastModifiedTime(run, longAgo);
+            assertThatThrownBy(() -> store.checkFiles(disk).advance(() -> false)).isInstanceOf(DamagedStore.class);
+            assertThat(Files.getLastModifiedTime(run)).as("the last write from a damaged cache").isEqualTo(longAgo);
         }
     }
 

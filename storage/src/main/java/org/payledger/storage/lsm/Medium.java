@@ -1,0 +1,29 @@
+package org.payledger.storage.lsm;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** What a disk holds, which the system's cache of a file can hide. It blocks. */
+@FunctionalInterface
+interface Medium {
+    /** The usual size of a block. A file system with larger ones is not read past its cache. */
+    int ALIGNMENT = 1 << 12;
+
+    /** Reads past the cache. */
+    Medium DIRECT = (file, offset, into) -> {
+        if (!file.getFileSystem().equals(FileSystems.getDefault())) throw new IOException("not a disk's file");
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, ExtendedOpenOption.DIRECT)) {
+            channel.read(into, offset);
+        } catch (UnsupportedOperationException | IllegalArgumentException e) {
+            throw new IOException(e);
+        }
+    };
+
+    /** Reads once, up to the file's end. The offset and the buffer's room are multiples of {@link #ALIGNMENT}. */
+    void read(Path file, long offset, ByteBuffer into) throws IOException;
+}
